@@ -12,16 +12,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.Health;
-import labeljoin.core.cluster.Section;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.DefaultLayout;
@@ -30,7 +24,6 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.log.Segment;
 import labeljoin.core.record.LogEntries;
-import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.log.LogLimits;
@@ -40,9 +33,9 @@ import labeljoin.log.protocol.StreamIds;
 import labeljoin.server.peer.PeerNetwork;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.PrometheusMetrics;
+import labeljoin.testkit.FakeClusterState;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -164,7 +157,9 @@ public final class LogBenchmark implements Callable<Integer> {
           new Node(
               context,
               LogNode.start(
-                  context, new NoController(), new LogLimits.Pacing(lingerMicros, commitMicros))));
+                  context,
+                  new FakeClusterState(),
+                  new LogLimits.Pacing(lingerMicros, commitMicros))));
     }
   }
 
@@ -244,25 +239,5 @@ public final class LogBenchmark implements Callable<Integer> {
       offset += byteCount;
       coveredOffsets.put(streamId, offset);
     }
-  }
-
-  private static final class NoController implements ClusterState {
-    @Override
-    public <T> @Nullable T get(Section<T> section) {
-      return null;
-    }
-
-    @Override
-    public <T> void subscribe(Section<T> section, EventLoop loop, Consumer<T> listener) {}
-
-    @Override
-    public <Q, R> CompletableFuture<R> callController(
-        Endpoint<Q, R> endpoint, Q request, long timeoutMillis, EventLoop replyLoop) {
-      return CompletableFuture.failedFuture(
-          ServiceException.unavailable("the benchmark has no controller"));
-    }
-
-    @Override
-    public void reportHealth(String component, Health health) {}
   }
 }

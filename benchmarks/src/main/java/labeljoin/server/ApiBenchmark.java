@@ -69,7 +69,7 @@ final class ApiBenchmark {
               index < FLOAT_COUNT ? FeatureType.FLOAT32 : FeatureType.STRING,
               false));
     }
-    scorer.state.sections.put(Sections.SCHEMA, new Schema(features));
+    scorer.state.setValue(Sections.SCHEMA, new Schema(features));
     scorer.log.keepsRecords = false;
     repeatAtRate(
         "log",

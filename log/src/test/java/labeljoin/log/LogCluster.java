@@ -21,6 +21,7 @@ import labeljoin.core.log.LogReader;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.Segment;
+import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;

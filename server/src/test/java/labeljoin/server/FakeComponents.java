@@ -5,16 +5,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.Health;
-import labeljoin.core.cluster.Section;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
@@ -35,8 +31,6 @@ import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.core.runtime.Endpoint;
-import labeljoin.core.runtime.EventLoop;
 
 /**
  * In-memory stand-ins for the components behind a scorer's API, which a test inspects and steers.
@@ -87,27 +81,6 @@ final class FakeComponents {
         consumer.accept(LogEntries.readBody(entries, offset));
       }
     }
-  }
-
-  static final class FakeState implements ClusterState {
-    final Map<Section<?>, Object> sections = new ConcurrentHashMap<>();
-
-    @Override
-    public <T> T get(Section<T> section) {
-      return section.type().cast(sections.get(section));
-    }
-
-    @Override
-    public <T> void subscribe(Section<T> section, EventLoop loop, Consumer<T> listener) {}
-
-    @Override
-    public <Q, R> CompletableFuture<R> callController(
-        Endpoint<Q, R> endpoint, Q request, long timeoutMillis, EventLoop replyLoop) {
-      return createUnavailable();
-    }
-
-    @Override
-    public void reportHealth(String component, Health health) {}
   }
 
   /** Cut 5 is the newest joined one, and cut 1 has expired. */

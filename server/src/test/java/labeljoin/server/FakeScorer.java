@@ -39,6 +39,7 @@ import labeljoin.server.runtime.NettyThreads;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.PrometheusMetrics;
 import labeljoin.server.security.Authorizer;
+import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.Simulator;
 
 /** A real {@link ApiServer} on free loopback ports, in front of {@link FakeComponents}. */
@@ -86,7 +87,7 @@ final class FakeScorer implements AutoCloseable {
   }
 
   final FakeComponents.FakeLog log = new FakeComponents.FakeLog();
-  final FakeComponents.FakeState state = new FakeComponents.FakeState();
+  final FakeClusterState state = FakeClusterState.withUnavailableController();
   final FakeComponents.FakeCuts cuts = new FakeComponents.FakeCuts();
   final FakeComponents.FakeJoin join = new FakeComponents.FakeJoin(log);
   final FakeComponents.FakeModels models = new FakeComponents.FakeModels(join);
@@ -107,9 +108,9 @@ final class FakeScorer implements AutoCloseable {
   FakeScorer(NodeSpec self, Authorizer authorizer, Duration requestTimeout, long memoryBytes) {
     this.self = self;
     setMembers(List.of(self));
-    state.sections.put(Sections.SCHEMA, SCHEMA);
-    state.sections.put(Sections.HEALTH, Health.GOOD);
-    state.sections.put(Sections.JOIN_PROGRESS, new JoinProgress(5, 3, 7, 11, 13));
+    state.setValue(Sections.SCHEMA, SCHEMA);
+    state.setValue(Sections.HEALTH, Health.GOOD);
+    state.setValue(Sections.JOIN_PROGRESS, new JoinProgress(5, 3, 7, 11, 13));
     services =
         new NodeServices(createContext(self, memoryBytes), state, log, cuts, join, models, null);
     resources = new ServerResources(thread, new PrometheusRegistry(), null, authorizer);
@@ -130,7 +131,7 @@ final class FakeScorer implements AutoCloseable {
   }
 
   void setMembers(List<NodeSpec> specs) {
-    state.sections.put(
+    state.setValue(
         Sections.MEMBERSHIP,
         new Membership(
             specs.stream().map(spec -> new Membership.Member(spec, true, false, 1)).toList()));

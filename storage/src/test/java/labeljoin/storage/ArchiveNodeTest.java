@@ -6,21 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
-import labeljoin.core.cluster.Membership;
-import labeljoin.core.cluster.Section;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
-import labeljoin.core.runtime.Endpoint;
-import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
+import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -32,7 +26,7 @@ class ArchiveNodeTest {
   private final Simulator simulator = new Simulator(7, TestClusters.createSpec(9));
   private final List<String> coordinatorIds =
       simulator.getCluster().getInitialNodes(Role.COORDINATOR).stream().map(NodeSpec::id).toList();
-  private final Map<String, Health> healthByNode = new HashMap<>();
+  private final Map<String, FakeClusterState> statesByNode = new HashMap<>();
   private final Archive archive =
       startNode(simulator.getCluster().getInitialNodes(Role.SCORER).getFirst().id());
 
@@ -98,10 +92,11 @@ class ArchiveNodeTest {
     getDisk(0).wipe("");
     startNode(coordinatorIds.get(0));
     simulator.runForMillis(20);
-    assertThat(healthByNode.get(coordinatorIds.get(0)).underReplicatedCount()).isPositive();
+    assertThat(statesByNode.get(coordinatorIds.get(0)).getHealth().underReplicatedCount())
+        .isPositive();
     simulator.waitUntil(
         "the archive is healthy",
-        () -> healthByNode.get(coordinatorIds.get(0)).equals(Health.GOOD),
+        () -> statesByNode.get(coordinatorIds.get(0)).getHealth().equals(Health.GOOD),
         TIMEOUT_MILLIS);
     assertThat(getDisk(0).listPaths()).hasSize(100).isEqualTo(getDisk(1).listPaths());
   }
@@ -179,34 +174,8 @@ class ArchiveNodeTest {
   }
 
   private Archive startNode(String nodeId) {
-    Membership membership =
-        new Membership(
-            simulator.getCluster().initialNodes().stream()
-                .map(spec -> new Membership.Member(spec, true, false, 1))
-                .toList());
-    return ArchiveNode.start(
-        simulator.getMachine(nodeId).start(),
-        new ClusterState() {
-          @Override
-          public <T> T get(Section<T> section) {
-            return section.type().cast(membership);
-          }
-
-          @Override
-          public <T> void subscribe(Section<T> section, EventLoop loop, Consumer<T> listener) {
-            throw new AssertionError("the archive must work without a controller");
-          }
-
-          @Override
-          public <Q, R> CompletableFuture<R> callController(
-              Endpoint<Q, R> endpoint, Q request, long timeoutMillis, EventLoop replyLoop) {
-            throw new AssertionError("the archive must work without a controller");
-          }
-
-          @Override
-          public void reportHealth(String component, Health health) {
-            healthByNode.put(nodeId, health);
-          }
-        });
+    FakeClusterState state = FakeClusterState.withMembers(simulator.getCluster().initialNodes());
+    statesByNode.put(nodeId, state);
+    return ArchiveNode.start(simulator.getMachine(nodeId).start(), state);
   }
 }

@@ -20,27 +20,22 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
-import labeljoin.core.cluster.Membership;
-import labeljoin.core.cluster.Section;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
-import labeljoin.core.runtime.Endpoint;
-import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.MetadataStore;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.server.peer.PeerNetwork;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.ThreadLoop;
+import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.InMemoryMetrics;
 import labeljoin.testkit.TestClusters;
 
@@ -55,46 +50,11 @@ final class TestEnsemble implements AutoCloseable {
 
   private record Server(PeerNetwork network, ZooKeeperService service) {}
 
-  private final class FixedState implements ClusterState {
-    private final int index;
-
-    FixedState(int index) {
-      this.index = index;
-    }
-
-    @Override
-    public <T> T get(Section<T> section) {
-      return section
-          .type()
-          .cast(
-              new Membership(
-                  cluster.initialNodes().stream()
-                      .map(node -> new Membership.Member(node, true, false, 0))
-                      .toList()));
-    }
-
-    @Override
-    public <T> void subscribe(Section<T> section, EventLoop listenerLoop, Consumer<T> listener) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public <Q, R> CompletableFuture<R> callController(
-        Endpoint<Q, R> endpoint, Q request, long timeoutMillis, EventLoop replyLoop) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void reportHealth(String component, Health health) {
-      healthByIndex.put(index, health);
-    }
-  }
-
   private final Path directory;
   private final ClusterSpec cluster;
   private final ThreadLoop loop = new ThreadLoop("probes", false, ProcessContext::halt);
   private final Map<Integer, Server> servers = new TreeMap<>();
-  private final Map<Integer, Health> healthByIndex = new ConcurrentHashMap<>();
+  private final Map<Integer, FakeClusterState> statesByIndex = new ConcurrentHashMap<>();
   private final Set<Integer> startedIndexes = new HashSet<>();
   private final AtomicLong witnessedZxid = new AtomicLong();
   private final PeerNetwork witness;
@@ -145,11 +105,10 @@ final class TestEnsemble implements AutoCloseable {
               network,
               new InMemoryMetrics(),
               startedIndexes.add(index));
+      FakeClusterState state = FakeClusterState.withMembers(cluster.initialNodes());
+      statesByIndex.put(index, state);
       servers.put(
-          index,
-          new Server(
-              network,
-              ZooKeeperService.start(context, dataDirectory, new FixedState(index), null)));
+          index, new Server(network, ZooKeeperService.start(context, dataDirectory, state, null)));
     }
   }
 
@@ -166,7 +125,7 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   Health getHealth(int index) {
-    return healthByIndex.get(index);
+    return statesByIndex.get(index).getHealth();
   }
 
   /** Returns all values as text, through the given server, once it is part of a quorum. */
