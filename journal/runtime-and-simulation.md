@@ -58,9 +58,11 @@ None of the three lost data or changed an example.
   within a second of the first now counts at once.
 - **251096:** a node was taken for removed while it was still a member. By the trace, a deposed controller that had never heard of it answered
   404. Draining and removing now confirm leadership first.
-- **278187:** a 503 for a write sent at the moment of healing. The contract allows it, and the simulation does not. Neither was changed.
+- **278187:** a 503 for a write sent at the moment of healing. A stream that had stalled for 3 s was closed with all its batches, however
+  new. Each batch now has its own timeout, and the stream stays open, without taking new batches, until its last one ends.
+  `WriterTest` heals a partition at seven offsets around that timeout.
 
-The first two are regression tests and pass. Any change shifts a seed's trace, so that is weak evidence for the two diagnoses.
+All three are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses.
 
 On nine separate 2-core machines with TLS, at commit 7e62d1b, `chaos --url` sent 1,000 payments a second for 21 minutes. The faults were
 power loss on nodes, zones and every node at once, wiped disks, a zone destroyed and replaced, pauses, partitions (one way too), disks at 20

@@ -11,6 +11,8 @@ import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.log.History.Call;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scoring path: which faults an append survives, and what it costs. */
 class WriterTest {
@@ -55,6 +57,30 @@ class WriterTest {
     assertThat(cluster.getWriter("a1").isWritable()).isFalse();
     cluster.startScorer("b1");
     assertThat(cluster.commitPredictions("a1", 1).latencyMillis).isLessThan(200);
+  }
+
+  /** The first call times out 3 s after it was sent, before or after the partition heals. */
+  @ParameterizedTest
+  @ValueSource(longs = {2900, 2990, 3010, 3050, 3090, 3300, 4000})
+  void failsOnlyTheExpiredCallsOfAStalledStream(long partitionMillis) {
+    LogCluster cluster = LogCluster.startHealthy(2, "a1", "b1", "c1");
+    cluster.commitPredictions("a1", 1);
+    cluster.simulator.getNetwork().block("a1", "b1");
+    cluster.simulator.getNetwork().block("a1", "c1");
+    Call first = cluster.history.appendPredictions(cluster.getWriter("a1"), 1);
+    cluster.simulator.runForMillis(2800);
+    Call beforeHealing = cluster.history.appendPredictions(cluster.getWriter("a1"), 1);
+    cluster.simulator.runForMillis(partitionMillis - 2800);
+    if (partitionMillis > 3100) {
+      assertThat(first.future).isCompletedExceptionally();
+    }
+
+    cluster.simulator.getNetwork().heal();
+
+    assertThat(cluster.commitPredictions("a1", 1).isAcknowledged()).isTrue();
+    cluster.simulator.await(beforeHealing.future, 1000);
+    cluster.flush();
+    assertThat(beforeHealing.isJoined()).isTrue();
   }
 
   @Test

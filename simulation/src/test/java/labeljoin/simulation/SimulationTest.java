@@ -24,10 +24,10 @@ class SimulationTest {
 
   /**
    * In the first, queued heartbeats set the cut time back. In the second, a deposed controller
-   * denied a member.
+   * denied a member. In the third, a new write failed with the expired ones of its stream.
    */
   @ParameterizedTest
-  @ValueSource(longs = {242_020, 251_096})
+  @ValueSource(longs = {242_020, 251_096, 278_187})
   void passesASeedThatOnceFailed(long seed) {
     new Simulation(seed, message -> {}).run();
   }

@@ -44,7 +44,7 @@ final class OutgoingStream {
 
   private record RetainedChunk(Chunk chunk, long createdMillis) {}
 
-  private record UncommittedBatch(Batch batch, long endOffset) {}
+  private record UncommittedBatch(Batch batch, long endOffset, long appendedMillis) {}
 
   private static final class Link {
     final String nodeId;
@@ -145,7 +145,7 @@ final class OutgoingStream {
       chunksByOffset.put(length, new RetainedChunk(chunk, nowMillis));
       length = chunk.getEndOffset();
     }
-    uncommitted.add(new UncommittedBatch(batch, endOffset));
+    uncommitted.add(new UncommittedBatch(batch, endOffset, nowMillis));
   }
 
   /** Discards what {@code nodeId} has acknowledged, and its replies that are still in flight. */
@@ -172,7 +172,15 @@ final class OutgoingStream {
   void close(String reason) {
     chunksByOffset.clear();
     links.forEach(Link::rewindToAcknowledged);
-    while (!uncommitted.isEmpty()) {
+    failBatches(Long.MAX_VALUE, reason);
+  }
+
+  /**
+   * Fails the uncommitted batches that were appended at or before {@code maxAppendedMillis}. Their
+   * chunks are still sent, since a member cannot acknowledge a later batch without them.
+   */
+  void failBatches(long maxAppendedMillis, String reason) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().appendedMillis() <= maxAppendedMillis) {
       environment
           .queue()
           .finishBatch(uncommitted.removeFirst().batch(), ServiceException.unavailable(reason));

@@ -92,18 +92,30 @@ final class StreamWriter {
 
   void runPeriodicTasks() {
     for (OutgoingStream stream : List.copyOf(streams)) {
+      if (stream.getStalledMillis() > MAX_STALLED_MILLIS) {
+        failExpiredBatches(stream);
+      }
       if (replica.getGroups().isSealed(stream.getGroupId())) {
         closeStream(stream, "log group " + stream.getGroupId() + " was sealed");
-      } else if (stream.getStalledMillis() > MAX_STALLED_MILLIS) {
-        closeStream(
-            stream,
-            "two zones did not acknowledge the append within " + MAX_STALLED_MILLIS + " ms");
       } else if (!stream.equals(current) && !stream.hasUncommittedBatches()) {
         closeStream(stream, "the stream was replaced");
       } else {
         stream.retrySuspendedLinks();
       }
     }
+  }
+
+  /**
+   * Each batch of a stalled stream has its own timeout. The stream takes no further batch, which
+   * bounds the chunks that it retains for failed ones.
+   */
+  private void failExpiredBatches(OutgoingStream stream) {
+    if (stream.equals(current)) {
+      current = null;
+    }
+    stream.failBatches(
+        context.getClock().getMonotonicMillis() - MAX_STALLED_MILLIS,
+        "two zones did not acknowledge the append within " + MAX_STALLED_MILLIS + " ms");
   }
 
   private void closeStream(OutgoingStream stream, String reason) {
