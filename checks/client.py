@@ -21,8 +21,9 @@ from checks.history import (
     Payment,
     ScoreCall,
 )
-from checks.transport import Reply, Transport
-from checks.values import Json, format_time, parse_time
+from checks.reply import Reply
+from checks.transport import Transport
+from checks.values import Json, format_time, parse_optional_time, parse_time
 
 RETRY_SECONDS = 120
 WRITE_TIMEOUT_SECONDS = 3
@@ -46,9 +47,14 @@ def wait_until(description: str, timeout: float, get_value: Callable[[], T | Non
 
 
 class Client:
-    def __init__(self, config: Config, urls: list[str], transport: Transport, skew_seconds: float) -> None:
+    """Calls that both protocols offer rotate over `urls` and `grpc_urls`, and the others over `urls`."""
+
+    def __init__(
+        self, config: Config, urls: list[str], grpc_urls: list[str], transport: Transport, skew_seconds: float
+    ) -> None:
         self.config = config
         self.urls = urls
+        self.grpc_urls = grpc_urls
         self.transport = transport
         self._call_counter = itertools.count()
         self._shunned_until: dict[str, float] = {}
@@ -59,9 +65,9 @@ class Client:
         """Returns a recent time that is not ahead of the cluster clock."""
         return self.history.clock.get_earliest(time.monotonic())
 
-    def choose_url(self) -> str:
-        now = time.monotonic()
-        urls = [url for url in self.urls if self._shunned_until.get(url, 0) < now] or self.urls
+    def choose_url(self, allow_grpc: bool = False) -> str:
+        now, candidates = time.monotonic(), self.urls + (self.grpc_urls if allow_grpc else [])
+        urls = [url for url in candidates if self._shunned_until.get(url, 0) < now] or candidates
         return urls[next(self._call_counter) % len(urls)]
 
     def call(
@@ -72,11 +78,12 @@ class Client:
         url: str | None = None,
         timeout: float = 40,
         record: Recorder | None = None,
+        allow_grpc: bool = False,
     ) -> Reply:
         """Calls `url` once, or without `url` any scorer until the reply is final."""
         deadline = time.monotonic() + RETRY_SECONDS
         while True:
-            target, start = url or self.choose_url(), time.monotonic()
+            target, start = url or self.choose_url(allow_grpc), time.monotonic()
             reply = self.transport.call(target, method, path, body, timeout)
             end = time.monotonic()
             if record:
@@ -94,12 +101,19 @@ class Client:
 
     def score(self, payment: Payment, url: str | None = None, timeout: float = WRITE_TIMEOUT_SECONDS) -> Reply:
         def record(target: str, start: float, end: float, reply: Reply) -> None:
-            answer = reply.parse_json() if reply.status == 200 else {}
-            self.history.scores.append(
-                ScoreCall(target, start, end, reply.status, payment, answer.get("score"), answer.get("model_version"))
-            )
+            self.history.scores.append(ScoreCall.parse(target, start, end, payment, reply))
 
-        return self.call("POST", "/v1/score", payment.to_json(), url, timeout, record)
+        return self.call("POST", "/v1/score", payment.to_json(), url, timeout, record, allow_grpc=True)
+
+    def score_batch(self, payments: list[Payment]) -> None:
+        """Sends one gRPC batch, and then each row that may be retried by itself."""
+        url, start = self.grpc_urls[next(self._call_counter) % len(self.grpc_urls)], time.monotonic()
+        replies = self.transport.grpc.score_batch(url, [row.to_json() for row in payments], WRITE_TIMEOUT_SECONDS)
+        end = time.monotonic()
+        for payment, reply in zip(payments, replies, strict=True):
+            self.history.scores.append(ScoreCall.parse(url, start, end, payment, reply))
+            if reply.is_retryable:
+                self.score(payment)
 
     def send_labels(
         self, feed: Feed, labels: Iterable[Label], watermark: int | None = None, url: str | None = None
@@ -113,7 +127,7 @@ class Client:
         body: Json = {"source": feed[0], "partition": feed[1], "labels": [label.to_json() for label in batch]}
         if watermark is not None:
             body["watermark"] = format_time(watermark)
-        return self.call("POST", "/v1/labels", body, url, WRITE_TIMEOUT_SECONDS, record)
+        return self.call("POST", "/v1/labels", body, url, WRITE_TIMEOUT_SECONDS, record, allow_grpc=True)
 
     def send_label(self, label: Label) -> None:
         require_success("/v1/labels", self.send_labels((label.source, 0), [label]))
@@ -123,13 +137,17 @@ class Client:
             require_success("/v1/labels", self.send_labels(feed, [], watermark))
 
     def try_flush(self, url: str | None = None, timeout: float = 40) -> Reply:
-        return self.call("POST", "/v1/flush", None, url, timeout, self._create_cut_recorder(is_flush=True))
+        return self.call(
+            "POST", "/v1/flush", None, url, timeout, self._create_cut_recorder(is_flush=True), allow_grpc=True
+        )
 
     def flush(self) -> Cut:
         return Cut.parse(require_success("/v1/flush", self.try_flush()).parse_json())
 
     def try_get_status(self, url: str | None = None, timeout: float = 5) -> Reply:
-        return self.call("GET", "/v1/status", None, url, timeout, self._create_cut_recorder(is_flush=False))
+        return self.call(
+            "GET", "/v1/status", None, url, timeout, self._create_cut_recorder(is_flush=False), allow_grpc=True
+        )
 
     def get_status(self) -> Json:
         return require_success("/v1/status", self.try_get_status()).parse_json()
@@ -146,7 +164,7 @@ class Client:
             self.history.example_reads.append(read)
 
         query = {"window": window, "cut": cut} | ({} if from_time is None else {"from_time": format_time(from_time)})
-        self.call("GET", f"/v1/examples?{urlencode(query)}", None, url, timeout, record)
+        self.call("GET", f"/v1/examples?{urlencode(query)}", None, url, timeout, record, allow_grpc=True)
         return examples
 
     def look_up(self, request_id: str, url: str | None = None, timeout: float = 40) -> Lookup:
@@ -173,7 +191,9 @@ class Client:
     def _create_cut_recorder(self, is_flush: bool) -> Recorder:
         def record(target: str, start: float, end: float, reply: Reply) -> None:
             if reply.status == 200:
-                self.history.cut_reads.append(CutRead(target, start, end, 200, Cut.parse(reply.parse_json()), is_flush))
+                document = reply.parse_json()
+                now = parse_optional_time(document.get("now"))
+                self.history.cut_reads.append(CutRead(target, start, end, 200, Cut.parse(document), is_flush, now))
 
         return record
 

@@ -12,7 +12,9 @@ from pathlib import Path
 
 from checks.client import CheckAbortedError, wait_until
 from checks.config import Config
+from checks.grpc_transport import SCHEME
 from checks.transport import Transport
+from checks.volume import Volume
 
 
 @dataclass
@@ -26,6 +28,10 @@ class Node:
     data_dir: str
     command: list[str]
 
+    @property
+    def grpc_url(self) -> str:
+        return f"{SCHEME}{self.grpc_address}"
+
     def is_running(self) -> bool:
         state = subprocess.run(["ps", "-o", "stat=", "-p", str(self.pid)], capture_output=True, text=True).stdout
         return bool(state.strip()) and not state.strip().startswith("Z")
@@ -34,9 +40,12 @@ class Node:
 class LocalCluster:
     def __init__(self, launcher: Path, directory: Path, config: Config, node_count: int, base_port: int) -> None:
         self.nodes: list[Node] = []
-        self._launcher = launcher
+        self.launcher = launcher
+        self.node_count = node_count
+        self.environments: dict[str, dict[str, str]] = {}
+        """Further environment variables for `restart`, by node id."""
+        self.volumes: dict[str, Volume] = {}
         self._directory = directory
-        self._node_count = node_count
         self._base_port = base_port
         self._children: dict[str, subprocess.Popen[bytes]] = {}
         self._transport = Transport()
@@ -46,13 +55,26 @@ class LocalCluster:
     def start(self) -> None:
         """Runs `cluster start`, which creates the cluster or starts the nodes that are not running."""
         config_file = self._directory / "config.yaml"
-        self._run("start", f"--config={config_file}", f"--nodes={self._node_count}", f"--base-port={self._base_port}")
+        self._run("start", f"--config={config_file}", f"--nodes={self.node_count}", f"--base-port={self._base_port}")
         entries = json.loads((self._directory / "cluster" / "cluster.json").read_text())["nodes"]
         self.nodes = [Node(**{name: entry[name] for name in Node.__annotations__}) for entry in entries]
 
     def stop(self) -> None:
         if (self._directory / "cluster" / "cluster.json").exists():
             self._run("stop")
+
+    def close(self) -> None:
+        self.stop()
+        for volume in self.volumes.values():
+            volume.close()
+
+    def move_to_volumes(self) -> None:
+        """Stops the cluster, and moves each node's data and identity directories to a file system of its own."""
+        self.stop()
+        for node in self.nodes:
+            volume = self.volumes[node.id] = Volume(self._directory / "volumes" / node.id)
+            volume.move_in(Path(node.data_dir), "data")
+            volume.move_in(self._directory / "cluster" / "identities" / node.id, "identity")
 
     def select(self, role: str | None = None, zone: str | None = None) -> list[Node]:
         return [node for node in self.nodes if (role is None or role in node.roles) and zone in (None, node.zone)]
@@ -65,18 +87,21 @@ class LocalCluster:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(node.pid, number)
 
-    def kill(self, nodes: list[Node]) -> None:
-        self.send_signal(nodes, signal.SIGKILL)
+    def kill(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
+        self.send_signal(nodes, number)
+        wait_until("the killed nodes have exited", 30, lambda: not any(node.is_running() for node in nodes))
         for node in nodes:
             if child := self._children.pop(node.id, None):
                 child.wait()
-        wait_until("the killed nodes have exited", 30, lambda: not any(node.is_running() for node in nodes))
 
     def restart(self, nodes: list[Node]) -> None:
         """Runs each node's `command` from another directory, and does not wait for readiness."""
         for node in nodes:
             with (self._directory / f"{node.id}-restarted.log").open("ab") as log:
-                child = subprocess.Popen(node.command, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                environment = os.environ | self.environments.get(node.id, {})
+                child = subprocess.Popen(
+                    node.command, cwd="/", env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                )
             self._children[node.id] = child
             node.pid = child.pid
 
@@ -88,8 +113,9 @@ class LocalCluster:
 
     def wipe(self, nodes: Iterable[Node]) -> None:
         for node in nodes:
-            shutil.rmtree(node.data_dir)
-            Path(node.data_dir).mkdir()
+            directory = Path(node.data_dir).resolve()
+            shutil.rmtree(directory)
+            directory.mkdir()
 
     def save_disks(self, nodes: list[Node]) -> None:
         """Copies each `data_dir` while its node is paused."""
@@ -106,7 +132,14 @@ class LocalCluster:
             shutil.move(self._directory / f"{node.id}-saved", node.data_dir)
 
     def _run(self, action: str, *options: str) -> None:
-        command = [str(self._launcher), "cluster", action, f"--data-dir={self._directory / 'cluster'}", *options]
+        command = [str(self.launcher), "cluster", action, f"--data-dir={self._directory / 'cluster'}", *options]
         result = subprocess.run(command, capture_output=True, text=True, timeout=900)
         if result.returncode != 0:
             raise CheckAbortedError(f"cluster {action} exited with {result.returncode}: {result.stderr[-2000:]}")
+
+
+def find_library(pattern: str, package: str) -> str:
+    """Returns the path of a shared library for LD_PRELOAD."""
+    for path in (*Path("/usr").glob(f"lib*/{pattern}"), *Path("/usr").glob(f"lib*/*/{pattern}")):
+        return str(path)
+    raise CheckAbortedError(f"{pattern} is not in /usr/lib; install {package}")

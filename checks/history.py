@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from checks.config import FEATURE_TYPES, Config, Feed
+from checks.reply import Reply
 from checks.values import Json, format_time, parse_optional_time, parse_time, round_to_float32
 
 Features = tuple[tuple[str, str], ...]
@@ -74,8 +75,8 @@ class Record:
             row["attempt"],
             encode_features(row["features"]),
             row["model_version"],
-            row["score"],
-            tuple(sorted((name, repr(value)) for name, value in row["derived_features"].items())),
+            round_to_float32(row["score"]),
+            encode_features(row["derived_features"]),
         )
 
 
@@ -162,6 +163,13 @@ class ScoreCall(Call):
     score: float | None
     model_version: int | None
 
+    @staticmethod
+    def parse(url: str, start: float, end: float, payment: Payment, reply: Reply) -> "ScoreCall":
+        if reply.status != 200:
+            return ScoreCall(url, start, end, reply.status, payment, None, None)
+        answer = reply.parse_json()
+        return ScoreCall(url, start, end, 200, payment, round_to_float32(answer["score"]), answer["model_version"])
+
 
 @dataclass(frozen=True)
 class LabelCall(Call):
@@ -175,6 +183,8 @@ class LabelCall(Call):
 class CutRead(Call):
     cut: Cut
     is_flush: bool
+    now: int | None
+    """The cluster clock in a status reply."""
 
 
 @dataclass(frozen=True)
@@ -218,6 +228,7 @@ class History:
     example_reads: list[ExampleRead] = field(default_factory=list)
     lookup_reads: list[LookupRead] = field(default_factory=list)
     manifest_reads: list[Json] = field(default_factory=list)
+    rollback_versions: set[int] = field(default_factory=set)
     join_may_be_down: bool = False
     """Whether faults were injected, so that an old retry may get the newest version."""
     cut_off_periods: list[tuple[float, float]] = field(default_factory=list)

@@ -91,6 +91,12 @@ def serve_earlier_cut(history: History, _: Snapshot) -> None:
     history.cut_reads[-1] = replace(history.cut_reads[-1], cut=history.cut_reads[0].cut)
 
 
+@detected_by("clock")
+def stop_clock(history: History, _: Snapshot) -> None:
+    first = next(read for read in history.cut_reads if read.now is not None)
+    history.cut_reads[-1] = replace(history.cut_reads[-1], now=first.now)
+
+
 @detected_by("watermarks")
 def advance_silent_feed(history: History, _: Snapshot) -> None:
     history.label_calls[:] = [call for call in history.label_calls if call.feed != ("customer", 0)]

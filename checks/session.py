@@ -7,8 +7,9 @@ from pathlib import Path
 
 from checks.client import Client
 from checks.cluster import LocalCluster
+from checks.grpc_transport import SCHEME
+from checks.reply import Reply
 from checks.snapshot import read_snapshot
-from checks.transport import Reply
 from checks.verify import CHECKS
 from checks.verify.evidence import Evidence
 
@@ -32,14 +33,16 @@ class Report:
 
 class Session:
     def __init__(
-        self, report: Report, client: Client, cluster: LocalCluster | None, directory: Path, seed: int
+        self, report: Report, client: Client, cluster: LocalCluster | None, directory: Path, seed: int, launcher: Path
     ) -> None:
         self.report = report
         self.client = client
         self.config = client.config
         self.seed = seed
+        self.launcher = launcher
+        """The release under test, which in an upgrade is not the one that created the cluster."""
         self._cluster = cluster
-        self._directory = directory
+        self.directory = directory
 
     @property
     def cluster(self) -> LocalCluster:
@@ -63,13 +66,14 @@ class Session:
     def verify_history(self) -> Evidence:
         """Reads the quiescent cluster, saves the evidence, and runs every check on it."""
         history, snapshot = self.client.history, read_snapshot(self.client)
-        (self._directory / "evidence.pickle").write_bytes(pickle.dumps((history, snapshot)))
+        (self.directory / "evidence.pickle").write_bytes(pickle.dumps((history, snapshot)))
         evidence = Evidence(history, snapshot)
         for name, check in CHECKS.items():
             for message in check(evidence):
                 self.report.add_violation(name, message)
         self.report.log(
-            f"checked {len(history.scores)} score calls ({sum(call.status != 200 for call in history.scores)} failed), "
+            f"checked {len(history.scores)} score calls ({sum(call.status != 200 for call in history.scores)} failed, "
+            f"{sum(call.url.startswith(SCHEME) for call in history.scores)} over gRPC), "
             f"{len(evidence.label_calls)} label events, {len(snapshot.changes)} example revisions, "
             f"{len(snapshot.cuts)} cuts, {len(snapshot.manifests)} models and {len(history.example_reads)} exports"
         )

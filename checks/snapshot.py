@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checks.client import Client, get_lookup_path, parse_lookup, require_success
 from checks.history import Cut, Example, Lookup, Record, Snapshot
+from checks.values import round_to_float32
 
 THREAD_COUNT = 6
 
@@ -31,7 +32,7 @@ def read_snapshot(client: Client) -> Snapshot:
             for row in require_success(request_id, reply).parse_json()["records"]:
                 body = {name: row[name] for name in ("merchant_id", "features", "derived_features")}
                 answer = client.fetch(f"/v1/models/{row['model_version']}/score", body).parse_json()
-                repeated_scores[Record.parse(row)] = answer["score"]
+                repeated_scores[Record.parse(row)] = round_to_float32(answer["score"])
         return request_id, parse_lookup(request_id, reply)
 
     for window in client.config.windows:

@@ -78,9 +78,12 @@ class Traffic:
         self._futures.append(self._pool.submit(run))
 
     def _send_payments(self) -> None:
-        def score(payment: Payment) -> None:
+        def score(payments: list[Payment]) -> None:
             try:
-                self._client.score(payment)
+                if len(payments) > 1:
+                    self._client.score_batch(payments)
+                else:
+                    self._client.score(payments[0])
             finally:
                 self._scoring_slots.release()
 
@@ -88,9 +91,10 @@ class Traffic:
             now = self._client.get_now()
             self._plan_payment(now)
             due = self._payments.take_due(now)
-        for payment in due:
+        # The payments that fall due together are one gRPC batch.
+        if due:
             self._scoring_slots.acquire()
-            self._futures.append(self._pool.submit(score, payment))
+            self._futures.append(self._pool.submit(score, due))
 
     def _plan_payment(self, now: int) -> None:
         generator = self._random
@@ -149,18 +153,18 @@ class Traffic:
         return send
 
     def _flush(self) -> None:
-        self._client.try_flush(self._client.choose_url(), READ_TIMEOUT_SECONDS)
+        self._client.try_flush(self._client.choose_url(allow_grpc=True), READ_TIMEOUT_SECONDS)
 
     def _read(self) -> None:
         client, generator = self._client, random.Random(self._payment_count)
-        url = generator.choice(client.urls)
-        client.try_get_status(url, READ_TIMEOUT_SECONDS)
+        url, any_url = generator.choice(client.urls), generator.choice(client.urls + client.grpc_urls)
+        client.try_get_status(any_url, READ_TIMEOUT_SECONDS)
         request_id = f"payment-{max(1, self._payment_count - int(generator.expovariate(0.002)))}"
         client.look_up(request_id, url, READ_TIMEOUT_SECONDS)
         if generator.random() < 0.3 and client.history.cut_reads:
             cut = generator.choice(client.history.cut_reads[-20:]).cut
             window = generator.choice(client.config.windows)
             from_time = (cut.frontiers[window] or 0) - 5 * self._wall_second_ms
-            client.read_examples(window, cut.number, from_time, url, READ_TIMEOUT_SECONDS)
+            client.read_examples(window, cut.number, from_time, any_url, READ_TIMEOUT_SECONDS)
             newest = client.history.manifest_reads[-1]["version"] if client.history.manifest_reads else 0
             client.list_manifests(max(0, newest - 2), url, READ_TIMEOUT_SECONDS)

@@ -1,39 +1,16 @@
-"""HTTP calls on one keep-alive connection per thread and URL."""
+"""HTTP calls on one keep-alive connection per thread and URL, and gRPC calls for a `grpc://` URL."""
 
 import http.client
 import json
 import select
 import ssl
 import threading
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from checks.values import Json
-
-NO_REPLY = 0
-"""The status of a call that timed out or lost its connection."""
-
-
-@dataclass(frozen=True)
-class Reply:
-    status: int
-    body: bytes
-
-    @property
-    def is_retryable(self) -> bool:
-        return self.status in (NO_REPLY, 503)
-
-    def parse_json(self) -> Json:
-        document: Json = json.loads(self.body)
-        return document
-
-    def parse_lines(self) -> list[Json]:
-        return [json.loads(line) for line in self.body.split(b"\n") if line]
-
-    def __str__(self) -> str:
-        return f"{self.status} {self.body[:300]!r}"
+from checks.grpc_transport import SCHEME, GrpcTransport
+from checks.reply import NO_REPLY, Reply
 
 
 class Transport:
@@ -41,9 +18,12 @@ class Transport:
         self._headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
         self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._local = threading.local()
+        self.grpc = GrpcTransport(token, ca_file)
 
     def call(self, url: str, method: str, path: str, body: Any = None, timeout: float = 40) -> Reply:
         """Sends one request, without retries. A `body` that is not bytes is encoded as JSON."""
+        if url.startswith(SCHEME):
+            return self.grpc.call(url, path, body, timeout)
         payload = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         connection = self._get_connection(url)
         try:

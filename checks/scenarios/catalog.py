@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from checks.config import Config, Source
-from checks.scenarios import calibration, faults, paused_feed
+from checks.scenarios import bulk, calibration, clocks, disks, faults, latency, operations, paused_feed, upgrade
 from checks.scenarios.expiry import run_expiry
 from checks.scenarios.grpc_api import run_grpc
 from checks.scenarios.idle import run_idle_faults
@@ -20,6 +20,12 @@ class Scenario:
     run: Callable[[Session], None]
     config: Config
     node_count: int = 3
+    rotates_protocols: bool = True
+    """Whether the client sends calls over gRPC as well as HTTP."""
+    is_upgrade: bool = False
+    """Whether the previous release creates the cluster."""
+    expected_violations: tuple[str, ...] = ()
+    """If set, the scenario plants a fault, and passes only if one of these checks detects it."""
 
 
 LOAD_CONFIG = Config(
@@ -28,6 +34,7 @@ LOAD_CONFIG = Config(
     windows=("1h", "6h", "1d"),
 )
 
+BULK_CONFIG = Config(speed=720, windows=("1d", "7d"))
 IDLE_CONFIG = Config(speed=1, sources=(Source("issuer", 1, "1h"),), windows=("1h", "1d"))
 PAUSED_FEED_CONFIG = Config(speed=86_400, sources=paused_feed.SOURCES, windows=paused_feed.WINDOWS, retention="3650d")
 CALIBRATION_CONFIG = Config(speed=86_400, windows=calibration.WINDOWS, retention="3650d")
@@ -39,9 +46,30 @@ run_disk_faults = faults.create_fault_run([faults.lose_zones_in_turn, faults.res
 run_damage = faults.create_fault_run([faults.damage_one_zone, faults.lose_zone_in_total_crash])
 run_only_scorers = faults.create_fault_run([faults.pause_all_but_scorers, faults.leave_only_scorers])
 run_crashes = faults.create_fault_run([faults.crash_randomly])
+run_full_disks = disks.create_volume_run(
+    [disks.fill_each_zone, disks.fill_every_disk, disks.lose_zone_beside_full_disks]
+)
+run_stalled_disks = disks.create_volume_run([disks.stall_each_zone])
+run_power_loss = disks.create_volume_run([disks.cut_power_repeatedly, disks.lose_zone_in_power_loss])
+
+run_failover = faults.create_fault_run([latency.fail_over_joiners, latency.fail_over_trainers])
+run_operations = faults.create_fault_run(
+    [operations.add_feature, operations.restart_node_by_node, operations.roll_back_model]
+)
+run_membership = faults.create_fault_run([operations.replace_nodes])
+run_bulk = bulk.create_bulk_run([bulk.keep_running, bulk.crash_every_node, bulk.wipe_zone, bulk.crash_every_node])
+run_bulk_upgrade = bulk.create_bulk_run(
+    [bulk.keep_running, upgrade.upgrade_after_crash, bulk.wipe_zone, bulk.crash_every_node]
+)
+
+
+def create_upgrade(step: faults.Step, node_count: int) -> Scenario:
+    steps = [upgrade.write_history, step, upgrade.reproduce_previous_version, bulk.wipe_zone]
+    return Scenario(faults.create_fault_run(steps), LOAD_CONFIG, node_count, is_upgrade=True)
+
 
 SCENARIOS = {
-    "inputs": Scenario(run_inputs, Config(extra_feature_count=1995)),
+    "inputs": Scenario(run_inputs, Config(extra_feature_count=1995), rotates_protocols=False),
     "semantics-speed-1": Scenario(run_semantics, Config(speed=1, interval="5s")),
     "semantics-speed-720": Scenario(run_semantics, Config(speed=720), node_count=9),
     "semantics-speed-86400": Scenario(run_semantics, Config(speed=86_400, retention="3650d")),
@@ -66,4 +94,32 @@ SCENARIOS = {
     "crashes-9": Scenario(run_crashes, replace(LOAD_CONFIG, speed=86_400, retention="3650d"), node_count=9),
     "idle-faults": Scenario(run_idle_faults, IDLE_CONFIG),
     "only-scorers": Scenario(run_only_scorers, LOAD_CONFIG, node_count=9),
+    "clock-steps": Scenario(clocks.run_clock_steps, LOAD_CONFIG),
+    "clock-jumps": Scenario(clocks.run_clock_jumps, LOAD_CONFIG),
+    "clock-skew": Scenario(clocks.run_clock_skew, LOAD_CONFIG),
+    "full-disks-3": Scenario(run_full_disks, LOAD_CONFIG),
+    "full-disks-9": Scenario(run_full_disks, LOAD_CONFIG, node_count=9),
+    "stalled-disks": Scenario(run_stalled_disks, LOAD_CONFIG),
+    "power-loss": Scenario(run_power_loss, LOAD_CONFIG),
+    "latency": Scenario(latency.run_latency, LOAD_CONFIG, node_count=9),
+    "failover": Scenario(run_failover, LOAD_CONFIG, node_count=9),
+    "operations": Scenario(run_operations, LOAD_CONFIG),
+    "membership": Scenario(run_membership, LOAD_CONFIG, node_count=9),
+    "bulk": Scenario(run_bulk, BULK_CONFIG),
+    "upgrade-bulk": Scenario(run_bulk_upgrade, BULK_CONFIG, is_upgrade=True),
+    "upgrade-stopped": create_upgrade(upgrade.upgrade_after_stop, 3),
+    "upgrade-crashed": create_upgrade(upgrade.upgrade_after_crash, 3),
+    "upgrade-rolling-3": create_upgrade(upgrade.upgrade_node_by_node, 3),
+    "upgrade-rolling-9": create_upgrade(upgrade.upgrade_node_by_node, 9),
+    "planted-fast-clocks": Scenario(clocks.run_fast_majority, LOAD_CONFIG, expected_violations=("frontiers",)),
+    "planted-no-space": Scenario(
+        disks.create_volume_run([disks.expect_scoring_without_space]),
+        LOAD_CONFIG,
+        expected_violations=("scoring goes on",),
+    ),
+    "planted-no-fsync": Scenario(
+        disks.create_volume_run([disks.cut_power_repeatedly], ignores_fsync=True),
+        LOAD_CONFIG,
+        expected_violations=("records-durable",),
+    ),
 }

@@ -24,18 +24,22 @@ Step = Callable[[Session, random.Random], None]
 
 def create_fault_run(steps: Sequence[Step]) -> Callable[[Session], None]:
     def run(session: Session) -> None:
-        generator = random.Random(session.seed)
-        session.client.history.join_may_be_down = True
-        with Traffic(session.client, RATE, session.seed):
-            wait_for_new_model(session)
-            for step in steps:
-                session.report.log(step.__name__)
-                step(session, generator)
-            wait_until_replicated(session)
-            wait_for_new_model(session)
+        run_steps(session, steps)
         session.verify_history()
 
     return run
+
+
+def run_steps(session: Session, steps: Sequence[Step]) -> None:
+    generator = random.Random(session.seed)
+    session.client.history.join_may_be_down = True
+    with Traffic(session.client, RATE, session.seed):
+        wait_for_new_model(session)
+        for step in steps:
+            session.report.log(step.__name__)
+            step(session, generator)
+        wait_until_replicated(session)
+        wait_for_new_model(session)
 
 
 def kill_nodes(session: Session, generator: random.Random) -> None:
@@ -258,14 +262,19 @@ def expect_progress(session: Session, absent: list[Node]) -> None:
 
 def wait_for_new_model(session: Session) -> None:
     """Waits for a version that was trained on a cut from after this call began."""
-    client, start = session.client, time.monotonic()
+    start = time.monotonic()
+    wait_for_model(session, wait_for_flush(session))
+    session.report.log(f"a new model after {time.monotonic() - start:.1f} s")
+
+
+def wait_for_flush(session: Session) -> int:
+    client = session.client
 
     def try_flush() -> int | None:
         reply = client.try_flush(client.choose_url(), timeout=3)
         return reply.parse_json()["cut"] if reply.status == 200 else None
 
-    wait_for_model(session, wait_until("a flush succeeds", RECOVERY_SECONDS, try_flush))
-    session.report.log(f"a new model after {time.monotonic() - start:.1f} s")
+    return wait_until("a flush succeeds", RECOVERY_SECONDS, try_flush)
 
 
 def wait_until_replicated(session: Session) -> None:

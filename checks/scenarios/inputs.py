@@ -6,8 +6,8 @@ import time
 from typing import Any
 
 from checks.client import get_lookup_path
+from checks.reply import Reply
 from checks.session import Session
-from checks.transport import Reply
 from checks.values import DAY, SECOND, Json, format_time, parse_time, round_to_float32
 
 BODY_LIMIT = 16 * 1024 * 1024

@@ -31,5 +31,5 @@ def score_around_switch(session: Session) -> None:
     effective_from = parse_time(client.list_manifests()[-1]["effective_from"])
     time.sleep(max(0, effective_from - client.get_now()) / 1000 / session.config.clock_speed)
     for event_time in (effective_from - 1, effective_from):
-        for url in client.urls:
+        for url in client.urls + client.grpc_urls:
             client.score(Payment(f"switch-{event_time}", event_time, "hot", {"amount": 20.0}), url)

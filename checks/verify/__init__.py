@@ -16,6 +16,7 @@ CHECKS: dict[str, Callable[[Evidence], Iterator[str]]] = {
     "lookups-current": writes.check_lookups_current,
     "cuts-immutable": cuts.check_cuts_immutable,
     "reads-monotonic": cuts.check_reads_monotonic,
+    "clock": cuts.check_clock,
     "watermarks": cuts.check_watermarks,
     "frontiers": cuts.check_frontiers,
     "flush-frontiers": cuts.check_flush_frontiers,

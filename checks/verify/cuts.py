@@ -24,6 +24,21 @@ def check_reads_monotonic(evidence: Evidence) -> Iterator[str]:
             yield f"{read.url} served cut {read.cut.number} as the newest after cut {seen_cut} was seen"
 
 
+def check_clock(evidence: Evidence) -> Iterator[str]:
+    """`now` is `origin` plus `speed` times the wall time, across restarts, and no scorer's reading goes back."""
+    history = evidence.history
+    readings = [(read, read.now) for read in history.cut_reads if read.now is not None]
+    for read, now in readings:
+        earliest, latest = history.clock.get_earliest(read.start), history.clock.get_latest(read.end)
+        if not earliest <= now <= latest:
+            yield f"{read.url} served the time {now}, expected {earliest} to {latest}"
+    for url in {read.url for read, _ in readings}:
+        highest = StepFunction(((read.end, now) for read, now in readings if read.url == url), -math.inf)
+        for read, now in readings:
+            if read.url == url and now < highest.get_maximum(read.start):
+                yield f"{url} served the time {now} after {highest.get_maximum(read.start)}"
+
+
 def check_watermarks(evidence: Evidence) -> Iterator[str]:
     """A watermark was sent, is not ahead of the clock, never falls, and is in the cut of the next flush."""
     history = evidence.history

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from checks.history import ScoreCall, encode_features
-from checks.values import parse_optional_time, parse_time
+from checks.values import Json, parse_optional_time, parse_time
 from checks.verify.evidence import Evidence, StepFunction
 
 
@@ -28,10 +28,11 @@ def check_manifests(evidence: Evidence) -> Iterator[str]:
             if frontier is not None and state["completeness"] < threshold:
                 yield f"version {version} was trained on {window} with completeness {state['completeness']}"
     for earlier, later in itertools.pairwise(snapshot.manifests):
-        if later["cut"] < earlier["cut"] or parse_time(later["effective_from"]) <= parse_time(
-            earlier["effective_from"]
-        ):
-            yield f"the cut or effective_from of version {later['version']} is not after its parent's"
+        if parse_time(later["effective_from"]) <= parse_time(earlier["effective_from"]):
+            yield f"the effective_from of version {later['version']} is not after its parent's"
+    for earlier, later in itertools.pairwise(_list_trained_manifests(evidence)):
+        if later["cut"] < earlier["cut"]:
+            yield f"the cut of version {later['version']} is before that of version {earlier['version']}"
     for manifest in evidence.history.manifest_reads:
         if snapshot.manifests[manifest["version"] - 1 : manifest["version"]] != [manifest]:
             yield f"this manifest later changed or vanished: {manifest}"
@@ -42,7 +43,7 @@ def check_manifest_counts(evidence: Evidence) -> Iterator[str]:
         changes = iter(example for example in evidence.snapshot.changes if example.window == window)
         labels: dict[tuple[str, int, str], int] = {}
         positive_count, change = 0, next(changes, None)
-        for manifest in evidence.snapshot.manifests:
+        for manifest in _list_trained_manifests(evidence):
             while change and change.cut <= manifest["cut"]:
                 positive_count += change.outcome.label - labels.get(change.key, 0)
                 labels[change.key] = change.outcome.label
@@ -98,6 +99,12 @@ def check_scores_reproducible(evidence: Evidence) -> Iterator[str]:
         for record in lookup.records:
             if (score := evidence.snapshot.repeated_scores.get(record)) != record.score:
                 yield f"its version now gives {score} for {record}"
+
+
+def _list_trained_manifests(evidence: Evidence) -> list[Json]:
+    """Leaves out the versions that the scenario's own rollbacks published, which repeat an earlier cut."""
+    rollbacks = evidence.history.rollback_versions
+    return [manifest for manifest in evidence.snapshot.manifests if manifest["version"] not in rollbacks]
 
 
 def _create_schedule(evidence: Evidence) -> Callable[[int], int]:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from checks.history import Call, Lookup, ScoreCall
-from checks.transport import NO_REPLY
+from checks.reply import NO_REPLY
 from checks.verify.evidence import Evidence
 
 

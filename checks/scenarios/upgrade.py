@@ -1,0 +1,56 @@
+"""A cluster that the previous release wrote under load is continued by this one."""
+
+import random
+import signal
+
+from checks.cluster import Node
+from checks.scenarios.faults import expect_progress, restart, wait_for_new_model, wait_until_replicated
+from checks.scenarios.operations import expect_reproducible
+from checks.session import Session
+
+# Enough for checkpoints, truncation, archived cuts and a closed longest window.
+HISTORY_MODEL_COUNT = 25
+# The JVM options that `cluster start` chose for this machine, and the one by which `cluster stop` finds a node.
+KEPT_OPTIONS = ("-Xmx", "-XX:ActiveProcessorCount=", "-Dlabeljoin.node=")
+
+
+def write_history(session: Session, _: random.Random) -> None:
+    client = session.client
+    while len(client.list_manifests()) < HISTORY_MODEL_COUNT:
+        wait_for_new_model(session)
+
+
+def upgrade_after_stop(session: Session, _: random.Random) -> None:
+    session.cluster.stop()
+    start_upgraded(session, session.cluster.nodes)
+
+
+def upgrade_after_crash(session: Session, _: random.Random) -> None:
+    """Leaves the previous release's log and rounds for this one to replay."""
+    session.cluster.kill(session.cluster.nodes)
+    start_upgraded(session, session.cluster.nodes)
+
+
+def upgrade_node_by_node(session: Session, generator: random.Random) -> None:
+    """Follows the runbook. Scoring, the join and training must go on in every mixed cluster."""
+    cluster = session.cluster
+    for node in generator.sample(cluster.nodes, len(cluster.nodes)):
+        session.report.log(f"upgrading {node.id}, {node.roles}")
+        cluster.kill([node], signal.SIGTERM)
+        expect_progress(session, [node])
+        start_upgraded(session, [node])
+        wait_until_replicated(session)
+        expect_progress(session, [])
+
+
+def reproduce_previous_version(session: Session, _: random.Random) -> None:
+    expect_reproducible(session, HISTORY_MODEL_COUNT // 2)
+
+
+def start_upgraded(session: Session, nodes: list[Node]) -> None:
+    """Starts the stopped `nodes` through this release's launcher, with their earlier arguments and resources."""
+    for node in nodes:
+        options = [argument for argument in node.command if argument.startswith(KEPT_OPTIONS)]
+        session.cluster.environments[node.id] = {"LABELJOIN_JAVA_OPTIONS": " ".join(options)}
+        node.command = [str(session.launcher), *node.command[node.command.index("node") :]]
+    restart(session, nodes)
