@@ -59,6 +59,11 @@ public record Envelope(String magic, int formatVersion) {
     return contentEnd;
   }
 
+  /** Returns whether {@code bytes} claim this format version. It verifies nothing. */
+  public boolean matchesVersion(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES && ByteReader.getInt(bytes, 4) == formatVersion;
+  }
+
   public byte[] encode(Object value) {
     return wrap(Codec.encode(value));
   }

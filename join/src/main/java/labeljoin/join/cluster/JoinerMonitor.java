@@ -16,7 +16,7 @@ final class JoinerMonitor {
   static final long CHECK_PERIOD_MILLIS = 500;
   private static final int MAX_STALLED_CHECK_COUNT = 30;
 
-  private record Observation(long finishedTaskCount, int stalledCheckCount) {}
+  private record Observation(long progressCount, int stalledCheckCount) {}
 
   private final Clock clock;
   private final long failureMemoryMillis;
@@ -49,13 +49,18 @@ final class JoinerMonitor {
     for (PartitionRunner runner : runners) {
       JoinerProtocol.OwnerReport report = runner.getReport();
       Observation previous = observations.get(runner.getRange());
-      long taskCount = runner.getFinishedTaskCount();
+      // A store also waits for the others on its loop.
+      long progressCount =
+          runners.stream()
+              .filter(other -> other.getLoop().equals(runner.getLoop()))
+              .mapToLong(PartitionRunner::getProgressCount)
+              .sum();
       boolean behind = report == null || report.appliedCut() < newestCut;
       int stalledCount =
-          behind && previous != null && previous.finishedTaskCount() == taskCount
+          behind && previous != null && previous.progressCount() == progressCount
               ? previous.stalledCheckCount() + 1
               : 0;
-      current.put(runner.getRange(), new Observation(taskCount, stalledCount));
+      current.put(runner.getRange(), new Observation(progressCount, stalledCount));
       if (stalledCount >= MAX_STALLED_CHECK_COUNT) {
         stallReason =
             "partition " + PartitionTable.formatRange(runner.getRange()) + " makes no progress";

@@ -63,7 +63,7 @@ final class PartitionRunner implements CutFeed.Sink {
   private volatile long committedCut;
   private volatile boolean retired;
   private volatile boolean closed;
-  private @Nullable PartitionStore store;
+  private volatile @Nullable PartitionStore store;
   private CheckpointPointer newestCheckpoint;
   private List<String> proposedNames = List.of();
   private boolean maintenanceScheduled;
@@ -159,8 +159,9 @@ final class PartitionRunner implements CutFeed.Sink {
   }
 
   /** Returns a number that rises while the store makes progress. */
-  long getFinishedTaskCount() {
-    return finishedTaskCount.get();
+  long getProgressCount() {
+    PartitionStore openStore = store;
+    return finishedTaskCount.get() + (openStore == null ? 0 : openStore.getProgressCount());
   }
 
   void setCommittedCut(long cut) {

@@ -103,6 +103,11 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
+  public long getProgressCount() {
+    return state.directory.getProgressCount();
+  }
+
+  @Override
   public long getHeldLabelCount() {
     return state.getHeldLabelCount();
   }

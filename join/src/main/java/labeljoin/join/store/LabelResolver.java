@@ -2,6 +2,9 @@ package labeljoin.join.store;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
@@ -15,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class LabelResolver {
   /** The label of one source: its deciding event, and the events that can set its attribution. */
   private record SourceLabel(
-      LabelEvent decidingEvent, long earliestTime, @Nullable LabelEvent earliestFraudEvent) {
+      LabelEvent decidingEvent, LabelEvent earliestEvent, @Nullable LabelEvent earliestFraudEvent) {
     @Nullable LabelEvent getFraudAttribution() {
       return decidingEvent.value() == LabelValue.FRAUD ? earliestFraudEvent : null;
     }
 
     long getAttributionTime() {
       LabelEvent fraudEvent = getFraudAttribution();
-      return fraudEvent == null ? earliestTime : fraudEvent.labelTime();
+      return fraudEvent == null ? earliestEvent.labelTime() : fraudEvent.labelTime();
     }
   }
 
@@ -63,11 +66,22 @@ public final class LabelResolver {
     }
     labels[source] =
         label == null
-            ? new SourceLabel(event, event.labelTime(), fraudEvent)
+            ? new SourceLabel(event, event, fraudEvent)
             : new SourceLabel(
                 PRECEDENCE.compare(event, label.decidingEvent) > 0 ? event : label.decidingEvent,
-                Math.min(label.earliestTime, event.labelTime()),
+                event.labelTime() < label.earliestEvent.labelTime() ? event : label.earliestEvent,
                 fraudEvent);
+  }
+
+  /** Returns at most three events per source that, added in order, give an equal resolver. */
+  public List<LabelEvent> listEssentialEvents() {
+    return Arrays.stream(labels)
+        .filter(Objects::nonNull)
+        .flatMap(
+            label -> Stream.of(label.earliestFraudEvent, label.earliestEvent, label.decidingEvent))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
   }
 
   /** Returns the outcome of the window that ends at {@code windowEndTime}, inclusive. */

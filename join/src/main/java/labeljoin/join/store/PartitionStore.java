@@ -78,6 +78,12 @@ public interface PartitionStore extends AutoCloseable {
    */
   Set<String> getFilesInUse();
 
+  /**
+   * Returns a number that rises during an update that takes long, as when a prediction claims
+   * millions of held events. It may be called from any thread.
+   */
+  long getProgressCount();
+
   /** Returns the exact number of held label events at the end of the applied cut. */
   long getHeldLabelCount();
 

@@ -42,6 +42,28 @@ public record StoreOptions(
     return Math.min(memoryBytes, MAX_BUFFER_BYTES);
   }
 
+  /**
+   * Returns how many annotations of one prediction, or held events of one id, are kept in one
+   * value. Further ones go to tables that are read a page at a time.
+   */
+  public int getMaxInlineCount() {
+    return Math.clamp(memoryBytes >> 12, 2, 64);
+  }
+
+  public StoreOptions withRange(HashRange newRange) {
+    return new StoreOptions(
+        disk,
+        directory,
+        filePrefix,
+        config,
+        hasher,
+        newRange,
+        memoryBytes,
+        blockRowCount,
+        maxFileBytes,
+        pageBytes);
+  }
+
   /** Returns the default limits for the node of {@code context}. */
   public static StoreOptions create(
       NodeContext context,

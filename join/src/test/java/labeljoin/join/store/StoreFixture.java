@@ -47,8 +47,11 @@ final class StoreFixture {
   long time = ORIGIN;
   long[] frontiers;
 
+  /** The budget of the stores that are opened next. */
+  long memoryBytes;
+
   private final List<HashRange> ranges = new ArrayList<>(List.of(HashRange.ALL));
-  private final long memoryBytes;
+
   private final int blockRowCount;
   private int openCount;
 

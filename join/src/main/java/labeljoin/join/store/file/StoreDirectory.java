@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Disk;
@@ -21,6 +23,7 @@ public final class StoreDirectory {
   private final Map<String, PagedFile> files = new TreeMap<>();
   private long createdCount;
   private long time;
+  private final AtomicLong progressCount = new AtomicLong();
 
   public StoreDirectory(Disk disk, String directory, String filePrefix) {
     this.disk = disk;
@@ -35,6 +38,16 @@ public final class StoreDirectory {
 
   public void setTime(long time) {
     this.time = time;
+  }
+
+  /** Notes a step of an update that may take longer than a stall's timeout. */
+  public void recordProgress() {
+    progressCount.incrementAndGet();
+  }
+
+  /** May be called from any thread. */
+  public long getProgressCount() {
+    return progressCount.get();
   }
 
   public PagedFile createFile(String extension) {
@@ -67,9 +80,9 @@ public final class StoreDirectory {
         name, content.length, Envelope.computeChecksum(content, 0, content.length));
   }
 
-  public <T> T readManifest(String name, Envelope envelope, Class<T> type) {
+  public <T> T readManifest(String name, Function<byte[], T> decoder) {
     try {
-      return envelope.decode(disk.readAll(getPath(name)), type);
+      return decoder.apply(disk.readAll(getPath(name)));
     } catch (CorruptDataException | UncheckedIOException e) {
       throw CorruptFileException.createReport(name, String.valueOf(e.getMessage()), e);
     }

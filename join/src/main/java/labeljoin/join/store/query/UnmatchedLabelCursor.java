@@ -1,11 +1,16 @@
 package labeljoin.join.store.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.Cursor;
+import labeljoin.join.store.state.HeldEvent;
 import labeljoin.join.store.state.StoreState;
 
-/** The unmatched label events as of a cut. Hashes are uniform, so a page is an interval of them. */
+/**
+ * The unmatched label events as of a cut. Hashes are uniform, so a page of inline events is an
+ * interval of them. The overflowed events follow.
+ */
 public final class UnmatchedLabelCursor implements Cursor<LabelEvent> {
   /** The position counts in units of the hash's high 32 bits. */
   private static final int POSITION_SHIFT = 32;
@@ -17,6 +22,7 @@ public final class UnmatchedLabelCursor implements Cursor<LabelEvent> {
   private final long liveFromTime;
   private final long endPosition;
   private final long positionCount;
+  private final Cursor<HeldEvent> overflowEvents;
   private long position;
 
   public UnmatchedLabelCursor(StoreState state, long cut) {
@@ -27,20 +33,32 @@ public final class UnmatchedLabelCursor implements Cursor<LabelEvent> {
     position = (long) state.options.range().startSlot() << SLOT_TO_POSITION_SHIFT;
     endPosition = (long) state.options.range().endSlot() << SLOT_TO_POSITION_SHIFT;
     positionCount = endPosition - position;
+    overflowEvents = state.held.readOverflowEvents();
   }
 
   @Override
   public boolean readPage(List<LabelEvent> output) {
+    List<HeldEvent> page = new ArrayList<>();
+    if (position < endPosition) {
+      readInlineEvents(page);
+    }
+    boolean remaining = position < endPosition || overflowEvents.readPage(page);
+    long retentionMillis = state.options.config().retentionMillis();
+    for (HeldEvent held : page) {
+      if (held.arrivalCut() <= cut
+          && held.event().labelTime() < liveFromTime
+          && held.getExpiryTime(retentionMillis) >= state.getAppliedTime()) {
+        output.add(held.event());
+      }
+    }
+    return remaining;
+  }
+
+  private void readInlineEvents(List<HeldEvent> page) {
     long pageCount = 1 + state.held.getSizeBytes() / state.options.pageBytes();
     long pageEnd = Math.min(endPosition, position + 1 + positionCount / pageCount);
-    state.held.readUnmatched(
-        position << POSITION_SHIFT,
-        (pageEnd << POSITION_SHIFT) - 1,
-        cut,
-        liveFromTime,
-        state.getAppliedTime(),
-        output);
+    state.held.visitInlineEvents(
+        position << POSITION_SHIFT, (pageEnd << POSITION_SHIFT) - 1, page::add);
     position = pageEnd;
-    return position < endPosition;
   }
 }

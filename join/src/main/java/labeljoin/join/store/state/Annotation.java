@@ -23,6 +23,7 @@ sealed interface Annotation {
   int MOVED_LABEL = 2;
   int ATTEMPT = 3;
   int HIGHEST_ATTEMPT = 4;
+  int OVERFLOW = 5;
 
   /** A label event that belongs to the prediction from {@code cut} on. */
   record Label(long cut, long arrivalCut, LabelEvent event) implements Annotation {}
@@ -37,6 +38,9 @@ sealed interface Annotation {
   record Attempt(
       long cut, long recordKey, int recordHash, long eventTime, int number, boolean highest)
       implements Annotation {}
+
+  /** The last annotation of a row whose later ones are elsewhere; see {@link AnnotationTable}. */
+  record Overflow(long cut) implements Annotation {}
 
   long cut();
 
@@ -56,6 +60,7 @@ sealed interface Annotation {
         Varints.writeSigned(scratch, attempt.eventTime - eventTime);
         Varints.writeUnsigned(scratch, attempt.number);
       }
+      case Overflow _ -> {}
     }
     Varints.writeUnsigned(output, scratch.getSize());
     output.writeBytes(scratch.getArray(), 0, scratch.getSize());
@@ -81,6 +86,7 @@ sealed interface Annotation {
               eventTime + Varints.readSigned(reader),
               Varints.readUnsignedInt(reader),
               kind == HIGHEST_ATTEMPT);
+      case OVERFLOW -> new Overflow(cut);
       default -> throw new CorruptDataException("annotation has unknown kind " + kind);
     };
   }
@@ -89,6 +95,7 @@ sealed interface Annotation {
     return switch (this) {
       case Label label -> label.event.value() == LabelValue.FRAUD ? FRAUD_LABEL : LABEL;
       case MovedLabel _ -> MOVED_LABEL;
+      case Overflow _ -> OVERFLOW;
       case Attempt attempt -> attempt.highest ? HIGHEST_ATTEMPT : ATTEMPT;
     };
   }

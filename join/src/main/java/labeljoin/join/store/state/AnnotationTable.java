@@ -1,33 +1,205 @@
 package labeljoin.join.store.state;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.record.LabelEvent;
+import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.StoreOptions;
+import labeljoin.join.store.file.PagedFile;
+import labeljoin.join.store.file.RunSet;
 import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.table.SortedTable;
 
-/** Each row's {@link Annotation}s, by row id, and so in the order in which blocks are scanned. */
+/**
+ * Each row's {@link Annotation}s, by row id, and so in the order in which blocks are scanned.
+ *
+ * <p>A row's value is decoded whole, so it is limited. At {@link StoreOptions#getMaxInlineCount}
+ * annotations the prediction <b>overflows</b>: its value ends with an {@link Annotation.Overflow},
+ * its labels and attempts are copied to the {@link OverflowAnnotations}, which take all later ones,
+ * and each cut that changes it adds to the {@link SummaryTable}. No result depends on when that
+ * happens.
+ */
 final class AnnotationTable {
-  /** Larger histories stay decoded, so that n events for one id do not cost n squared. */
-  static final int MIN_CACHED_SIZE = 32;
+  /** What the manifest keeps of the overflowed predictions. */
+  record OverflowState(OverflowTable.State annotations, SortedTable.State summaries) {
+    static final OverflowState EMPTY =
+        new OverflowState(OverflowTable.State.EMPTY, SortedTable.State.EMPTY);
+  }
 
-  static final int MAX_CACHED_COUNT = 64;
+  private static final int MAX_OPEN_PREDICTION_COUNT = 1024;
 
   final SortedTable table;
-  private final Long2ObjectOpenHashMap<Prediction> largePredictions =
-      new Long2ObjectOpenHashMap<>();
+  private final OverflowAnnotations overflow;
+  private final SummaryTable summaries;
+  private final long[] windowLengths;
+  private final int maxInlineCount;
+
+  /** The overflowed predictions in use in the current cut, whose summaries are not yet written. */
+  private final Map<Row, Prediction> openPredictions = new LinkedHashMap<>();
+
   private final ByteWriter value = new ByteWriter(256);
   private final ByteWriter scratch = new ByteWriter(256);
 
-  AnnotationTable(StoreDirectory directory, StoreOptions options, SortedTable.State state) {
+  AnnotationTable(
+      StoreDirectory directory,
+      StoreOptions options,
+      long[] windowLengths,
+      SortedTable.State state,
+      OverflowState overflowState) {
     table =
         new SortedTable(directory, options, "annotations", 1024, SortedTable.Compactor.NONE, state);
+    overflow = new OverflowAnnotations(directory, options, overflowState.annotations);
+    summaries = new SummaryTable(directory, options, overflowState.summaries);
+    this.windowLengths = windowLengths;
+    maxInlineCount = options.getMaxInlineCount();
   }
 
-  List<Annotation> readAnnotations(Row row) {
+  /** Returns the row's current state, which only this class may change. */
+  Prediction loadPrediction(Row row, long cut) {
+    Prediction prediction = openPredictions.isEmpty() ? null : openPredictions.get(row);
+    if (prediction != null) {
+      return prediction;
+    }
+    prediction = readPrediction(row);
+    if (prediction.overflowed) {
+      prediction.restoreSummary(Objects.requireNonNull(summaries.findSummary(row.id(), cut)));
+      keepOpen(row, prediction, cut);
+    } else if (prediction.annotationCount > maxInlineCount) {
+      moveToOverflow(row, prediction, cut);
+    }
+    return prediction;
+  }
+
+  boolean containsLabel(Row row, Prediction prediction, LabelEvent event) {
+    return prediction.overflowed
+        ? overflow.containsLabel(row, event)
+        : prediction.labels.containsKey(LabelCodec.getKey(event));
+  }
+
+  /** Returns whether {@code matches} accepts an attempt that has {@code recordHash}. */
+  boolean containsAttempt(
+      Row row, Prediction prediction, int recordHash, Predicate<Annotation.Attempt> matches) {
+    Predicate<Annotation.Attempt> filter =
+        attempt -> attempt.recordHash() == recordHash && matches.test(attempt);
+    return prediction.overflowed
+        ? overflow.containsAttempt(row, recordHash, filter)
+        : prediction.attempts.stream().anyMatch(filter);
+  }
+
+  void addLabel(Row row, Prediction prediction, Annotation.Label label) {
+    if (addAnnotation(row, prediction, label)) {
+      overflow.addLabel(row, label);
+    }
+  }
+
+  void addAttempt(Row row, Prediction prediction, Annotation.Attempt attempt) {
+    if (addAnnotation(row, prediction, attempt)) {
+      overflow.addAttempt(row, attempt);
+    }
+  }
+
+  /**
+   * Passes each label to {@code isMoved}, in the order of matching, and removes it if that returns
+   * true. {@code isMoved} may add labels to another prediction. Returns whether any was removed.
+   */
+  boolean removeLabels(
+      Row row, Prediction prediction, long cut, Predicate<Annotation.Label> isMoved) {
+    LabelResolver remaining = new LabelResolver();
+    boolean[] removed = {false};
+    Predicate<Annotation.Label> visitor =
+        label -> {
+          if (!isMoved.test(label)) {
+            remaining.addEvent(label.event());
+            return false;
+          }
+          removed[0] = true;
+          return true;
+        };
+    if (prediction.overflowed) {
+      overflow.removeLabels(row, cut, visitor);
+      keepOpen(row, prediction, cut);
+    } else {
+      for (Annotation.Label label : List.copyOf(prediction.labels.values())) {
+        if (visitor.test(label)) {
+          appendInline(row, prediction, new Annotation.MovedLabel(cut, label.event()));
+        }
+      }
+    }
+    prediction.setResolver(remaining);
+    return removed[0];
+  }
+
+  /** Writes the summaries of the predictions that {@code cut} has changed so far. */
+  void writeSummaries(long cut) {
+    openPredictions.forEach((row, prediction) -> writeSummary(row, prediction, cut));
+    openPredictions.clear();
+  }
+
+  /** Visits the row's current labels in the order of matching. */
+  void visitLabels(Row row, Consumer<Annotation.Label> visitor) {
+    Prediction prediction = readPrediction(row);
+    if (prediction.overflowed) {
+      overflow.visitLabels(row, visitor);
+    } else {
+      prediction.labels.values().forEach(visitor);
+    }
+  }
+
+  /** Visits the row's attempts in log order, until {@code visitor} returns false. */
+  void visitAttempts(Row row, Predicate<Annotation.Attempt> visitor) {
+    Prediction prediction = readPrediction(row);
+    if (prediction.overflowed) {
+      overflow.visitAttempts(row, visitor);
+      return;
+    }
+    for (Annotation.Attempt attempt : prediction.attempts) {
+      if (!visitor.test(attempt)) {
+        return;
+      }
+    }
+  }
+
+  Timeline readTimeline(Row row) {
+    return createTimeline(row.id(), row.eventTime(), readAnnotations(row));
+  }
+
+  Timeline createTimeline(long rowId, long eventTime, List<Annotation> annotations) {
+    boolean overflowed =
+        !annotations.isEmpty() && annotations.getLast() instanceof Annotation.Overflow;
+    return new Timeline(
+        windowLengths,
+        eventTime,
+        annotations,
+        overflowed ? cut -> summaries.findSummary(rowId, cut) : Timeline.NO_SUMMARIES);
+  }
+
+  List<RunSet<?>> getOverflowRunSets() {
+    List<RunSet<?>> runSets = new ArrayList<>(overflow.table.getRunSets());
+    runSets.add(summaries.table.getRuns());
+    return runSets;
+  }
+
+  /** Returns the highest event time of a row that has lost annotations. */
+  long expireRows(long liveFromTime) {
+    return Math.max(
+        table.getRuns().expireRuns(liveFromTime),
+        Math.max(
+            overflow.table.expireEntries(liveFromTime),
+            summaries.table.getRuns().expireRuns(liveFromTime)));
+  }
+
+  OverflowState saveOverflowState(List<PagedFile> files) {
+    return new OverflowState(overflow.table.saveState(files), summaries.table.saveState(files));
+  }
+
+  private List<Annotation> readAnnotations(Row row) {
     table.readValue(row.id(), value);
     List<Annotation> annotations = new ArrayList<>();
     ByteReader reader = new ByteReader(value.getArray(), 0, value.getSize());
@@ -37,28 +209,60 @@ final class AnnotationTable {
     return annotations;
   }
 
-  /** Returns the row's current state, which only {@link #addAnnotation} may change. */
-  Prediction loadPrediction(Row row) {
-    Prediction prediction = largePredictions.get(row.id());
-    if (prediction != null) {
-      return prediction;
-    }
-    prediction = new Prediction(row.eventTime());
-    List<Annotation> annotations = readAnnotations(row);
-    annotations.forEach(prediction::applyAnnotation);
-    if (annotations.size() >= MIN_CACHED_SIZE) {
-      if (largePredictions.size() == MAX_CACHED_COUNT) {
-        largePredictions.clear();
-      }
-      largePredictions.put(row.id(), prediction);
-    }
+  private Prediction readPrediction(Row row) {
+    Prediction prediction = new Prediction(row.eventTime());
+    readAnnotations(row).forEach(prediction::applyAnnotation);
     return prediction;
   }
 
-  void addAnnotation(Row row, Prediction prediction, Annotation annotation) {
+  /**
+   * Returns true if the prediction has overflowed, so that the caller must store the annotation.
+   */
+  private boolean addAnnotation(Row row, Prediction prediction, Annotation annotation) {
+    if (!prediction.overflowed && prediction.annotationCount >= maxInlineCount) {
+      moveToOverflow(row, prediction, annotation.cut());
+    }
+    if (prediction.overflowed) {
+      prediction.applyAnnotation(annotation);
+      keepOpen(row, prediction, annotation.cut());
+    } else {
+      appendInline(row, prediction, annotation);
+    }
+    return prediction.overflowed;
+  }
+
+  private void appendInline(Row row, Prediction prediction, Annotation annotation) {
     prediction.applyAnnotation(annotation);
     value.truncate(0);
     annotation.encode(value, row.eventTime(), scratch);
     table.appendPart(row.id(), value, row.eventTime());
+  }
+
+  private void moveToOverflow(Row row, Prediction prediction, long cut) {
+    prediction.labels.values().forEach(label -> overflow.addLabel(row, label));
+    prediction.attempts.forEach(attempt -> overflow.addAttempt(row, attempt));
+    appendInline(row, prediction, new Annotation.Overflow(cut));
+    keepOpen(row, prediction, cut);
+  }
+
+  private void keepOpen(Row row, Prediction prediction, long cut) {
+    if (openPredictions.size() >= MAX_OPEN_PREDICTION_COUNT && !openPredictions.containsKey(row)) {
+      writeSummaries(cut);
+    }
+    openPredictions.put(row, prediction);
+  }
+
+  private void writeSummary(Row row, Prediction prediction, long cut) {
+    List<Timeline.Changes> changes =
+        readTimeline(row).computeChanges(prediction.createSnapshot(cut, windowLengths));
+    summaries.addSummary(
+        row,
+        new SummaryTable.Summary(
+            row.id(),
+            cut,
+            prediction.getResolver().listEssentialEvents(),
+            prediction.highestAttempt,
+            prediction.flagged,
+            changes));
   }
 }

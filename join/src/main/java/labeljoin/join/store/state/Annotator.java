@@ -1,6 +1,6 @@
 package labeljoin.join.store.state;
 
-import java.util.List;
+import java.util.function.Predicate;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
@@ -30,14 +30,14 @@ final class Annotator {
   }
 
   void addAttempt(Row row, byte[] record) {
-    Prediction prediction = state.annotations.loadPrediction(row);
+    Prediction prediction = state.annotations.loadPrediction(row, cut);
     Annotation.Attempt current = prediction.highestAttempt;
     int currentAttempt =
         current == null
             ? RecordFields.getAttempt(state.finder.readFirstRecord(row))
             : current.number();
     boolean highest = RecordFields.getAttempt(record) > currentAttempt;
-    state.annotations.addAnnotation(
+    state.annotations.addAttempt(
         row, prediction, state.attempts.addRecord(row, record, cut, highest));
     if (highest) {
       recordRevision(row, prediction);
@@ -50,13 +50,13 @@ final class Annotator {
   void addLabel(
       Row row, Prediction prediction, LabelEvent labelEvent, long arrivalCut, boolean arriving) {
     LabelEvent event = LabelCodec.replaceId(labelEvent, LabelCodec.NO_ID);
-    if (prediction.labels.containsKey(LabelCodec.getKey(event))) {
+    if (state.annotations.containsLabel(row, prediction, event)) {
       return;
     }
     boolean wasFlagged = prediction.flagged;
     LabelEvent oldAttribution = prediction.getResolver().getFraudAttribution(event.sourceIndex());
     Outcome[] before = prediction.resolveOutcomes(state.windowLengths);
-    state.annotations.addAnnotation(row, prediction, new Annotation.Label(cut, arrivalCut, event));
+    state.annotations.addLabel(row, prediction, new Annotation.Label(cut, arrivalCut, event));
     Outcome[] after = prediction.resolveOutcomes(state.windowLengths);
 
     int windowMask = 0;
@@ -93,15 +93,23 @@ final class Annotator {
     indexIfMovable(row, event.labelTime());
   }
 
-  void removeLabels(Row row, Prediction prediction, List<Annotation.Label> labels) {
-    if (labels.isEmpty()) {
-      return;
-    }
+  /**
+   * Gives {@code target}, the state of {@code targetRow}, the labels of {@code row} that are its.
+   */
+  void moveLabels(Row row, Row targetRow, Prediction target) {
+    Prediction prediction = state.annotations.loadPrediction(row, cut);
     LabelResolver before = prediction.getResolver();
     Outcome[] outcomesBefore = prediction.resolveOutcomes(state.windowLengths);
-    for (Annotation.Label label : labels) {
-      state.annotations.addAnnotation(
-          row, prediction, new Annotation.MovedLabel(cut, label.event()));
+    Predicate<Annotation.Label> moveIfPreferred =
+        label -> {
+          boolean preferred = RowFinder.isPreferredOwner(targetRow, row, label.event().labelTime());
+          if (preferred) {
+            addLabel(targetRow, target, label.event(), label.arrivalCut(), false);
+          }
+          return preferred;
+        };
+    if (!state.annotations.removeLabels(row, prediction, cut, moveIfPreferred)) {
+      return;
     }
     for (int source = 0; source < config.labelSources().size(); source++) {
       recordAttribution(

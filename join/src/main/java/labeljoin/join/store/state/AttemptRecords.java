@@ -1,6 +1,5 @@
 package labeljoin.join.store.state;
 
-import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.IdHasher;
@@ -56,17 +55,11 @@ final class AttemptRecords {
     return value.toByteArray();
   }
 
-  /** Returns whether {@code record} equals one of the attempts of {@code prediction}. */
-  boolean containsRecord(Prediction prediction, byte[] record) {
-    return prediction.attemptsByHash.getOrDefault(hashRecord(record), List.of()).stream()
-        .anyMatch(attempt -> Arrays.equals(readRecord(attempt), record));
-  }
-
   State saveState(List<PagedFile> files) {
     return new State(table.saveState(files), nextKey);
   }
 
-  private int hashRecord(byte[] record) {
+  int hashRecord(byte[] record) {
     return (int) hasher.hash(record, 0, record.length);
   }
 }

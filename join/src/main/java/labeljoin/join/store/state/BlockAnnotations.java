@@ -8,14 +8,12 @@ import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.join.store.block.RowIds;
 import labeljoin.join.store.file.Varints;
-import labeljoin.join.store.table.SortedTable;
 
 /** The annotations of a range of one block's rows. A row's are decoded only when asked for. */
 public final class BlockAnnotations {
   private static final int NO_PART = -1;
 
-  private final SortedTable table;
-  private final long[] windowLengths;
+  private final AnnotationTable table;
   private final Timeline emptyTimeline;
 
   /** Each part: the offset of the row's previous part (i32) | length (i32) | annotations. */
@@ -25,10 +23,11 @@ public final class BlockAnnotations {
   private long[] lastCuts = new long[0];
   private final BitSet flaggedRows = new BitSet();
 
-  BlockAnnotations(SortedTable table, long[] windowLengths) {
+  private long blockId;
+
+  BlockAnnotations(AnnotationTable table) {
     this.table = table;
-    this.windowLengths = windowLengths;
-    emptyTimeline = new Timeline(windowLengths, 0, List.of());
+    emptyTimeline = table.createTimeline(0, 0, List.of());
   }
 
   /** Loads the rows in {@code [fromIndex, toIndex)}, and discards the earlier ones. */
@@ -40,13 +39,14 @@ public final class BlockAnnotations {
     Arrays.fill(lastParts, fromIndex, toIndex, NO_PART);
     flaggedRows.clear();
     parts.truncate(0);
-    table.scanRange(
+    this.blockId = blockId;
+    table.table.scanRange(
         RowIds.createRowId(blockId, fromIndex),
         RowIds.createRowId(blockId, toIndex - 1),
         this::addPart);
   }
 
-  /** Returns the first row from {@code fromIndex} that has had a fraud label, or -1. */
+  /** Returns the first row from {@code fromIndex} that may have had a fraud label, or -1. */
   public int findFlaggedRow(int fromIndex) {
     return flaggedRows.nextSetBit(fromIndex);
   }
@@ -68,7 +68,7 @@ public final class BlockAnnotations {
         annotations.add(index, Annotation.decode(reader, eventTime));
       }
     }
-    return new Timeline(windowLengths, eventTime, annotations);
+    return table.createTimeline(RowIds.createRowId(blockId, rowIndex), eventTime, annotations);
   }
 
   private boolean addPart(long rowId, byte[] array, int offset, int length) {
@@ -80,10 +80,12 @@ public final class BlockAnnotations {
     lastParts[rowIndex] = part;
     for (ByteReader reader = new ByteReader(array, offset, length); reader.getRemaining() > 0; ) {
       int end = Varints.readUnsignedInt(reader) + reader.getPosition();
-      if (reader.readUnsignedByte() == Annotation.FRAUD_LABEL) {
+      int kind = reader.readUnsignedByte();
+      if (kind == Annotation.FRAUD_LABEL || kind == Annotation.OVERFLOW) {
         flaggedRows.set(rowIndex);
       }
-      lastCuts[rowIndex] = Varints.readUnsigned(reader);
+      lastCuts[rowIndex] =
+          kind == Annotation.OVERFLOW ? Long.MAX_VALUE : Varints.readUnsigned(reader);
       reader.skip(end - reader.getPosition());
     }
     return true;

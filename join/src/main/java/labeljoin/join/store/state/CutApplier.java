@@ -2,7 +2,6 @@ package labeljoin.join.store.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.cut.CutSummary;
@@ -60,6 +59,7 @@ public final class CutApplier {
   }
 
   public void endCut() {
+    state.annotations.writeSummaries(cut);
     state.journal.flushChunk();
     state.finishCut(cut, time);
   }
@@ -127,7 +127,11 @@ public final class CutApplier {
 
   private boolean hasRecord(Row row, byte[] record) {
     return Arrays.equals(record, state.finder.readFirstRecord(row))
-        || state.attempts.containsRecord(state.annotations.loadPrediction(row), record);
+        || state.annotations.containsAttempt(
+            row,
+            state.annotations.loadPrediction(row, cut),
+            state.attempts.hashRecord(record),
+            attempt -> Arrays.equals(record, state.attempts.readRecord(attempt)));
   }
 
   private void applyLabel(LabelEvent event, byte[] requestId, long idHash) {
@@ -140,34 +144,29 @@ public final class CutApplier {
       state.held.holdEvent(idHash, event, cut);
       annotator.recordHeldEvent(idHash, event);
     } else {
-      annotator.addLabel(owner, state.annotations.loadPrediction(owner), event, cut, true);
+      annotator.addLabel(owner, state.annotations.loadPrediction(owner, cut), event, cut, true);
     }
   }
 
   private void claimLabels(Row row, byte[] requestId) {
     String id = new String(requestId, StandardCharsets.UTF_8);
-    Prediction prediction = state.annotations.loadPrediction(row);
-    for (HeldEvent held : state.held.claimEvents(row.idHash(), id, cut)) {
-      annotator.addLabel(row, prediction, held.event(), held.arrivalCut(), false);
-    }
+    Prediction prediction = state.annotations.loadPrediction(row, cut);
+    state.held.claimEvents(
+        row.idHash(),
+        id,
+        cut,
+        held -> annotator.addLabel(row, prediction, held.event(), held.arrivalCut(), false));
   }
 
   /**
    * Gives the new prediction {@code row} the events of its id's other uses that now belong to it.
    */
   private void moveLabels(Row row, byte[] requestId) {
-    List<Annotation.Label> moved = new ArrayList<>();
+    Prediction prediction = state.annotations.loadPrediction(row, cut);
     for (Row other : state.finder.findRows(row.idHash(), requestId, liveFromTime, Long.MAX_VALUE)) {
-      Prediction source = state.annotations.loadPrediction(other);
-      List<Annotation.Label> labels =
-          source.labels.values().stream()
-              .filter(label -> RowFinder.isPreferredOwner(row, other, label.event().labelTime()))
-              .toList();
-      annotator.removeLabels(other, source, labels);
-      moved.addAll(labels);
+      if (other.id() != row.id()) {
+        annotator.moveLabels(other, row, prediction);
+      }
     }
-    Prediction prediction = state.annotations.loadPrediction(row);
-    moved.forEach(
-        label -> annotator.addLabel(row, prediction, label.event(), label.arrivalCut(), false));
   }
 }

@@ -10,9 +10,9 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.file.Varints;
 
 /** A label event that found no live prediction when it arrived. */
-record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime) {
+public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime) {
   /** Returns the time until which it is listed: one retention after it became unmatched. */
-  long getExpiryTime(long retentionMillis) {
+  public long getExpiryTime(long retentionMillis) {
     return Math.max(event.labelTime() + retentionMillis, arrivalTime) + retentionMillis;
   }
 

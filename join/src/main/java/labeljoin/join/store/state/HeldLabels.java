@@ -1,13 +1,20 @@
 package labeljoin.join.store.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.join.store.Cursor;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.PagedFile;
@@ -16,11 +23,15 @@ import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.index.FilterBudget;
 import labeljoin.join.store.index.HashIndex;
 import labeljoin.join.store.table.SortedTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Held and unmatched label events, on disk by id hash. An event is unmatched, not held, once its
  * label time is before the retention. An index with filters lets a new prediction skip the table,
  * and a table of deadlines keeps the count of held events exact as time passes.
+ *
+ * <p>An id's events share one value, which is decoded whole. Those beyond {@link
+ * StoreOptions#getMaxInlineCount} go to an {@link OverflowTable}.
  */
 public final class HeldLabels {
   /** What the manifest keeps. */
@@ -33,16 +44,20 @@ public final class HeldLabels {
         new State(SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0);
   }
 
-  /** The range of times that a deadline's key can hold. */
-  private static final long TIME_LIMIT = 1L << 54;
+  /** Larger values stay decoded, so that each further event does not decode them again. */
+  private static final int MIN_CACHED_SIZE = 32;
+
+  private static final int MAX_CACHED_COUNT = 64;
+  private static final int SLOT_SHIFT = 48;
 
   private final HashRange range;
   private final long retentionMillis;
   private final SortedTable events;
   private final HashIndex index;
 
-  /** Key: label time, slot's high byte. Value: pairs of slot's low byte, change of the count. */
-  private final SortedTable deadlines;
+  private final DeadlineTable deadlines;
+  private final OverflowTable overflow;
+  private final int maxInlineCount;
 
   private final Long2ObjectOpenHashMap<Map<LabelEvent, HeldEvent>> largeSets =
       new Long2ObjectOpenHashMap<>();
@@ -50,16 +65,22 @@ public final class HeldLabels {
   private long heldCount;
   private long time;
 
-  HeldLabels(StoreDirectory directory, StoreOptions options, FilterBudget budget, State state) {
+  HeldLabels(
+      StoreDirectory directory,
+      StoreOptions options,
+      FilterBudget budget,
+      State state,
+      OverflowTable.State overflowState) {
     range = options.range();
     retentionMillis = options.config().retentionMillis();
     events = new SortedTable(directory, options, "held", 4096, this::compactEvents, state.events);
     index =
         new HashIndex(
             directory, options, "heldindex", options.getBufferBytes() / 16, budget, state.index);
-    deadlines =
-        new SortedTable(
-            directory, options, "deadlines", 4096, SortedTable.Compactor.NONE, state.deadlines);
+    overflow =
+        new OverflowTable(directory, options, "heldoverflow", this::compactEvents, overflowState);
+    deadlines = new DeadlineTable(directory, options, overflow::isUsed, state.deadlines);
+    maxInlineCount = options.getMaxInlineCount();
     heldCount = state.heldCount;
     time = directory.getTime();
   }
@@ -68,36 +89,31 @@ public final class HeldLabels {
     return events.getSizeBytes();
   }
 
-  /**
-   * Appends the events that were unmatched in {@code cut} and have not expired by {@code nowTime},
-   * for the hashes in the inclusive, unsigned interval.
-   */
-  public void readUnmatched(
-      long fromHash,
-      long toHash,
-      long cut,
-      long liveFromTime,
-      long nowTime,
-      List<LabelEvent> output) {
-    var values = new Long2ObjectRBTreeMap<ByteWriter>();
-    events.scanRange(
-        getEventsKey(fromHash),
-        getEventsKey(toHash),
-        (key, array, offset, length) -> {
-          values
-              .computeIfAbsent(key, _ -> new ByteWriter(length))
-              .writeBytes(array, offset, length);
-          return true;
-        });
-    for (ByteWriter encoded : values.values()) {
-      for (HeldEvent held : HeldEvent.decodeAll(encoded, _ -> {}).values()) {
-        if (held.arrivalCut() <= cut
-            && held.event().labelTime() < liveFromTime
-            && held.getExpiryTime(retentionMillis) >= nowTime) {
-          output.add(held.event());
-        }
-      }
-    }
+  /** Visits the inline events of the hashes in the inclusive, unsigned interval. */
+  public void visitInlineEvents(long fromHash, long toHash, Consumer<HeldEvent> visitor) {
+    events
+        .readPage(getEventsKey(fromHash), getEventsKey(toHash), Long.MAX_VALUE)
+        .values()
+        .forEach((_, encoded) -> decodeUnclaimed(encoded).forEach(visitor));
+  }
+
+  /** Starts to read the overflowed events of all ids. */
+  public Cursor<HeldEvent> readOverflowEvents() {
+    long endKey =
+        OverflowTable.createKey(
+            ((long) range.endSlot() << SLOT_SHIFT) - 1, OverflowTable.MAX_SEQUENCE);
+    long[] nextKey = {OverflowTable.createKey((long) range.startSlot() << SLOT_SHIFT, 0)};
+    return output -> {
+      nextKey[0] =
+          overflow.scanPage(
+              nextKey[0],
+              endKey,
+              (_, encoded) -> {
+                output.addAll(decodeUnclaimed(encoded));
+                return true;
+              });
+      return nextKey[0] < endKey;
+    };
   }
 
   long getHeldCount() {
@@ -105,12 +121,15 @@ public final class HeldLabels {
   }
 
   List<RunSet<?>> getRunSets() {
-    return List.of(events.getRuns(), index.getRuns(), deadlines.getRuns());
+    List<RunSet<?>> runSets =
+        new ArrayList<>(List.of(events.getRuns(), index.getRuns(), deadlines.table.getRuns()));
+    runSets.addAll(overflow.getRunSets());
+    return runSets;
   }
 
   /** Counts the held events again, since a split has taken some away. */
   void recountEvents() {
-    heldCount = sumDeadlines(time, TIME_LIMIT);
+    heldCount = sumDeadlines(time, DeadlineTable.TIME_LIMIT);
   }
 
   void advanceTime(long newTime) {
@@ -124,12 +143,9 @@ public final class HeldLabels {
     return !index.findFiltered(idHash, 0, 0).isEmpty();
   }
 
-  /** Returns the id's held and unmatched events that have not expired by {@code nowTime}. */
-  List<HeldEvent> readEvents(long idHash, String requestId, long nowTime) {
-    return loadEvents(idHash).values().stream()
-        .filter(held -> held.event().requestId().equals(requestId))
-        .filter(held -> held.getExpiryTime(retentionMillis) >= nowTime)
-        .toList();
+  /** Visits the id's held and unmatched events that have not expired by {@code nowTime}. */
+  void visitEvents(long idHash, String requestId, long nowTime, Consumer<HeldEvent> visitor) {
+    scanEvents(idHash, requestId, nowTime, (held, _) -> visitor.accept(held));
   }
 
   /**
@@ -137,59 +153,128 @@ public final class HeldLabels {
    * Queries as of that cut may still list it, so the current cut must not replace it.
    */
   boolean containsEvent(long idHash, LabelEvent event, long appliedTime) {
-    HeldEvent held =
-        mayHaveEvents(idHash) ? loadEvents(idHash).get(LabelCodec.getKey(event)) : null;
-    return held != null && held.getExpiryTime(retentionMillis) >= appliedTime;
+    if (!mayHaveEvents(idHash)) {
+      return false;
+    }
+    LabelEvent key = LabelCodec.getKey(event);
+    Predicate<Map<LabelEvent, HeldEvent>> hasEvent =
+        unclaimed -> {
+          HeldEvent held = unclaimed.get(key);
+          return held != null && held.getExpiryTime(retentionMillis) >= appliedTime;
+        };
+    return hasEvent.test(loadEvents(idHash))
+        || overflow.containsEntry(
+            idHash,
+            LabelCodec.hashEvent(idHash, event),
+            encoded -> hasEvent.test(HeldEvent.decodeAll(encoded, _ -> {})));
   }
 
   void holdEvent(long idHash, LabelEvent event, long cut) {
     HeldEvent held = new HeldEvent(event, cut, time);
-    writeEvent(idHash, held, false);
-    index.addEntry(idHash, 0, 0, Long.MAX_VALUE, held.getExpiryTime(retentionMillis));
-    Map<LabelEvent, HeldEvent> cached = largeSets.get(idHash);
-    if (cached != null) {
-      cached.put(LabelCodec.getKey(event), held);
+    long expiryTime = held.getExpiryTime(retentionMillis);
+    if (mayHaveEvents(idHash) && loadEvents(idHash).size() >= maxInlineCount) {
+      overflow.addEntry(
+          idHash, LabelCodec.hashEvent(idHash, event), encodeEvent(held, false), expiryTime);
+    } else {
+      events.appendPart(getEventsKey(idHash), encodeEvent(held, false), expiryTime);
+      Map<LabelEvent, HeldEvent> cached = largeSets.get(idHash);
+      if (cached != null) {
+        cached.put(LabelCodec.getKey(event), held);
+      }
     }
+    index.addEntry(idHash, 0, 0, Long.MAX_VALUE, expiryTime);
+    countEvent(idHash, held, 1);
   }
 
-  /** Removes and returns the id's events that no earlier cut has shown as unmatched. */
-  List<HeldEvent> claimEvents(long idHash, String requestId, long cut) {
-    List<HeldEvent> claimed =
-        readEvents(idHash, requestId, time).stream()
-            .filter(held -> isHeld(held) || held.arrivalCut() == cut)
-            .toList();
-    claimed.forEach(held -> writeEvent(idHash, held, true));
+  /** Removes and passes on the id's events that no earlier cut has shown as unmatched. */
+  void claimEvents(long idHash, String requestId, long cut, Consumer<HeldEvent> claimant) {
+    scanEvents(
+        idHash,
+        requestId,
+        time,
+        (held, overflowKey) -> {
+          if (!isHeld(held) && held.arrivalCut() != cut) {
+            return;
+          }
+          long expiryTime = held.getExpiryTime(retentionMillis);
+          if (overflowKey == null) {
+            events.appendPart(getEventsKey(idHash), encodeEvent(held, true), expiryTime);
+          } else {
+            overflow.appendToEntry(overflowKey, encodeEvent(held, true), expiryTime);
+          }
+          countEvent(idHash, held, -1);
+          claimant.accept(held);
+        });
     largeSets.remove(idHash);
-    return claimed;
   }
 
   void expireEvents(long nowTime) {
     events.getRuns().expireRuns(nowTime);
     index.getRuns().expireRuns(nowTime);
-    deadlines.getRuns().expireRuns(nowTime - retentionMillis);
+    overflow.expireEntries(nowTime);
+    deadlines.table.getRuns().expireRuns(nowTime - retentionMillis);
   }
 
   State saveState(List<PagedFile> files) {
     return new State(
-        events.saveState(files), index.saveState(files), deadlines.saveState(files), heldCount);
+        events.saveState(files),
+        index.saveState(files),
+        deadlines.table.saveState(files),
+        heldCount);
+  }
+
+  OverflowTable.State saveOverflowState(List<PagedFile> files) {
+    return overflow.saveState(files);
   }
 
   private boolean isHeld(HeldEvent held) {
     return held.event().labelTime() >= time - retentionMillis;
   }
 
-  private void writeEvent(long idHash, HeldEvent held, boolean claimed) {
+  /**
+   * Visits the id's unexpired events in the order of arrival, each with its key in the overflow
+   * table, or null. Within one cut, the inline events arrived first.
+   */
+  private void scanEvents(
+      long idHash, String requestId, long nowTime, BiConsumer<HeldEvent, @Nullable Long> visitor) {
+    Predicate<HeldEvent> isSelected =
+        held ->
+            held.event().requestId().equals(requestId)
+                && held.getExpiryTime(retentionMillis) >= nowTime;
+    Queue<HeldEvent> inline =
+        loadEvents(idHash).values().stream()
+            .filter(isSelected)
+            .sorted(Comparator.comparingLong(HeldEvent::arrivalCut))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    overflow.scanList(
+        idHash,
+        (key, encoded) -> {
+          for (HeldEvent held : decodeUnclaimed(encoded)) {
+            while (!inline.isEmpty() && inline.element().arrivalCut() <= held.arrivalCut()) {
+              visitor.accept(inline.remove(), null);
+            }
+            if (isSelected.test(held)) {
+              visitor.accept(held, key);
+            }
+          }
+          return true;
+        });
+    inline.forEach(held -> visitor.accept(held, null));
+  }
+
+  private ByteWriter encodeEvent(HeldEvent held, boolean claimed) {
     value.truncate(0);
     held.encode(value, claimed);
-    events.appendPart(getEventsKey(idHash), value, held.getExpiryTime(retentionMillis));
+    return value;
+  }
+
+  private static Collection<HeldEvent> decodeUnclaimed(ByteWriter encoded) {
+    return HeldEvent.decodeAll(encoded, _ -> {}).values();
+  }
+
+  private void countEvent(long idHash, HeldEvent held, int change) {
     if (isHeld(held)) {
-      int slot = HashRange.getSlot(idHash);
-      int change = claimed ? -1 : 1;
-      long labelTime = held.event().labelTime();
-      value.truncate(0);
-      value.writeByte(slot);
-      value.writeByte(change);
-      deadlines.appendPart(labelTime << Byte.SIZE | slot >> Byte.SIZE, value, labelTime);
+      deadlines.addChange(idHash, held.event().labelTime(), change);
       heldCount += change;
     }
   }
@@ -199,8 +284,8 @@ public final class HeldLabels {
     if (loaded == null) {
       events.readValue(getEventsKey(idHash), value);
       loaded = HeldEvent.decodeAll(value, _ -> {});
-      if (loaded.size() >= AnnotationTable.MIN_CACHED_SIZE) {
-        if (largeSets.size() == AnnotationTable.MAX_CACHED_COUNT) {
+      if (loaded.size() >= MIN_CACHED_SIZE) {
+        if (largeSets.size() == MAX_CACHED_COUNT) {
           largeSets.clear();
         }
         largeSets.put(idHash, loaded);
@@ -211,18 +296,8 @@ public final class HeldLabels {
 
   /** Counts the events that are held at {@code fromTime} and unmatched at {@code toTime}. */
   private long sumDeadlines(long fromTime, long toTime) {
-    long[] sum = {0};
-    deadlines.scanRange(
-        (Math.max(fromTime, -TIME_LIMIT) - retentionMillis) << Byte.SIZE,
-        ((toTime - retentionMillis) << Byte.SIZE) - 1,
-        (key, array, offset, length) -> {
-          for (int pair = offset; pair < offset + length; pair += 2) {
-            int slot = (int) (key & 0xFF) << Byte.SIZE | (array[pair] & 0xFF);
-            sum[0] += range.containsSlot(slot) ? array[pair + 1] : 0;
-          }
-          return true;
-        });
-    return sum[0];
+    return deadlines.countEvents(
+        Math.max(fromTime, -DeadlineTable.TIME_LIMIT) - retentionMillis, toTime - retentionMillis);
   }
 
   /** Drops other partitions' events, and each claim together with its hold. */

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -22,6 +24,9 @@ public final class HistoryReader {
 
   private static final int EXAMPLE_OVERHEAD_BYTES = 128;
   private static final int RECORD_OVERHEAD_BYTES = 8;
+
+  /** A lower bound: the event time, the model version, the score and two ids. */
+  private static final int MIN_RECORD_BYTES = 20;
 
   private record LoggedRecord(long cut, long eventTime, Supplier<byte[]> reader) {}
 
@@ -56,30 +61,36 @@ public final class HistoryReader {
     List<byte[]> records = new ArrayList<>();
     List<Example> examples = new ArrayList<>();
     Map<LabelEvent, LabelEvent> labels = new LinkedHashMap<>();
+    int labelBytes = LABEL_BYTES + requestId.getBytes(StandardCharsets.UTF_8).length;
+    ObjLongConsumer<LabelEvent> addLabel =
+        (event, arrivalCut) -> {
+          if (arrivalCut <= cut && labels.putIfAbsent(LabelCodec.getKey(event), event) == null) {
+            size.addBytes(labelBytes);
+          }
+        };
     for (Row row : findLiveRows(requestId, Long.MIN_VALUE, Long.MAX_VALUE)) {
-      List<Annotation> annotations = state.annotations.readAnnotations(row);
-      for (Annotation.Label label : state.annotations.loadPrediction(row).labels.values()) {
-        if (label.arrivalCut() <= cut) {
-          LabelEvent event = LabelCodec.replaceId(label.event(), requestId);
-          labels.putIfAbsent(LabelCodec.getKey(event), event);
-        }
-      }
-      for (LoggedRecord logged : listRecords(row, annotations, cut)) {
-        records.add(logged.reader.get());
-        size.addBytes(records.getLast().length + RECORD_OVERHEAD_BYTES);
-      }
-      for (Example example : createExamples(row, annotations, cut)) {
+      state.annotations.visitLabels(
+          row,
+          label ->
+              addLabel.accept(LabelCodec.replaceId(label.event(), requestId), label.arrivalCut()));
+      visitRecords(
+          row,
+          cut,
+          logged -> {
+            records.add(logged.reader.get());
+            size.addBytes(records.getLast().length + RECORD_OVERHEAD_BYTES);
+            return true;
+          });
+      for (Example example : createExamples(row, cut)) {
         examples.add(example);
         size.addBytes(example.record().length + EXAMPLE_OVERHEAD_BYTES);
       }
     }
-    for (HeldEvent held : state.held.readEvents(idHash, requestId, state.getAppliedTime())) {
-      if (held.arrivalCut() <= cut) {
-        labels.putIfAbsent(LabelCodec.getKey(held.event()), held.event());
-      }
-    }
-    size.addBytes(
-        (long) labels.size() * (LABEL_BYTES + requestId.getBytes(StandardCharsets.UTF_8).length));
+    state.held.visitEvents(
+        idHash,
+        requestId,
+        state.getAppliedTime(),
+        held -> addLabel.accept(held.event(), held.arrivalCut()));
     return new History(records, List.copyOf(labels.values()), examples);
   }
 
@@ -87,12 +98,21 @@ public final class HistoryReader {
   public List<byte[]> findRecords(RecordKey key, int maxBytes) {
     long window = state.options.config().dedupeWindowMillis();
     long cut = state.getAppliedCut();
-    List<LoggedRecord> matches =
-        findLiveRows(key.requestId(), key.eventTime() - window, key.eventTime() + window).stream()
-            .flatMap(row -> listRecords(row, state.annotations.readAnnotations(row), cut).stream())
-            .filter(logged -> logged.eventTime == key.eventTime())
-            .sorted(Comparator.comparingLong(LoggedRecord::cut))
-            .toList();
+    List<LoggedRecord> matches = new ArrayList<>();
+    for (Row row :
+        findLiveRows(key.requestId(), key.eventTime() - window, key.eventTime() + window)) {
+      int maxCount = matches.size() + 1 + maxBytes / MIN_RECORD_BYTES;
+      visitRecords(
+          row,
+          cut,
+          logged -> {
+            if (logged.eventTime == key.eventTime()) {
+              matches.add(logged);
+            }
+            return matches.size() < maxCount;
+          });
+    }
+    matches.sort(Comparator.comparingLong(LoggedRecord::cut));
     List<byte[]> records = new ArrayList<>();
     for (int byteCount = 0; byteCount < maxBytes && records.size() < matches.size(); ) {
       records.add(matches.get(records.size()).reader.get());
@@ -110,28 +130,31 @@ public final class HistoryReader {
     return state.finder.findRows(idHash, id, Math.max(fromTime, state.getLiveFromTime()), toTime);
   }
 
-  private List<LoggedRecord> listRecords(Row row, List<Annotation> annotations, long cut) {
-    List<LoggedRecord> records = new ArrayList<>();
-    if (row.arrivalCut() <= cut) {
-      records.add(
-          new LoggedRecord(
-              row.arrivalCut(), row.eventTime(), () -> state.finder.readFirstRecord(row)));
+  /**
+   * Visits the row's records as of {@code cut} in log order, until {@code visitor} returns false.
+   */
+  private void visitRecords(Row row, long cut, Predicate<LoggedRecord> visitor) {
+    var first =
+        new LoggedRecord(
+            row.arrivalCut(), row.eventTime(), () -> state.finder.readFirstRecord(row));
+    if (first.cut <= cut && visitor.test(first)) {
+      state.annotations.visitAttempts(
+          row,
+          attempt ->
+              attempt.cut() <= cut
+                  && visitor.test(
+                      new LoggedRecord(
+                          attempt.cut(),
+                          attempt.eventTime(),
+                          () -> state.attempts.readRecord(attempt))));
     }
-    for (Annotation annotation : annotations) {
-      if (annotation instanceof Annotation.Attempt attempt && attempt.cut() <= cut) {
-        records.add(
-            new LoggedRecord(
-                attempt.cut(), attempt.eventTime(), () -> state.attempts.readRecord(attempt)));
-      }
-    }
-    return records;
   }
 
-  private List<Example> createExamples(Row row, List<Annotation> annotations, long cut) {
+  private List<Example> createExamples(Row row, long cut) {
     if (row.arrivalCut() > cut) {
       return List.of();
     }
-    Timeline timeline = new Timeline(state.windowLengths, row.eventTime(), annotations);
+    Timeline timeline = state.annotations.readTimeline(row);
     byte[] record =
         Objects.requireNonNullElseGet(
             state.readAttemptRecord(timeline.getSnapshot(cut)),

@@ -1,5 +1,7 @@
 package labeljoin.join.store.state;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.LabelEvent;
@@ -13,6 +15,8 @@ final class LabelCodec {
 
   private static final LabelValue[] VALUES = LabelValue.values();
   private static final int VALUE_BITS = 2;
+
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private LabelCodec() {}
 
@@ -42,6 +46,13 @@ final class LabelCodec {
         event.value(),
         event.sourceIndex(),
         event.partition());
+  }
+
+  /** Returns a hash that all deliveries of {@code event} to one owner have in common. */
+  static long hashEvent(long ownerHash, LabelEvent event) {
+    long sourceAndValue = (long) event.sourceIndex() << VALUE_BITS | event.value().ordinal();
+    return HASHER.hashLongLongLongToLong(
+        ownerHash, event.labelTime(), sourceAndValue << Integer.SIZE | event.revision());
   }
 
   /** Returns what all deliveries of {@code event} have in common. */

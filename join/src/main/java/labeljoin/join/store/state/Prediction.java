@@ -1,7 +1,6 @@
 package labeljoin.join.store.state;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +14,19 @@ import org.jspecify.annotations.Nullable;
 final class Prediction {
   final long eventTime;
 
-  /** By {@link LabelCodec#getKey}, in the order of matching. */
+  /** By {@link LabelCodec#getKey}, in the order of matching. Empty once it has overflowed. */
   final Map<LabelEvent, Annotation.Label> labels = LinkedHashMap.newLinkedHashMap(2);
 
-  /** The records after the first. */
-  final Map<Integer, List<Annotation.Attempt>> attemptsByHash = new HashMap<>();
+  /** The records after the first. Empty once it has overflowed. */
+  final List<Annotation.Attempt> attempts = new ArrayList<>();
 
   private @Nullable LabelResolver resolver = new LabelResolver();
+
+  /** The number of its annotations in the {@link AnnotationTable}'s own value. */
+  int annotationCount;
+
+  /** Whether it has an {@link Annotation.Overflow}. */
+  boolean overflowed;
 
   /** Whether it has ever had a fraud label event. */
   boolean flagged;
@@ -34,9 +39,12 @@ final class Prediction {
   }
 
   void applyAnnotation(Annotation annotation) {
+    annotationCount += overflowed ? 0 : 1;
     switch (annotation) {
       case Annotation.Label label -> {
-        labels.put(LabelCodec.getKey(label.event()), label);
+        if (!overflowed) {
+          labels.put(LabelCodec.getKey(label.event()), label);
+        }
         if (resolver != null) {
           resolver.addEvent(label.event());
         }
@@ -47,10 +55,25 @@ final class Prediction {
         resolver = null;
       }
       case Annotation.Attempt attempt -> {
-        attemptsByHash.computeIfAbsent(attempt.recordHash(), _ -> new ArrayList<>(1)).add(attempt);
+        if (!overflowed) {
+          attempts.add(attempt);
+        }
         highestAttempt = attempt.highest() ? attempt : highestAttempt;
       }
+      case Annotation.Overflow _ -> {
+        resolver = getResolver();
+        overflowed = true;
+        labels.clear();
+        attempts.clear();
+      }
     }
+  }
+
+  void restoreSummary(SummaryTable.Summary summary) {
+    resolver = new LabelResolver();
+    summary.events().forEach(resolver::addEvent);
+    highestAttempt = summary.highestAttempt();
+    flagged = summary.flagged();
   }
 
   /** Returns the resolver of the current labels. It is rebuilt once after any number of moves. */
@@ -63,11 +86,19 @@ final class Prediction {
     return resolver;
   }
 
+  void setResolver(LabelResolver resolver) {
+    this.resolver = resolver;
+  }
+
   Outcome[] resolveOutcomes(long[] windowLengths) {
     Outcome[] outcomes = new Outcome[windowLengths.length];
     for (int window = 0; window < outcomes.length; window++) {
       outcomes[window] = getResolver().getOutcome(eventTime + windowLengths[window]);
     }
     return outcomes;
+  }
+
+  Timeline.Snapshot createSnapshot(long cut, long[] windowLengths) {
+    return new Timeline.Snapshot(cut, resolveOutcomes(windowLengths), highestAttempt, flagged);
   }
 }

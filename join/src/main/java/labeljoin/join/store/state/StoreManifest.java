@@ -2,11 +2,18 @@ package labeljoin.join.store.state;
 
 import labeljoin.core.format.Envelope;
 import labeljoin.join.store.HashRange;
+import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.block.BlockStore;
 import labeljoin.join.store.index.HashIndex;
 import labeljoin.join.store.table.SortedTable;
+import org.jspecify.annotations.Nullable;
 
-/** The root of a checkpoint. Its size follows the number of files, not of predictions. */
+/**
+ * The root of a checkpoint. Its size follows the number of files, not of predictions.
+ *
+ * @param overflow null, and the format version 2, until an id overflows. Until then a node that
+ *     knows only that version can open the checkpoint during an upgrade
+ */
 record StoreManifest(
     HashRange range,
     CutTable.State cuts,
@@ -17,8 +24,32 @@ record StoreManifest(
     AttemptRecords.State attempts,
     long droppedAnnotationTime,
     HeldLabels.State held,
-    SortedTable.State journal) {
-  static final Envelope ENVELOPE = new Envelope("LJJM", 2);
+    SortedTable.State journal,
+    @Nullable Overflow overflow) {
+  /** The tables of the ids that have more than {@link StoreOptions#getMaxInlineCount} entries. */
+  record Overflow(AnnotationTable.OverflowState predictions, OverflowTable.State heldEvents) {
+    static final Overflow EMPTY =
+        new Overflow(AnnotationTable.OverflowState.EMPTY, OverflowTable.State.EMPTY);
+
+    boolean isUsed() {
+      return predictions.annotations().nextSequence() > 0
+          || heldEvents.nextSequence() > 0
+          || !predictions.summaries().runs().isEmpty()
+          || predictions.summaries().buffer().length > 0;
+    }
+  }
+
+  private static final Envelope ENVELOPE = new Envelope("LJJM", 3);
+  private static final Envelope ENVELOPE_WITHOUT_OVERFLOW = new Envelope("LJJM", 2);
+
+  static StoreManifest decode(byte[] bytes) {
+    return (ENVELOPE_WITHOUT_OVERFLOW.matchesVersion(bytes) ? ENVELOPE_WITHOUT_OVERFLOW : ENVELOPE)
+        .decode(bytes, StoreManifest.class);
+  }
+
+  byte[] encode() {
+    return (overflow == null ? ENVELOPE_WITHOUT_OVERFLOW : ENVELOPE).encode(this);
+  }
 
   static StoreManifest createEmpty(HashRange range, long cut) {
     return new StoreManifest(
@@ -31,6 +62,7 @@ record StoreManifest(
         AttemptRecords.State.EMPTY,
         Long.MIN_VALUE,
         HeldLabels.State.EMPTY,
-        SortedTable.State.EMPTY);
+        SortedTable.State.EMPTY,
+        null);
   }
 }

@@ -2,6 +2,7 @@ package labeljoin.join.store.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.join.store.Checkpoint;
@@ -67,21 +68,26 @@ public final class StoreState {
     movableLabels =
         new HashIndex(
             directory, options, "movable", bufferBytes / 16, budget, manifest.movableLabels());
-    annotations = new AnnotationTable(directory, options, manifest.annotations());
+    StoreManifest.Overflow overflow =
+        Objects.requireNonNullElse(manifest.overflow(), StoreManifest.Overflow.EMPTY);
+    annotations =
+        new AnnotationTable(
+            directory, options, windowLengths, manifest.annotations(), overflow.predictions());
     attempts = new AttemptRecords(directory, options, manifest.attempts());
     droppedAnnotationTime = manifest.droppedAnnotationTime();
-    held = new HeldLabels(directory, options, budget, manifest.held());
+    held = new HeldLabels(directory, options, budget, manifest.held(), overflow.heldEvents());
     if (!manifest.range().equals(options.range())) {
       held.recountEvents();
     }
     appliedHeldCount = held.getHeldCount();
     journal = new Journal(directory, options, manifest.journal());
-    blockAnnotations = new BlockAnnotations(annotations.table, windowLengths);
+    blockAnnotations = new BlockAnnotations(annotations);
     finder = new RowFinder(ids, blocks, config.dedupeWindowMillis());
     runSets.addAll(List.of(ids.getRuns(), movableLabels.getRuns(), annotations.table.getRuns()));
     runSets.addAll(List.of(blocks.getRuns(), journal.table.getRuns(), cuts.getRuns()));
     runSets.addAll(held.getRunSets());
     runSets.add(attempts.table.getRuns());
+    runSets.addAll(annotations.getOverflowRunSets());
   }
 
   public static StoreState createEmpty(StoreOptions options, long cut) {
@@ -91,8 +97,7 @@ public final class StoreState {
 
   public static StoreState open(StoreOptions options, String manifestName) {
     StoreDirectory directory = createDirectory(options);
-    StoreManifest manifest =
-        directory.readManifest(manifestName, StoreManifest.ENVELOPE, StoreManifest.class);
+    StoreManifest manifest = directory.readManifest(manifestName, StoreManifest::decode);
     if (!manifest.range().containsRange(options.range())) {
       throw new IllegalArgumentException(
           manifestName + " covers " + manifest.range() + ", not " + options.range());
@@ -140,6 +145,9 @@ public final class StoreState {
 
   public Checkpoint writeCheckpoint() {
     List<PagedFile> files = new ArrayList<>();
+    var overflow =
+        new StoreManifest.Overflow(
+            annotations.saveOverflowState(files), held.saveOverflowState(files));
     StoreManifest manifest =
         new StoreManifest(
             options.range(),
@@ -151,13 +159,14 @@ public final class StoreState {
             attempts.saveState(files),
             droppedAnnotationTime,
             held.saveState(files),
-            journal.table.saveState(files));
+            journal.table.saveState(files),
+            overflow.isUsed() ? overflow : null);
     List<StoreFile> identities = new ArrayList<>();
     for (PagedFile file : files) {
       file.sync();
       identities.add(file.getIdentity());
     }
-    StoreFile manifestFile = directory.writeManifest(StoreManifest.ENVELOPE.encode(manifest));
+    StoreFile manifestFile = directory.writeManifest(manifest.encode());
     identities.add(manifestFile);
     return new Checkpoint(
         appliedCut, options.range(), manifestFile.name(), List.copyOf(identities));
@@ -208,8 +217,7 @@ public final class StoreState {
     }
     long liveFromTime = getLiveFromTime(time);
     blocks.expireFiles(liveFromTime - options.config().dedupeWindowMillis(), retainedCut);
-    droppedAnnotationTime =
-        Math.max(droppedAnnotationTime, annotations.table.getRuns().expireRuns(liveFromTime));
+    droppedAnnotationTime = Math.max(droppedAnnotationTime, annotations.expireRows(liveFromTime));
     droppedAnnotationTime =
         Math.max(droppedAnnotationTime, attempts.table.getRuns().expireRuns(liveFromTime));
     long lastExpiredCut = cuts.findFirstCutAt(liveFromTime) - 1;

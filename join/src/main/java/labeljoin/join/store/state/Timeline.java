@@ -27,22 +27,49 @@ public final class Timeline {
     }
   }
 
+  /** How many cuts have changed one window's example, emitted or not, and the last of them. */
+  record Changes(int count, long lastCut) {}
+
+  /** Finds an overflowed prediction's newest summary that is not after a cut. */
+  interface Summaries {
+    SummaryTable.@Nullable Summary findSummary(long cut);
+  }
+
+  static final Summaries NO_SUMMARIES = _ -> null;
+
+  private static final Changes NO_CHANGES = new Changes(0, 0);
+
+  private final long[] windowLengths;
+  private final long eventTime;
   private final List<Snapshot> snapshots = new ArrayList<>();
 
-  Timeline(long[] windowLengths, long eventTime, List<Annotation> annotations) {
+  /** They take precedence over the snapshots. */
+  private final Summaries summaries;
+
+  Timeline(
+      long[] windowLengths, long eventTime, List<Annotation> annotations, Summaries summaries) {
+    this.windowLengths = windowLengths;
+    this.eventTime = eventTime;
+    this.summaries = summaries;
     Prediction prediction = new Prediction(eventTime);
     long cut = Long.MIN_VALUE;
     for (Annotation annotation : annotations) {
       if (annotation.cut() != cut) {
-        addSnapshot(cut, prediction, windowLengths);
+        snapshots.add(prediction.createSnapshot(cut, windowLengths));
         cut = annotation.cut();
       }
       prediction.applyAnnotation(annotation);
     }
-    addSnapshot(cut, prediction, windowLengths);
+    snapshots.add(prediction.createSnapshot(cut, windowLengths));
   }
 
   public Snapshot getSnapshot(long cut) {
+    SummaryTable.Summary summary = summaries.findSummary(cut);
+    if (summary != null) {
+      Prediction prediction = new Prediction(eventTime);
+      prediction.restoreSummary(summary);
+      return prediction.createSnapshot(summary.cut(), windowLengths);
+    }
     int index = snapshots.size() - 1;
     while (snapshots.get(index).cut > cut) {
       index--;
@@ -53,23 +80,40 @@ public final class Timeline {
   /** Returns, as of {@code cut}, the example that was first emitted in {@code emissionCut}. */
   public Example createExample(
       byte[] record, long eventTime, int windowIndex, long emissionCut, long cut) {
-    int revision = 1;
-    long revisionCut = emissionCut;
-    for (int index = 1; index < snapshots.size(); index++) {
-      Snapshot snapshot = snapshots.get(index);
-      if (snapshot.cut > emissionCut
-          && snapshot.cut <= cut
-          && !snapshot.hasSameExample(snapshots.get(index - 1), windowIndex)) {
-        revision++;
-        revisionCut = snapshot.cut;
-      }
-    }
+    Changes changes = countChanges(windowIndex, cut);
+    int revision = 1 + changes.count - countChanges(windowIndex, emissionCut).count;
+    long revisionCut = revision == 1 ? emissionCut : changes.lastCut;
     Outcome outcome = getSnapshot(cut).outcomes[windowIndex];
     return new Example(record, eventTime, windowIndex, outcome, revision, revisionCut);
   }
 
-  private void addSnapshot(long cut, Prediction prediction, long[] windowLengths) {
-    Outcome[] outcomes = prediction.resolveOutcomes(windowLengths);
-    snapshots.add(new Snapshot(cut, outcomes, prediction.highestAttempt, prediction.flagged));
+  /** Returns, by window index, the changes if {@code next} is the state at the end of its cut. */
+  List<Changes> computeChanges(Snapshot next) {
+    Snapshot previous = getSnapshot(next.cut - 1);
+    List<Changes> changes = new ArrayList<>();
+    for (int window = 0; window < windowLengths.length; window++) {
+      Changes earlier = countChanges(window, next.cut - 1);
+      changes.add(
+          previous.hasSameExample(next, window)
+              ? earlier
+              : new Changes(earlier.count + 1, next.cut));
+    }
+    return changes;
+  }
+
+  private Changes countChanges(int windowIndex, long cut) {
+    SummaryTable.Summary summary = summaries.findSummary(cut);
+    if (summary != null) {
+      return summary.changes().get(windowIndex);
+    }
+    int count = 0;
+    long lastCut = 0;
+    for (int index = 1; index < snapshots.size() && snapshots.get(index).cut <= cut; index++) {
+      if (!snapshots.get(index).hasSameExample(snapshots.get(index - 1), windowIndex)) {
+        count++;
+        lastCut = snapshots.get(index).cut;
+      }
+    }
+    return count == 0 ? NO_CHANGES : new Changes(count, lastCut);
   }
 }

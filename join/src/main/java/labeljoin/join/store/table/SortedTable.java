@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.join.store.StoreOptions;
@@ -33,6 +35,36 @@ public final class SortedTable {
   /** What the manifest keeps of a table; a small write buffer is inline, to save a file. */
   public record State(List<TableRun.Descriptor> runs, byte[] buffer, long bufferHorizon) {
     public static final State EMPTY = new State(List.of(), new byte[0], Long.MIN_VALUE);
+  }
+
+  /** The whole values of all keys from some key to {@code lastKey}, inclusive. */
+  public record Page(NavigableMap<Long, ByteWriter> values, long lastKey) {}
+
+  /** Keeps the lowest keys that fit, and at least one. */
+  private static final class PageBuilder implements Visitor {
+    private final NavigableMap<Long, ByteWriter> values = new TreeMap<>();
+    private final long maxBytes;
+    private long byteCount;
+    private long lastKey;
+
+    PageBuilder(long lastKey, long maxBytes) {
+      this.lastKey = lastKey;
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public boolean visitPart(long key, byte[] array, int offset, int length) {
+      if (key > lastKey) {
+        return false;
+      }
+      values.computeIfAbsent(key, _ -> new ByteWriter(length)).writeBytes(array, offset, length);
+      byteCount += length;
+      while (byteCount > maxBytes && values.size() > 1) {
+        byteCount -= values.pollLastEntry().getValue().getSize();
+        lastKey = values.lastKey();
+      }
+      return true;
+    }
   }
 
   private static final int HEAP_BYTES_PER_KEY = 80;
@@ -97,18 +129,21 @@ public final class SortedTable {
       return;
     }
     for (TableRun run : runs.getRuns()) {
-      if (run.getDescriptor().maxKey() < fromKey || run.getDescriptor().minKey() > toKey) {
-        continue;
-      }
-      TableRunReader reader = new TableRunReader(run, readBuffer, fromKey, toKey);
-      while (reader.readNext()) {
-        if (!visitor.visitPart(
-            reader.key, reader.getArray(), reader.valueOffset, reader.valueLength)) {
-          return;
-        }
+      if (!scanRun(run, fromKey, toKey, visitor)) {
+        return;
       }
     }
     scanBuffer(fromKey, toKey, visitor);
+  }
+
+  /** Returns about {@code maxBytes} of the first values from {@code fromKey} to {@code toKey}. */
+  public Page readPage(long fromKey, long toKey, long maxBytes) {
+    PageBuilder page = new PageBuilder(toKey, maxBytes);
+    for (TableRun run : runs.getRuns()) {
+      scanRun(run, fromKey, page.lastKey, page);
+    }
+    scanBuffer(fromKey, page.lastKey, page);
+    return new Page(page.values, page.lastKey);
   }
 
   /** Replaces the content of {@code value} with the key's whole value. */
@@ -144,6 +179,21 @@ public final class SortedTable {
         runs.getRuns().stream().map(TableRun::getDescriptor).toList(),
         inline.toByteArray(),
         bufferHorizon);
+  }
+
+  /** Returns false if {@code visitor} has ended the scan. */
+  private boolean scanRun(TableRun run, long fromKey, long toKey, Visitor visitor) {
+    if (run.getDescriptor().maxKey() < fromKey || run.getDescriptor().minKey() > toKey) {
+      return true;
+    }
+    TableRunReader reader = new TableRunReader(run, readBuffer, fromKey, toKey);
+    while (reader.readNext()) {
+      if (!visitor.visitPart(
+          reader.key, reader.getArray(), reader.valueOffset, reader.valueLength)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void scanBuffer(long fromKey, long toKey, Visitor visitor) {
