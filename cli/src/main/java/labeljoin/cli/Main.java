@@ -2,9 +2,31 @@ package labeljoin.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
-import java.util.ServiceLoader;
+import java.util.Objects;
+import labeljoin.cli.cluster.ClusterCommand;
+import labeljoin.cli.cluster.InitCommand;
+import labeljoin.cli.cluster.NodeCommand;
+import labeljoin.cli.connector.ExamplesCommand;
+import labeljoin.cli.connector.LabelsCommand;
+import labeljoin.cli.evaluate.EvaluateCommand;
+import labeljoin.cli.load.BenchCommand;
+import labeljoin.cli.load.ChaosCommand;
+import labeljoin.cli.load.DemoCommand;
+import labeljoin.cli.load.ReplayCommand;
+import labeljoin.cli.operator.DeclareDataLostCommand;
+import labeljoin.cli.operator.FeaturesCommand;
+import labeljoin.cli.operator.ModelsCommand;
+import labeljoin.cli.operator.NodesCommand;
+import labeljoin.cli.operator.StatusCommand;
+import labeljoin.client.LabeljoinException;
+import labeljoin.connectors.ConnectorException;
+import labeljoin.connectors.table.TableException;
 import labeljoin.core.ServiceException;
+import labeljoin.workload.client.ClusterException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -15,7 +37,24 @@ import picocli.CommandLine.Command;
     version = "labeljoin 0.1.0",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    showDefaultValues = true)
+    showDefaultValues = true,
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      NodesCommand.class,
+      FeaturesCommand.class,
+      ModelsCommand.class,
+      DeclareDataLostCommand.class,
+      LabelsCommand.class,
+      ExamplesCommand.class,
+      ReplayCommand.class,
+      BenchCommand.class,
+      ChaosCommand.class,
+      EvaluateCommand.class
+    })
 public final class Main {
   private Main() {}
 
@@ -24,25 +63,38 @@ public final class Main {
   }
 
   static CommandLine createCommandLine() {
-    CommandLine commandLine = new CommandLine(new Main());
-    ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
-    return commandLine
+    return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(Main::reportFailure);
   }
 
   private static int reportFailure(
       Exception exception, CommandLine command, CommandLine.ParseResult result) throws Exception {
-    Throwable failure = ServiceException.unwrap(exception);
-    if (failure instanceof UsageException || failure instanceof ServiceException) {
-      command.getErr().println("labeljoin: " + failure.getMessage());
-    } else if (failure instanceof NoSuchFileException missing) {
-      command.getErr().println("labeljoin: " + missing.getFile() + " does not exist");
-    } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
-      command.getErr().println("labeljoin: " + failure);
-    } else {
+    String message = describeFailure(ServiceException.unwrap(exception));
+    if (message == null) {
       throw exception;
     }
+    command.getErr().println("labeljoin: " + message);
     return 1;
+  }
+
+  /** Returns null for an unexpected failure, which is printed with its stack trace. */
+  private static @Nullable String describeFailure(Throwable failure) {
+    return switch (failure) {
+      case UsageException _,
+          ServiceException _,
+          ClusterException _,
+          ConnectorException _,
+          TableException _,
+          LabeljoinException _ ->
+          failure.getMessage();
+      case UncheckedIOException unchecked ->
+          describeFailure(Objects.requireNonNull(unchecked.getCause()));
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+      case FileAlreadyExistsException existing -> existing.getFile() + " already exists";
+      case IOException _ -> failure.toString();
+      default -> null;
+    };
   }
 }

@@ -1,27 +1,18 @@
 package labeljoin.cli.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import labeljoin.cli.Subcommand;
 import labeljoin.cli.UsageException;
 import labeljoin.core.config.ConfigParser;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Starts and stops a cluster on this machine. */
 @Command(name = "cluster", description = "Starts or stops a cluster of processes on this machine.")
-public final class ClusterCommand implements Subcommand {
+public final class ClusterCommand {
   private static final int DEFAULT_NODE_COUNT = 3;
-
-  @Override
-  public Integer call() {
-    CommandLine.usage(this, System.err);
-    return CommandLine.ExitCode.USAGE;
-  }
 
   @Command(
       name = "start",
@@ -61,7 +52,7 @@ public final class ClusterCommand implements Subcommand {
     if (LocalCluster.exists(directory)) {
       cluster = LocalCluster.open(directory);
       if (configFile != null
-          && !ConfigParser.parse(Files.readString(configFile))
+          && !ConfigParser.parse(YamlFiles.read(configFile))
               .equals(ConfigParser.parse(cluster.readIdentity().configYaml()))) {
         throw new UsageException(
             configFile
@@ -81,7 +72,7 @@ public final class ClusterCommand implements Subcommand {
           LocalCluster.create(
               directory,
               new LocalCluster.Settings(
-                  Files.readString(configFile),
+                  YamlFiles.read(configFile),
                   nodeCount == null ? DEFAULT_NODE_COUNT : nodeCount,
                   basePort,
                   useTls,

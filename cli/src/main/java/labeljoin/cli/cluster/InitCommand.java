@@ -1,15 +1,13 @@
 package labeljoin.cli.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import labeljoin.cli.Subcommand;
+import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
 import labeljoin.core.config.NodeSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Creates a cluster's identities, certificates and tokens. */
@@ -19,7 +17,7 @@ import picocli.CommandLine.Option;
       "Creates a cluster for separate machines: one identity directory per node, a certificate authority and tokens.",
       "Copy OUTPUT/identities/NODE to each machine, once, and run `labeljoin node` there."
     })
-public final class InitCommand implements Subcommand {
+public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -30,17 +28,15 @@ public final class InitCommand implements Subcommand {
       names = "--topology",
       required = true,
       paramLabel = "FILE",
-      showDefaultValue = Visibility.NEVER,
       description = "The nodes (YAML): nodes: [{id, zone, host, roles, base_port}, ...].")
-  private Path topologyFile = Path.of("");
+  private Path topologyFile;
 
   @Option(
       names = "--output",
       required = true,
       paramLabel = "DIRECTORY",
-      showDefaultValue = Visibility.NEVER,
       description = "Where to write the cluster's files.")
-  private Path outputDirectory = Path.of("");
+  private Path outputDirectory;
 
   @Option(names = "--add", description = "Add the topology's nodes to the cluster in OUTPUT.")
   private boolean add;
@@ -53,14 +49,14 @@ public final class InitCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    List<NodeSpec> nodes = Topology.parse(Files.readString(topologyFile));
+    List<NodeSpec> nodes = Topology.parse(YamlFiles.read(topologyFile));
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
     if (add) {
       directory.addNodes(nodes);
     } else if (configFile == null) {
       throw new UsageException("--config is required to create a cluster");
     } else {
-      directory.create(Files.readString(configFile), nodes, !insecure);
+      directory.create(YamlFiles.read(configFile), nodes, !insecure);
     }
     System.out.println(
         "Wrote the identities of " + nodes.size() + " nodes to " + directory.getIdentitiesPath());

@@ -2,12 +2,11 @@ package labeljoin.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import labeljoin.cli.Subcommand;
+import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
 import labeljoin.server.NodeProcess;
 import labeljoin.server.identity.IdentityDirectory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Runs one node until it is stopped. */
@@ -15,23 +14,21 @@ import picocli.CommandLine.Option;
     name = "node",
     description =
         "Runs one node in the foreground. SIGTERM stops it once its open requests are answered.")
-public final class NodeCommand implements Subcommand {
+public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--identity",
       required = true,
       paramLabel = "DIRECTORY",
-      showDefaultValue = Visibility.NEVER,
       description = "This node's directory from `labeljoin init`. Keep it outside --data-dir.")
-  private Path identityDirectory = Path.of("");
+  private Path identityDirectory;
 
   @Option(
       names = "--data-dir",
       required = true,
       paramLabel = "DIRECTORY",
-      showDefaultValue = Visibility.NEVER,
       description =
           "This node's data. If it is empty or outdated, the node refills it from its peers.")
-  private Path dataDirectory = Path.of("");
+  private Path dataDirectory;
 
   @Option(
       names = "--insecure",

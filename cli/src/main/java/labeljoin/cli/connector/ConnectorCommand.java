@@ -1,30 +1,22 @@
 package labeljoin.cli.connector;
 
 import java.io.IOException;
-import labeljoin.cli.Subcommand;
-import labeljoin.cli.UsageException;
-import labeljoin.cli.load.ConnectionOptions;
+import java.util.concurrent.Callable;
+import labeljoin.cli.ConnectionOptions;
 import labeljoin.client.LabeljoinClient;
-import labeljoin.client.LabeljoinException;
-import labeljoin.connectors.ConnectorException;
-import labeljoin.connectors.table.TableException;
 import labeljoin.workload.client.Endpoints;
 import picocli.CommandLine.Mixin;
 
 /** A command that reaches a cluster through the Java client. */
-abstract class ConnectorCommand implements Subcommand {
+abstract class ConnectorCommand implements Callable<Integer> {
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
   abstract void runCommand() throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    try {
-      runCommand();
-      return 0;
-    } catch (ConnectorException | TableException | LabeljoinException e) {
-      throw new UsageException(String.valueOf(e.getMessage()), e);
-    }
+    runCommand();
+    return 0;
   }
 
   /** A node's gRPC port follows its HTTP port. */

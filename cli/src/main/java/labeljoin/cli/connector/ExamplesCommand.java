@@ -1,6 +1,5 @@
 package labeljoin.cli.connector;
 
-import labeljoin.cli.operator.CommandGroup;
 import picocli.CommandLine.Command;
 
 /** The commands that read examples. */
@@ -8,4 +7,4 @@ import picocli.CommandLine.Command;
     name = "examples",
     description = "Exports training examples.",
     subcommands = ExportExamplesCommand.class)
-public final class ExamplesCommand extends CommandGroup {}
+public final class ExamplesCommand {}

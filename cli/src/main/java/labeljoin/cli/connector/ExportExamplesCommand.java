@@ -8,7 +8,6 @@ import labeljoin.connectors.parquet.ParquetExport;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Exports examples as Parquet. */
@@ -21,17 +20,15 @@ final class ExportExamplesCommand extends ConnectorCommand {
       names = "--window",
       required = true,
       paramLabel = "NAME",
-      showDefaultValue = Visibility.NEVER,
       description = "The window, such as 60d.")
-  private String window = "";
+  private String window;
 
   @Option(
       names = "--output",
       required = true,
       paramLabel = "FILE",
-      showDefaultValue = Visibility.NEVER,
       description = "The file to write or replace.")
-  private Path output = Path.of("");
+  private Path output;
 
   @Option(names = "--cut", paramLabel = "N", description = "Default: the newest joined cut.")
   private @Nullable Long cut;

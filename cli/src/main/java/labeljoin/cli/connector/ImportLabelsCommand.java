@@ -2,23 +2,21 @@ package labeljoin.cli.connector;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import labeljoin.api.v1.LabelValue;
+import labeljoin.cli.TimeOptions;
 import labeljoin.cli.UsageException;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.label.LabelFile;
 import labeljoin.connectors.label.LabelImport;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.label.LabelValues;
-import labeljoin.connectors.table.TimeParser;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,19 +30,15 @@ import picocli.CommandLine.Parameters;
 final class ImportLabelsCommand extends ConnectorCommand {
   private static final int PROGRESS_BAR_WIDTH = 30;
 
-  @Parameters(
-      paramLabel = "FILE",
-      showDefaultValue = Visibility.NEVER,
-      description = "The file of labels.")
-  private Path file = Path.of("");
+  @Parameters(paramLabel = "FILE", description = "The file of labels.")
+  private Path file;
 
   @Option(
       names = "--source",
       required = true,
       paramLabel = "NAME",
-      showDefaultValue = Visibility.NEVER,
       description = "The label source.")
-  private String source = "";
+  private String source;
 
   @Option(
       names = "--partition",
@@ -78,17 +72,7 @@ final class ImportLabelsCommand extends ConnectorCommand {
       description = "The label of every row, for a file without a label column.")
   private @Nullable String fixedLabel;
 
-  @Option(
-      names = "--time-format",
-      paramLabel = "FORMAT",
-      description = "For ambiguous times: dmy, mdy, epoch_seconds, epoch_millis or spreadsheet.")
-  private TimeParser.Format timeFormat = TimeParser.Format.AUTO;
-
-  @Option(
-      names = "--time-zone",
-      paramLabel = "ZONE",
-      description = "The zone of times without an offset.")
-  private ZoneId zone = ZoneOffset.UTC;
+  @Mixin private final TimeOptions times = new TimeOptions();
 
   @Option(
       names = "--watermark",
@@ -108,8 +92,8 @@ final class ImportLabelsCommand extends ConnectorCommand {
     LabelFile labels =
         new LabelFile(
             file,
-            new LabelFile.Mapping(
-                idColumn, timeColumn, labelColumn, revisionColumn, fixedValue, timeFormat, zone));
+            new LabelFile.Mapping(idColumn, timeColumn, labelColumn, revisionColumn, fixedValue),
+            times.createParser());
     try (LabeljoinClient client = connect()) {
       LabelImport.run(
           labels,

@@ -17,7 +17,6 @@ import labeljoin.connectors.label.LabelSink;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Runs the Kafka connector. */
@@ -34,25 +33,22 @@ final class KafkaLabelsCommand extends ConnectorCommand {
       names = "--source",
       required = true,
       paramLabel = "NAME",
-      showDefaultValue = Visibility.NEVER,
       description = "The label source.")
-  private String source = "";
+  private String source;
 
   @Option(
       names = "--bootstrap-servers",
       required = true,
       paramLabel = "HOST:PORT",
-      showDefaultValue = Visibility.NEVER,
       description = "Kafka brokers, separated by commas.")
-  private String bootstrapServers = "";
+  private String bootstrapServers;
 
   @Option(
       names = "--topic",
       required = true,
       paramLabel = "NAME",
-      showDefaultValue = Visibility.NEVER,
       description = "The topic to read.")
-  private String topic = "";
+  private String topic;
 
   @Option(
       names = "--group",

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import labeljoin.cli.Subcommand;
+import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
 import labeljoin.core.config.Times;
 import labeljoin.evaluation.CostMeasurement;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
       "Compares the learner with other treatments of delayed labels, on 180 simulated days.",
       "Needs no cluster. Exits with 1 if a target is missed."
     })
-public final class EvaluateCommand implements Subcommand {
+public final class EvaluateCommand implements Callable<Integer> {
   private static final long DAY_MILLIS = 86_400_000;
   private static final long MIN_ROUND_MILLIS = 3_600_000;
   private static final int MIN_PAYMENTS_PER_DAY = 1000;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.UsageException;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.cli.cluster.LocalNode;
@@ -165,7 +166,7 @@ public final class BenchCommand extends LoadCommand {
   private @Nullable Path latencyFile;
 
   @Override
-  int run() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
     limitHeapGrowth();
     if (connection.isGiven()) {

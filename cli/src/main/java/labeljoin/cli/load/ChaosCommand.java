@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import labeljoin.cli.ConnectionOptions;
 import labeljoin.workload.api.ClusterStatus;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.audit.AuditOptions;
@@ -76,7 +77,7 @@ public final class ChaosCommand extends LoadCommand {
   private final ProgressLine progress = new ProgressLine();
 
   @Override
-  int run() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     requireRange("--seconds", secondCount, 5, 86_400);
     requireRange("--rate", rate, 1, 1_000_000);
     String config =

@@ -58,7 +58,7 @@ public final class DemoCommand extends LoadCommand {
   private final ProgressLine progress = new ProgressLine();
 
   @Override
-  int run() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     requireRange("--seconds", secondCount, PERIOD_COUNT, 3600);
     requireRange("--days", dayCount, hasDisturbances ? 3 * DISTURBANCE_DAY_COUNT : 1, secondCount);
     requireRange("--rate", rate, 1, 20_000);

@@ -1,31 +1,17 @@
 package labeljoin.cli.load;
 
-import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
-import labeljoin.cli.Subcommand;
+import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
-import labeljoin.workload.client.ClusterException;
 import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.traffic.TrafficGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A command that sends traffic. It reports a failed call to the cluster without a stack trace. */
-abstract class LoadCommand implements Subcommand {
+/** A command that sends traffic. */
+abstract class LoadCommand implements Callable<Integer> {
   /** The clock origin of the clusters that these commands start. */
   static final long CLOCK_ORIGIN = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
-
-  /** Returns the exit code. */
-  abstract int run() throws IOException, InterruptedException;
-
-  @Override
-  public final Integer call() throws IOException, InterruptedException {
-    try {
-      return run();
-    } catch (ClusterException e) {
-      throw new UsageException(String.valueOf(e.getMessage()), e);
-    }
-  }
 
   static void requireRange(String option, double value, long minimum, long maximum) {
     if (!(value >= minimum && value <= maximum)) {

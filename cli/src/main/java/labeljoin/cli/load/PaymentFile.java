@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import labeljoin.cli.TimeOptions;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.NumberParser;
 import labeljoin.connectors.table.TableException;
@@ -23,7 +22,7 @@ import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.replay.PastPayment;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -40,17 +39,15 @@ final class PaymentFile {
         names = "--time-column",
         required = true,
         paramLabel = "NAME",
-        showDefaultValue = Visibility.NEVER,
         description = "The payment's time.")
-    String time = "";
+    String time;
 
     @Option(
         names = "--label-column",
         required = true,
         paramLabel = "NAME",
-        showDefaultValue = Visibility.NEVER,
         description = "1 for fraud, otherwise 0.")
-    String label = "";
+    String label;
 
     @Option(
         names = "--id-column",
@@ -79,17 +76,7 @@ final class PaymentFile {
         description = "Features that are strings although they look like numbers, such as codes.")
     @Nullable List<String> strings;
 
-    @Option(
-        names = "--time-format",
-        paramLabel = "FORMAT",
-        description = "For ambiguous times: dmy, mdy, epoch_seconds, epoch_millis or spreadsheet.")
-    TimeParser.Format timeFormat = TimeParser.Format.AUTO;
-
-    @Option(
-        names = "--time-zone",
-        paramLabel = "ZONE",
-        description = "Of the times without an offset.")
-    ZoneId timeZone = ZoneOffset.UTC;
+    @Mixin final TimeOptions times = new TimeOptions();
 
     @Option(
         names = "--decimal-mark",
@@ -128,7 +115,7 @@ final class PaymentFile {
       throws IOException {
     this.file = file;
     this.columns = columns;
-    times = new TimeParser(columns.timeFormat, columns.timeZone);
+    times = columns.times.createParser();
     numbers = new NumberParser(columns.decimalMark);
     try (TableReader reader = TableReader.open(file, columns.listRequired())) {
       selectFeatures(reader, clusterFeatures);

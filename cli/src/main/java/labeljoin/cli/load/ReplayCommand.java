@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.UsageException;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.TableException;
@@ -23,7 +24,6 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -47,11 +47,8 @@ public final class ReplayCommand extends LoadCommand {
     7 * Pipeline.DAY
   };
 
-  @Parameters(
-      paramLabel = "FILE",
-      showDefaultValue = Visibility.NEVER,
-      description = "The payments, in any order.")
-  private Path file = Path.of("");
+  @Parameters(paramLabel = "FILE", description = "The payments, in any order.")
+  private Path file;
 
   @Mixin private PaymentFile.Columns columns = new PaymentFile.Columns();
 
@@ -59,9 +56,8 @@ public final class ReplayCommand extends LoadCommand {
       names = "--label-delay",
       required = true,
       paramLabel = "DURATION",
-      showDefaultValue = Visibility.NEVER,
       description = "How long after a payment its label arrives, such as 7d.")
-  private String labelDelay = "";
+  private String labelDelay;
 
   @Option(
       names = "--batch",
@@ -104,12 +100,8 @@ public final class ReplayCommand extends LoadCommand {
   private final ProgressLine progress = new ProgressLine();
 
   @Override
-  int run() throws IOException, InterruptedException {
-    try {
-      return connection.isGiven() && !printsConfig ? runOnGivenCluster() : runOnOwnCluster();
-    } catch (TableException e) {
-      throw new UsageException(String.valueOf(e.getMessage()), e);
-    }
+  public Integer call() throws IOException, InterruptedException {
+    return connection.isGiven() && !printsConfig ? runOnGivenCluster() : runOnOwnCluster();
   }
 
   private int runOnGivenCluster() throws IOException, InterruptedException {
@@ -243,7 +235,7 @@ public final class ReplayCommand extends LoadCommand {
       return defaultTime;
     }
     Cell cell = new Cell(text, file, 0, option);
-    TimeParser parser = new TimeParser(columns.timeFormat, columns.timeZone);
+    TimeParser parser = columns.times.createParser();
     try {
       parser.observe(cell);
       return parser.parse(cell);

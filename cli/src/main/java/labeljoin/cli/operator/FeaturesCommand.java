@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.workload.client.OperatorClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Parameters;
 
 /** Lists and changes the features. */
@@ -19,7 +18,7 @@ import picocli.CommandLine.Parameters;
       FeaturesCommand.AddFeature.class,
       FeaturesCommand.RetireFeature.class
     })
-public final class FeaturesCommand extends CommandGroup {
+public final class FeaturesCommand {
   private static final String PATH = "/v1/admin/features";
 
   @Command(name = "list", description = "Lists the features, retired ones included.")
@@ -42,19 +41,14 @@ public final class FeaturesCommand extends CommandGroup {
       name = "add",
       description = "Adds a feature, or restores a retired one. Older records lack it.")
   static final class AddFeature extends OperatorCommand {
-    @Parameters(
-        index = "0",
-        paramLabel = "NAME",
-        showDefaultValue = Visibility.NEVER,
-        description = "The feature's name.")
-    private String name = "";
+    @Parameters(index = "0", paramLabel = "NAME", description = "The feature's name.")
+    private String name;
 
     @Parameters(
         index = "1",
         paramLabel = "TYPE",
-        showDefaultValue = Visibility.NEVER,
         description = "float32, float64, int64, bool or string.")
-    private String type = "";
+    private String type;
 
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
@@ -67,11 +61,8 @@ public final class FeaturesCommand extends CommandGroup {
       name = "retire",
       description = "Retires a feature. New records lack it; older ones keep it.")
   static final class RetireFeature extends OperatorCommand {
-    @Parameters(
-        paramLabel = "NAME",
-        showDefaultValue = Visibility.NEVER,
-        description = "The feature's name.")
-    private String name = "";
+    @Parameters(paramLabel = "NAME", description = "The feature's name.")
+    private String name;
 
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {

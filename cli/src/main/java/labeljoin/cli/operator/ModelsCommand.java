@@ -9,7 +9,6 @@ import java.util.Map;
 import labeljoin.cli.UsageException;
 import labeljoin.workload.client.OperatorClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,7 +24,7 @@ import picocli.CommandLine.Parameters;
       ModelsCommand.Resume.class,
       ModelsCommand.Reproduce.class
     })
-public final class ModelsCommand extends CommandGroup {
+public final class ModelsCommand {
   private static final int SHORT_HASH_LENGTH = 12;
   private static final Duration ROLLBACK_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REPRODUCTION_TIMEOUT = Duration.ofHours(6);
@@ -99,11 +98,8 @@ public final class ModelsCommand extends CommandGroup {
 
   /** A command on one trained version. */
   abstract static class VersionCommand extends OperatorCommand {
-    @Parameters(
-        paramLabel = "VERSION",
-        description = "The version's number.",
-        showDefaultValue = Visibility.NEVER)
-    private int version;
+    @Parameters(paramLabel = "VERSION", description = "The version's number.")
+    private Integer version;
 
     int getVersion() {
       if (version < 1) {

@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import labeljoin.workload.client.ClusterException;
 import labeljoin.workload.client.OperatorClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,7 +22,7 @@ import picocli.CommandLine.Parameters;
       NodesCommand.DrainNode.class,
       NodesCommand.RemoveNode.class
     })
-public final class NodesCommand extends CommandGroup {
+public final class NodesCommand {
   private static String getPath(String nodeId, String action) {
     return "/v1/admin/nodes/" + OperatorClient.encodeSegment(nodeId) + "/" + action;
   }
@@ -54,11 +53,8 @@ public final class NodesCommand extends CommandGroup {
       name = "drain",
       description = "Makes a node, live or dead, hand its work and data over to the others.")
   static final class DrainNode extends OperatorCommand {
-    @Parameters(
-        paramLabel = "NODE",
-        showDefaultValue = Visibility.NEVER,
-        description = "The node's id.")
-    private String nodeId = "";
+    @Parameters(paramLabel = "NODE", description = "The node's id.")
+    private String nodeId;
 
     @Option(names = "--cancel", description = "Stop the drain, and use the node again.")
     private boolean cancel;
@@ -78,11 +74,8 @@ public final class NodesCommand extends CommandGroup {
     private static final int CONFLICT_STATUS = 409;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-    @Parameters(
-        paramLabel = "NODE",
-        showDefaultValue = Visibility.NEVER,
-        description = "The node's id.")
-    private String nodeId = "";
+    @Parameters(paramLabel = "NODE", description = "The node's id.")
+    private String nodeId;
 
     @Option(
         names = "--wait",

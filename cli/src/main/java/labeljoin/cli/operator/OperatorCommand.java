@@ -5,10 +5,8 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import labeljoin.cli.Subcommand;
-import labeljoin.cli.UsageException;
-import labeljoin.cli.load.ConnectionOptions;
-import labeljoin.workload.client.ClusterException;
+import java.util.concurrent.Callable;
+import labeljoin.cli.ConnectionOptions;
 import labeljoin.workload.client.OperatorClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -16,7 +14,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** A command that calls a running cluster and prints the result. */
-public abstract class OperatorCommand implements Subcommand {
+public abstract class OperatorCommand implements Callable<Integer> {
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
   @Spec private @Nullable CommandSpec spec;
@@ -30,8 +28,6 @@ public abstract class OperatorCommand implements Subcommand {
     try (OperatorClient client = new OperatorClient(connection.getEndpoints())) {
       runCommand(client, output);
       return 0;
-    } catch (ClusterException e) {
-      throw new UsageException(String.valueOf(e.getMessage()), e);
     } finally {
       output.flush();
     }

@@ -16,12 +16,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import labeljoin.cli.Subcommand;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.UsageException;
 import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.ClusterDirectory;
-import labeljoin.cli.operator.CommandRunner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -130,6 +129,8 @@ class FileCommandsTest {
             "line 3, column label",
             valid.replace("2026", "2036"),
             "line 3: label_time",
+            valid.replace("}", ", \"revision\": 2147483648}"),
+            "must be a whole number from 0 to 2147483647",
             "{\"request_id\"",
             "line 3 is not valid JSON");
     for (Map.Entry<String, String> entry : messagesByRow.entrySet()) {
@@ -138,6 +139,8 @@ class FileCommandsTest {
           .isInstanceOf(UsageException.class)
           .hasMessageContaining(entry.getValue());
     }
+    Path array = Files.writeString(directory.resolve("labels.json"), "[\n" + valid + "]");
+    assertThatThrownBy(() -> importLabels(array)).hasMessageContaining("is a JSON array");
     api.flush();
     assertThat(api.send("/v1/predictions/x", null).statusCode()).isEqualTo(404);
     assertThat(api.get("/v1/status").get("sources").toString()).doesNotContain("2026-01-30");
@@ -145,18 +148,16 @@ class FileCommandsTest {
 
   private static void importLabels(Path file, String... options) throws Exception {
     run(
-        new LabelsCommand(),
         "label-issuer",
-        List.of("import", file.toString(), "--source", "issuer"),
+        List.of("labels", "import", file.toString(), "--source", "issuer"),
         options);
   }
 
   private static void exportExamples(Path output, String... options) throws Exception {
-    run(new ExamplesCommand(), "read", List.of("export", "--output", output.toString()), options);
+    run("read", List.of("examples", "export", "--output", output.toString()), options);
   }
 
-  private static void run(
-      Subcommand command, String tokenName, List<String> arguments, String... options)
+  private static void run(String tokenName, List<String> arguments, String... options)
       throws Exception {
     ClusterDirectory files = cluster.get().getDirectory();
     List<String> connection =
@@ -168,7 +169,7 @@ class FileCommandsTest {
             "--token-file",
             files.getTokenFile(tokenName).toString());
     CommandRunner.runCommand(
-        command, Stream.of(arguments, List.of(options), connection).flatMap(List::stream).toList());
+        Stream.of(arguments, List.of(options), connection).flatMap(List::stream).toList());
   }
 
   private static List<List<Object>> query(String sql) throws SQLException {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,6 +113,9 @@ class ClusterCommandTest {
     Files.writeString(
         root.resolve("my config.yaml"), Launcher.CONFIG_YAML.replace("int64", "long"));
     startCluster().assertRefusal("features[1].type", "int64");
+    Files.writeString(
+        root.resolve("my config.yaml"), Launcher.CONFIG_YAML, StandardCharsets.UTF_16);
+    startCluster().assertRefusal("my config.yaml is not UTF-8");
     Files.delete(root.resolve("my config.yaml"));
     startCluster().assertRefusal("my config.yaml", "does not exist");
     Launcher.runCommand(root, "cluster", "stop", "--data-dir", DATA_DIRECTORY)

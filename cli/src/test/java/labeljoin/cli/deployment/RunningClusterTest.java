@@ -13,9 +13,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.api.ApiCaller;
-import labeljoin.cli.operator.CommandRunner;
-import labeljoin.cli.operator.FeaturesCommand;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,10 +120,11 @@ class RunningClusterTest {
 
   private static void runFeatures(String... arguments) throws Exception {
     CommandRunner.runCommand(
-        new FeaturesCommand(),
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--url=" + cluster.nodes.getScorerUrls().getFirst()))
+        Stream.of(
+                List.of("features"),
+                List.of(arguments),
+                List.of("--url=" + cluster.nodes.getScorerUrls().getFirst()))
+            .flatMap(List::stream)
             .toList());
   }
 

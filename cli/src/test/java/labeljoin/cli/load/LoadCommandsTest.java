@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.UsageException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 /** Runs each command that sends traffic, briefly, against real processes. */
 class LoadCommandsTest {
@@ -28,26 +25,13 @@ class LoadCommandsTest {
 
   @TempDir private Path directory;
 
-  /** Returns the command's output, after checking that it succeeded. */
-  private static String runCommand(LoadCommand command, String arguments) throws Exception {
-    new CommandLine(command)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .parseArgs(arguments.split(" ", -1));
-    PrintStream original = System.out;
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
-    try {
-      int exitCode = command.call();
-      assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
-      return output.toString(StandardCharsets.UTF_8);
-    } finally {
-      System.setOut(original);
-    }
+  private static String runCommand(String command, String arguments) {
+    return CommandRunner.runCommand(List.of((command + " " + arguments).split(" ", -1)));
   }
 
   @Test
   void chaosRunPassesItsAudit() throws Exception {
-    assertThat(runCommand(new ChaosCommand(), "--seconds 20 --rate 200 --seed 1" + SMALL_NODES))
+    assertThat(runCommand("chaos", "--seconds 20 --rate 200 --seed 1" + SMALL_NODES))
         .startsWith("Audit passed")
         .contains("one example per window", "manifest counts", "rescoring");
   }
@@ -56,7 +40,7 @@ class LoadCommandsTest {
   void benchEndsWithItsFiguresAsJson() throws Exception {
     String output =
         runCommand(
-            new BenchCommand(),
+            "bench",
             "--rate 300 --seconds 3 --pending 18000 --warmup-seconds 2 --consumer --seed 1"
                 + SMALL_NODES);
     JsonNode figures = new ObjectMapper().readTree(output.lines().toList().getLast());
@@ -79,7 +63,7 @@ class LoadCommandsTest {
     Path scores = directory.resolve("scores.csv");
     String output =
         runCommand(
-            new ReplayCommand(),
+            "replay",
             input
                 + " --time-column time --label-column fraud --label-delay 1h --batch 1d --from 1970-01-04 --output "
                 + scores
@@ -100,7 +84,7 @@ class LoadCommandsTest {
     assertThatThrownBy(
             () ->
                 runCommand(
-                    new ReplayCommand(),
+                    "replay",
                     input
                         + " --id-column id --time-column time --label-column fraud --label-delay 1d"))
         .isInstanceOf(UsageException.class)

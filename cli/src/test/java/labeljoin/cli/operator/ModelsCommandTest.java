@@ -8,6 +8,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.UsageException;
 import labeljoin.workload.client.Endpoints;
@@ -89,7 +90,8 @@ class ModelsCommandTest {
 
   private String runModels(String... arguments) throws Exception {
     return CommandRunner.runCommand(
-        new ModelsCommand(),
-        Stream.concat(Stream.of(arguments), Stream.of("--url=" + scorerUrl)).toList());
+        Stream.of(List.of("models"), List.of(arguments), List.of("--url=" + scorerUrl))
+            .flatMap(List::stream)
+            .toList());
   }
 }

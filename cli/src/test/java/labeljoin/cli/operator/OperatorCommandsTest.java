@@ -3,16 +3,13 @@ package labeljoin.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
-import labeljoin.cli.Subcommand;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.server.security.Authorizer;
 import org.junit.jupiter.api.Test;
-import picocli.CommandLine;
 
 /** Runs the commands against real processes with TLS, on ZooKeeper's ports too. */
 class OperatorCommandsTest {
@@ -32,47 +29,38 @@ class OperatorCommandsTest {
   void changesTheSchemaAndTheMembersOfARunningCluster() throws Exception {
     try (TestCluster running = TestCluster.startWithTls(CONFIG_YAML)) {
       cluster = running.get();
-      assertThat(runCommand(new StatusCommand()))
+      assertThat(runCommand("status"))
           .containsPattern("Nodes up +3 of 3")
           .containsPattern("issuer +0 +none");
 
-      runCommand(new FeaturesCommand(), "add", "card age/days", "int64");
-      runCommand(new FeaturesCommand(), "retire", "card age/days");
-      assertThat(runCommand(new FeaturesCommand(), "list"))
-          .containsPattern("card age/days +int64 +retired");
-      assertThatThrownBy(() -> runCommand(new FeaturesCommand(), "add", "amount", "bool"))
+      runCommand("features", "add", "card age/days", "int64");
+      runCommand("features", "retire", "card age/days");
+      assertThat(runCommand("features", "list")).containsPattern("card age/days +int64 +retired");
+      assertThatThrownBy(() -> runCommand("features", "add", "amount", "bool"))
           .hasMessageContaining("cannot change");
 
       cluster.grow(4);
       cluster.startAll();
-      assertThatThrownBy(() -> runCommand(new NodesCommand(), "remove", "n4"))
-          .hasMessageContaining("must be drained first");
-      runCommand(new NodesCommand(), "drain", "n4");
-      assertThat(runCommand(new NodesCommand(), "list")).containsPattern("n4 +\\w+ +draining");
-      runCommand(new NodesCommand(), "remove", "n4", "--wait", "120");
-      assertThat(runCommand(new NodesCommand(), "list")).contains("n3").doesNotContain("n4");
+      assertThatThrownBy(() -> runCommand("nodes", "remove", "n4"))
+          .hasMessageContaining("409, ")
+          .hasMessageContaining("must be drained first")
+          .hasMessageNotContaining("{");
+      runCommand("nodes", "drain", "n4");
+      assertThat(runCommand("nodes", "list")).containsPattern("n4 +\\w+ +draining");
+      runCommand("nodes", "remove", "n4", "--wait", "120");
+      assertThat(runCommand("nodes", "list")).contains("n3").doesNotContain("n4");
 
-      assertThatThrownBy(() -> runCommand(new DeclareDataLostCommand()))
-          .hasMessageContaining("--yes");
-      assertThat(runCommand(new DeclareDataLostCommand(), "--yes")).contains("No data");
+      assertThatThrownBy(() -> runCommand("declare-data-lost")).hasMessageContaining("--yes");
+      assertThat(runCommand("declare-data-lost", "--yes")).contains("No data");
     }
   }
 
   /** Returns the command's output, or throws its failure. */
-  private String runCommand(Subcommand command, String... arguments) throws Exception {
+  private String runCommand(String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(arguments));
     allArguments.add("--url=" + cluster.getScorerUrls().getFirst());
     allArguments.add("--ca-file=" + cluster.getDirectory().getAuthorityCertificate());
     allArguments.add("--token-file=" + cluster.getDirectory().getTokenFile(Authorizer.ADMIN));
-    StringWriter output = new StringWriter();
-    CommandLine commandLine = new CommandLine(command).setOut(new PrintWriter(output));
-    Subcommand parsed =
-        commandLine
-            .parseArgs(allArguments.toArray(String[]::new))
-            .asCommandLineList()
-            .getLast()
-            .getCommand();
-    assertThat(parsed.call()).isZero();
-    return output.toString();
+    return CommandRunner.runCommand(allArguments);
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The labels of a CSV or NDJSON file, plain or gzip. Opening it validates every row. */
 public final class LabelFile {
   private static final int MAX_ID_BYTES = 128;
-  private static final Pattern REVISION = Pattern.compile("(\\d{1,9})(?:[.,]0+)?");
+  private static final Pattern REVISION = Pattern.compile("(\\d{1,10})(?:[.,]0+)?");
 
   /**
    * What a spreadsheet makes of a long number. The digits are lost, so the label would match no
@@ -46,9 +45,7 @@ public final class LabelFile {
       String timeColumn,
       String labelColumn,
       String revisionColumn,
-      @Nullable LabelValue fixedValue,
-      TimeParser.Format timeFormat,
-      ZoneId zone) {}
+      @Nullable LabelValue fixedValue) {}
 
   /** A label and its line in the file. */
   public record Row(Label label, long lineNumber) {}
@@ -61,10 +58,10 @@ public final class LabelFile {
   private long rowCount;
 
   /** Throws {@link TableException}, which names the line and the cause, on the first bad row. */
-  public LabelFile(Path file, Mapping mapping) throws IOException {
+  public LabelFile(Path file, Mapping mapping, TimeParser times) throws IOException {
     this.file = file;
     this.mapping = mapping;
-    times = new TimeParser(mapping.timeFormat, mapping.zone);
+    this.times = times;
     readCells(cells -> times.observe(cells.time));
     read(row -> rowCount++);
   }
@@ -118,8 +115,8 @@ public final class LabelFile {
       return 0;
     }
     Matcher match = REVISION.matcher(cell.text());
-    if (!match.matches()) {
-      throw cell.createError("must be a whole number from 0 to 999999999");
+    if (!match.matches() || Long.parseLong(match.group(1)) > Integer.MAX_VALUE) {
+      throw cell.createError("must be a whole number from 0 to " + Integer.MAX_VALUE);
     }
     return Integer.parseInt(match.group(1));
   }
@@ -138,12 +135,21 @@ public final class LabelFile {
 
   private boolean isNdjson() throws IOException {
     try (BufferedReader text = TableReader.openText(file)) {
-      int first = text.read();
-      while (first >= 0 && Character.isWhitespace(first)) {
-        first = text.read();
+      int first = readNonBlank(text);
+      if (first == '[' && readNonBlank(text) == '{') {
+        throw new TableException(
+            file + " is a JSON array; write one object a line instead, as `jq -c '.[]'` does");
       }
       return first == '{';
     }
+  }
+
+  private static int readNonBlank(BufferedReader text) throws IOException {
+    int character = text.read();
+    while (character >= 0 && Character.isWhitespace(character)) {
+      character = text.read();
+    }
+    return character;
   }
 
   private void readTable(Consumer<Cells> consumer) throws IOException {

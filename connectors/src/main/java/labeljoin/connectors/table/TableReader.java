@@ -28,8 +28,7 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a delimited text file, which may be gzipped, row by row. The text is UTF-8, or UTF-16 with
- * a byte-order mark.
+ * Reads a delimited text file, which may be gzipped, row by row. The text is UTF-8.
  *
  * <p>The caller names the columns that it requires. The header is the first line that has them all
  * under a comma, semicolon, tab or bar, so neither the delimiter nor the number of title lines is

@@ -43,7 +43,7 @@ public final class ConfigParser {
           .createError("must be at least the longest window, " + windows.getLast().name());
     }
     return new PipelineConfig(
-        origin.isPresent() ? Times.parseTime(origin.path(), origin.getText()) : null,
+        origin.isPresent() ? origin.getTime() : null,
         clock.get("speed").getPositiveNumber(MAX_SPEED, 1),
         parseSchema(root.get("features")),
         parseSources(root.get("label_sources")),

@@ -3,7 +3,9 @@ package labeljoin.core.config;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,18 +18,45 @@ import labeljoin.core.record.Schema;
 /** A value in a YAML document, with its path, so that every error names the field. */
 public record YamlField(String path, JsonNode node) {
 
+  /** Parses the first document of {@code yaml}. */
   public static YamlField parse(String yaml) {
     try {
-      return new YamlField(
-          "",
-          YAMLMapper.builder()
-              .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-              .build()
-              .readTree(yaml));
+      return new YamlField("", createMapper().readTree(yaml));
     } catch (JsonProcessingException e) {
-      throw ServiceException.invalid(
-          "the configuration is not valid YAML: " + e.getOriginalMessage());
+      throw createSyntaxError(e);
     }
+  }
+
+  /** Refuses a second document that is not empty, since {@link #parse} would ignore it. */
+  public static void checkSingleDocument(String yaml) {
+    try (JsonParser parser = createMapper().createParser(yaml)) {
+      parser.readValueAsTree();
+      while (parser.nextToken() != null) {
+        if (parser.currentToken().isStructStart()) {
+          throw ServiceException.invalid(
+              "a second YAML document starts on line "
+                  + parser.currentTokenLocation().getLineNr()
+                  + "; remove the --- before it");
+        }
+      }
+    } catch (IOException e) {
+      throw createSyntaxError(e);
+    }
+  }
+
+  /** The default factory reads an alias as a string that holds its anchor's name. */
+  private static YAMLMapper createMapper() {
+    return YAMLMapper.builder(new YAMLAnchorReplayingFactory())
+        .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+        .build();
+  }
+
+  private static ServiceException createSyntaxError(IOException failure) {
+    return ServiceException.invalid(
+        "the text is not valid YAML: "
+            + (failure instanceof JsonProcessingException syntax
+                ? syntax.getOriginalMessage()
+                : failure.getMessage()));
   }
 
   public boolean isPresent() {
@@ -66,6 +95,11 @@ public record YamlField(String path, JsonNode node) {
       throw createError(isPresent() ? "must be a single value" : "is required");
     }
     return node.asText();
+  }
+
+  /** Returns an RFC 3339 time, whose {@code T} may be a space, as YAML libraries write it. */
+  public long getTime() {
+    return Times.parseTime(path, getText().replace(' ', 'T'));
   }
 
   /** Returns a name that is not in {@code usedNames}, and adds it. */

@@ -32,6 +32,28 @@ class ConfigParserTest {
     assertThat(config.trainingIntervalMillis()).isEqualTo(900_000);
   }
 
+  @Test
+  void readsAliasesAndYamlTimestamps() {
+    String yaml =
+        YAML.replace("2026-01-01T01", "2026-01-01 01")
+            .replace("60d]", "&longest 60d]")
+            .replace("retention: 180d", "retention: *longest");
+    assertThat(ConfigParser.parse(yaml)).isEqualTo(ConfigParser.parse(YAML.replace("180d", "60d")));
+  }
+
+  @Test
+  void refusesASecondDocumentUnlessItIsEmpty() {
+    YamlField.checkSingleDocument("---\n" + YAML + "---\n");
+    assertThatThrownBy(() -> YamlField.checkSingleDocument(YAML.replace("windows", "---\nwindows")))
+        .hasMessageContaining("second YAML document starts on line 5");
+  }
+
+  @Test
+  void refusesARepeatedField() {
+    assertThatThrownBy(() -> ConfigParser.parse(YAML + "retention: 90d\n"))
+        .hasMessageContaining("Duplicate field 'retention'");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "speed: 720,speed: 0,clock.speed",

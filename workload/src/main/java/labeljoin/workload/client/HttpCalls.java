@@ -2,6 +2,7 @@ package labeljoin.workload.client;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking HTTP calls that rotate over the scorers and skip those that failed. Thread-safe. */
@@ -138,7 +140,7 @@ final class HttpCalls implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new ClusterException(request.uri() + ": interrupted", e);
     } catch (ExecutionException e) {
-      throw new ClusterException(request.uri() + ": " + e.getCause(), e);
+      throw new ClusterException(request.uri() + ": " + describeFailure(e.getCause()), e);
     } catch (TimeoutException e) {
       throw new ClusterException(request.uri() + ": no reply in " + timeout.toMillis() + " ms", e);
     } finally {
@@ -148,8 +150,26 @@ final class HttpCalls implements AutoCloseable {
 
   private static void checkStatus(HttpRequest request, int status, byte[] body) {
     if (status != 200) {
-      String text = new String(body, StandardCharsets.UTF_8).strip();
-      throw new ClusterException(status, request.uri() + ": " + status + " " + text);
+      throw new ClusterException(status, request.uri() + ": " + status + ", " + readMessage(body));
     }
+  }
+
+  /** Returns the message of an error reply, or its whole text if it has another form. */
+  private static String readMessage(byte[] body) {
+    String text = new String(body, StandardCharsets.UTF_8).strip();
+    try {
+      return StatusJson.parseTree(body).at("/error/message").asText(text);
+    } catch (ClusterException notJson) {
+      return text;
+    }
+  }
+
+  private static String describeFailure(@Nullable Throwable failure) {
+    return switch (failure) {
+      case ConnectException _ -> "cannot connect";
+      case SSLException tls ->
+          "TLS failed; check the URL's scheme and --ca-file: " + tls.getMessage();
+      case null, default -> String.valueOf(failure);
+    };
   }
 }

@@ -1,11 +1,10 @@
-package labeljoin.cli.load;
+package labeljoin.cli;
 
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import labeljoin.cli.UsageException;
 import labeljoin.workload.client.Endpoints;
 import labeljoin.workload.client.HttpCluster;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +32,11 @@ public final class ConnectionOptions {
       description = "The certificate of the cluster's authority (ca.pem), for https URLs.")
   private @Nullable Path authorityFile;
 
-  boolean isGiven() {
+  public boolean isGiven() {
     return urls != null;
   }
 
-  HttpCluster connect() throws IOException {
+  public HttpCluster connect() throws IOException {
     return new HttpCluster(getEndpoints());
   }
 
