@@ -12,7 +12,7 @@ from checks.client import CheckAbortedError, Client
 from checks.cluster import LocalCluster
 from checks.grpc_transport import SCHEME
 from checks.scenarios.catalog import LOAD_CONFIG, SCENARIOS
-from checks.scenarios.remote import run_remote
+from checks.scenarios.remote import check_token_required, run_remote
 from checks.session import Report, Session
 from checks.transport import Transport
 
@@ -36,12 +36,17 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("print-config", help="prints the configuration that `remote` needs")
     remote = commands.add_parser("remote", help="loads and checks a new cluster, whose faults you inject")
     remote.add_argument("--url", action="append", required=True, help="a scorer; repeat for each")
-    remote.add_argument("--grpc-address", action="append", required=True, help="a scorer's HOST:PORT; repeat for each")
+    remote.add_argument("--grpc-address", action="append", default=[], help="a scorer's HOST:PORT; repeat for each")
     remote.add_argument("--token-file", type=Path, help="a token with every scope")
     remote.add_argument("--ca-file", type=Path)
     remote.add_argument("--seconds", type=int, default=300, help="the duration of the load; end all faults before it")
     remote.add_argument("--rate", type=int, default=50, help="payments per second")
     remote.add_argument("--partitions", action="store_true", help="allows a cut-off scorer an earlier model version")
+    remote.add_argument(
+        "--partition-file",
+        type=Path,
+        help="allows that only in the periods of this file, which is read after the load: Unix times, in pairs",
+    )
     arguments = parser.parse_args()
     if unknown := set(getattr(arguments, "scenarios", [])) - set(SCENARIOS):
         parser.error(f"unknown scenarios {sorted(unknown)}; choose from {', '.join(SCENARIOS)}")
@@ -105,9 +110,10 @@ def check_remote_cluster(arguments: argparse.Namespace, directory: Path) -> bool
         client = Client(LOAD_CONFIG, arguments.url, grpc_urls, Transport(token, arguments.ca_file), REMOTE_SKEW_SECONDS)
         if arguments.partitions:
             client.history.cut_off_periods.append((0, math.inf))
-        run_remote(
-            Session(report, client, None, directory, arguments.seed, LAUNCHER), arguments.seconds, arguments.rate
-        )
+        session = Session(report, client, None, directory, arguments.seed, LAUNCHER)
+        if token:
+            check_token_required(session, Transport(None, arguments.ca_file))
+        run_remote(session, arguments.seconds, arguments.rate, arguments.partition_file)
 
     return run_reported("remote", directory, run)
 

@@ -80,10 +80,11 @@ class Traffic:
     def _send_payments(self) -> None:
         def score(payments: list[Payment]) -> None:
             try:
-                if len(payments) > 1:
+                if len(payments) > 1 and self._client.grpc_urls:
                     self._client.score_batch(payments)
                 else:
-                    self._client.score(payments[0])
+                    for payment in payments:
+                        self._client.score(payment)
             finally:
                 self._scoring_slots.release()
 

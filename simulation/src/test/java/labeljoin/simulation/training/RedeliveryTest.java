@@ -52,6 +52,23 @@ class RedeliveryTest {
     assertThat(history.getNewestManifest().sha256()).isNotEqualTo(before.sha256());
   }
 
+  @Test
+  void replayingTheFeedWhileFrontiersAdvanceChangesNeitherTheModelNorTheCounts() {
+    History history = new History(1);
+    ModelManifest before = history.getNewestManifest();
+    double changeCount = history.countTrainedChanges();
+
+    history.sendFeed(1);
+    history.waitUntilTrained();
+
+    ModelManifest after = history.getNewestManifest();
+    assertThat(after.version()).isGreaterThan(before.version());
+    assertThat(after.sha256()).isEqualTo(before.sha256());
+    assertThat(after.windows().getLast().positiveCount())
+        .isEqualTo(before.windows().getLast().positiveCount());
+    assertThat(history.countTrainedChanges()).isEqualTo(changeCount);
+  }
+
   /** A cluster that has trained in one round on past payments, whose windows have all closed. */
   private static final class History {
     private final TrainingFixture fixture = new TrainingFixture(1, 3);
