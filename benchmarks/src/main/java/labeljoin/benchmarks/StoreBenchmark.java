@@ -18,6 +18,7 @@ import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
@@ -45,6 +46,7 @@ import labeljoin.testkit.TestClusters;
  * held} it sends that many labels without predictions instead.
  */
 public final class StoreBenchmark {
+  private static final int BATCH_BYTES = 256 << 10;
   private static final long DAY = 86_400_000;
   private static final long ORIGIN = 1_767_225_600_000L;
   private static final int CUT_ROW_COUNT = Integer.getInteger("cutRowCount", 4000);
@@ -238,13 +240,14 @@ public final class StoreBenchmark {
     report("look-up", () -> LongStream.range(0, 50_000).map(_ -> lookUpRandomRow(cut)).sum());
     long fromTime = getTime(Math.max(0, predictionCount / 2 - 3_000_000));
     var query = new ExampleQuery(1, cut, fromTime, getTime(predictionCount / 2), 0, 1);
-    report("example", () -> drainCursor(store.readExamples(query), _ -> {}));
+    var layout = ExampleColumns.Layout.of(schema, false);
+    report("example", () -> countExamples(store.readExamples(query, layout, BATCH_BYTES)));
     report(
         "change",
         () ->
-            drainCursor(
-                store.readExampleChanges(Math.max(0, cut - 800_000 / CUT_ROW_COUNT), cut),
-                _ -> {}));
+            countExamples(
+                store.readExampleChanges(
+                    Math.max(0, cut - 800_000 / CUT_ROW_COUNT), cut, layout, BATCH_BYTES)));
     report(
         "empty cut",
         () -> LongStream.range(2, 200_000).map(index -> applyEmptyCut(cut + index)).sum());
@@ -283,6 +286,12 @@ public final class StoreBenchmark {
     cpuNanos.merge(name, nanos, Long::sum);
     longestCallNanos = Math.max(longestCallNanos, nanos);
     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private static long countExamples(Cursor<ExampleColumns> cursor) {
+    long[] rowCount = {0};
+    drainCursor(cursor, batch -> rowCount[0] += batch.getRowCount());
+    return rowCount[0];
   }
 
   private static <T> long drainCursor(Cursor<T> cursor, Consumer<T> consumer) {

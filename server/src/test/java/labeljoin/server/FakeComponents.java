@@ -17,6 +17,8 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.RecordKey;
@@ -162,14 +164,14 @@ final class FakeComponents {
     }
 
     @Override
-    public Pages<Example> readExamples(ExampleQuery query) {
+    public Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures) {
       lastQuery = query;
-      return createPages(toExamples(List.copyOf(log.records)));
+      return createExamplePages(omitFeatures);
     }
 
     @Override
-    public Pages<Example> readExampleChanges(long afterCut, long cut) {
-      return createPages(toExamples(List.copyOf(log.records)));
+    public Pages<ExampleColumns> readExampleChanges(long afterCut, long cut, boolean omitFeatures) {
+      return createExamplePages(omitFeatures);
     }
 
     @Override
@@ -202,6 +204,15 @@ final class FakeComponents {
                       .getRequestId()
                       .equals(requestId))
           .toList();
+    }
+
+    private Pages<ExampleColumns> createExamplePages(boolean omitFeatures) {
+      List<Example> examples = toExamples(List.copyOf(log.records));
+      var layout = ExampleColumns.Layout.of(FakeScorer.SCHEMA, omitFeatures);
+      return createPages(
+          examples.isEmpty()
+              ? List.of()
+              : List.of(ExampleColumnsWriter.encodeExamples(examples, layout)));
     }
 
     private static List<Example> toExamples(List<byte[]> records) {

@@ -66,12 +66,16 @@ public final class SimulatedReader implements ClusterReader {
             Objects.requireNonNullElse(query.toTime(), Long.MAX_VALUE),
             0,
             1);
-    readAll(reads -> reads.readExamples(filter)).map(types::toExample).forEach(consumer);
+    readAll(reads -> reads.readExamples(filter, false))
+        .flatMap(batch -> batch.toExamples().stream())
+        .map(types::toExample)
+        .forEach(consumer);
   }
 
   @Override
   public void readExampleChanges(long afterCut, long cut, Consumer<Example> consumer) {
-    readAll(reads -> reads.readExampleChanges(afterCut, cut))
+    readAll(reads -> reads.readExampleChanges(afterCut, cut, false))
+        .flatMap(batch -> batch.toExamples().stream())
         .map(types::toExample)
         .forEach(consumer);
   }

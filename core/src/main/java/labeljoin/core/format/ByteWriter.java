@@ -12,6 +12,10 @@ public final class ByteWriter {
     array = new byte[capacity];
   }
 
+  public static void setInt(byte[] array, int offset, int value) {
+    ByteReader.INT.set(array, offset, value);
+  }
+
   public static void setLong(byte[] array, int offset, long value) {
     ByteReader.LONG.set(array, offset, value);
   }

@@ -46,10 +46,10 @@ public interface JoinReader {
    */
   CompletableFuture<List<List<byte[]>>> findRecords(List<RecordKey> keys, long timeoutMillis);
 
-  Pages<Example> readExamples(ExampleQuery query);
+  Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures);
 
   /** Returns each example or revision emitted in the cuts, in cut order. */
-  Pages<Example> readExampleChanges(long afterCut, long cut);
+  Pages<ExampleColumns> readExampleChanges(long afterCut, long cut, boolean omitFeatures);
 
   Pages<LabelEvent> readUnmatchedLabels(long cut);
 

@@ -44,7 +44,11 @@ public final class PredictionRecord {
   private final ByteWriter strings = new ByteWriter(256);
 
   public PredictionRecord(Schema schema) {
-    types = schema.getTypes();
+    this(schema.getTypes());
+  }
+
+  public PredictionRecord(FeatureType[] types) {
+    this.types = types;
     widths = new byte[types.length];
     for (int index = 0; index < types.length; index++) {
       widths[index] = (byte) getWidth(types[index]);

@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.format.CorruptDataException;
-import labeljoin.core.join.Example;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
@@ -31,25 +29,6 @@ final class ItemCodec {
 
   static byte[] readBytes(ByteReader reader) {
     return reader.readBytes(reader.readInt());
-  }
-
-  static void writeExample(Example example, ByteWriter writer) {
-    writeBytes(example.record(), writer);
-    writer.writeLong(example.eventTime());
-    writer.writeByte(example.windowIndex());
-    writer.writeByte(encodeOutcome(example.outcome()));
-    writer.writeInt(example.revision());
-    writer.writeLong(example.cut());
-  }
-
-  static Example readExample(ByteReader reader) {
-    return new Example(
-        readBytes(reader),
-        reader.readLong(),
-        reader.readUnsignedByte(),
-        readOutcome(reader),
-        reader.readInt(),
-        reader.readLong());
   }
 
   static void writeTrainingChange(TrainingChange change, ByteWriter writer) {
@@ -98,14 +77,6 @@ final class ItemCodec {
     return outcome == null
         ? NO_OUTCOME
         : outcome.label() | (outcome.weight() << 1) | ((outcome.sourceIndex() + 1) << 2);
-  }
-
-  private static Outcome readOutcome(ByteReader reader) {
-    int code = reader.readUnsignedByte();
-    if (code == NO_OUTCOME) {
-      throw new CorruptDataException("an example has no outcome");
-    }
-    return OUTCOMES.get(code);
   }
 
   private static void writeOutcomes(@Nullable Outcome[] outcomes, ByteWriter writer) {

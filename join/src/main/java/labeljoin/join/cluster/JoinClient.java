@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
@@ -67,17 +67,17 @@ public final class JoinClient implements JoinReader {
   }
 
   @Override
-  public Pages<Example> readExamples(ExampleQuery query) {
-    return openScan(
-        ScanType.EXAMPLES, new ScanQuery(ScanKind.EXAMPLES, 0, query.cut(), query, null), null);
+  public Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures) {
+    var layout = ExampleColumns.Layout.of(state.getSchema(), omitFeatures);
+    ScanQuery scan = new ScanQuery(ScanKind.EXAMPLES, 0, query.cut(), query, null, layout);
+    return openScan(ScanType.createForExamples(scan), scan, null);
   }
 
   @Override
-  public Pages<Example> readExampleChanges(long afterCut, long cut) {
-    return openScan(
-        ScanType.EXAMPLE_CHANGES,
-        ScanQuery.ofCuts(ScanKind.EXAMPLE_CHANGES, afterCut, cut),
-        Example::cut);
+  public Pages<ExampleColumns> readExampleChanges(long afterCut, long cut, boolean omitFeatures) {
+    var layout = ExampleColumns.Layout.of(state.getSchema(), omitFeatures);
+    ScanQuery scan = new ScanQuery(ScanKind.EXAMPLE_CHANGES, afterCut, cut, null, null, layout);
+    return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
   @Override
@@ -90,7 +90,7 @@ public final class JoinClient implements JoinReader {
   public Pages<TrainingChange> readTrainingChanges(TrainingQuery query) {
     return openScan(
         ScanType.TRAINING_CHANGES,
-        new ScanQuery(ScanKind.TRAINING_CHANGES, query.afterCut(), query.cut(), null, query),
+        new ScanQuery(ScanKind.TRAINING_CHANGES, query.afterCut(), query.cut(), null, query, null),
         null);
   }
 

@@ -1,6 +1,7 @@
 package labeljoin.join.cluster;
 
 import java.util.List;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.store.HashRange;
@@ -19,6 +20,9 @@ final class QueryProtocol {
           "join.find-records", 1, FindRequest.class, FindReply.class, Endpoint.Lane.BULK);
   static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>("join.scan", 1, ScanRequest.class, ScanReply.class, Endpoint.Lane.BULK);
+  static final Endpoint<ScanRequest, ScanReply> SCAN_EXAMPLES =
+      new Endpoint<>(
+          "join.scan-examples", 1, ScanRequest.class, ScanReply.class, Endpoint.Lane.BULK);
   static final Endpoint<CloseScanRequest, Endpoint.Empty> CLOSE_SCAN =
       new Endpoint<>(
           "join.close-scan", 1, CloseScanRequest.class, Endpoint.Empty.class, Endpoint.Lane.BULK);
@@ -48,14 +52,20 @@ final class QueryProtocol {
     }
   }
 
+  /** A query with a {@code layout} reads examples, through {@link #SCAN_EXAMPLES}. */
   record ScanQuery(
       ScanKind kind,
       long afterCut,
       long cut,
       JoinReader.@Nullable ExampleQuery examples,
-      JoinReader.@Nullable TrainingQuery training) {
+      JoinReader.@Nullable TrainingQuery training,
+      ExampleColumns.@Nullable Layout layout) {
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
-      return new ScanQuery(kind, afterCut, cut, null, null);
+      return new ScanQuery(kind, afterCut, cut, null, null, null);
+    }
+
+    Endpoint<ScanRequest, ScanReply> getEndpoint() {
+      return layout == null ? SCAN : SCAN_EXAMPLES;
     }
   }
 
@@ -67,8 +77,13 @@ final class QueryProtocol {
 
   record ScanRequest(long scanId, ScanQuery query, int pageBytes, List<PagePosition> positions) {}
 
-  /** Items in the encoding of their {@link ScanType}, possibly none. */
-  record Page(long storeId, long cursorId, byte[] items, boolean last) {}
+  /**
+   * Items in the encoding of their {@link ScanType}, possibly none.
+   *
+   * @param batches large items, which are not copied into {@code items}; null if there are none
+   */
+  record Page(
+      long storeId, long cursorId, byte[] items, @Nullable List<byte[]> batches, boolean last) {}
 
   record ScanReply(List<Page> pages) {}
 

@@ -40,6 +40,7 @@ final class QueryServer {
                     store -> store.lookUp(request.requestId(), request.cut(), request.maxBytes())));
     network.serve(QueryProtocol.FIND_RECORDS, loop, (_, request) -> findRecords(request));
     network.serve(QueryProtocol.SCAN, loop, (_, request) -> readPages(request));
+    network.serve(QueryProtocol.SCAN_EXAMPLES, loop, (_, request) -> readPages(request));
     network.serve(
         QueryProtocol.CLOSE_SCAN,
         loop,

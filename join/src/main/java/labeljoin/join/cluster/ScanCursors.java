@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.format.ByteWriter;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.store.Cursor;
@@ -48,7 +47,7 @@ final class ScanCursors {
     OpenCursor<?> cursor = cursorsByScan.get(request.scanId());
     if (cursor == null && position.pageIndex() == 0) {
       checkCapacity(request.query().kind());
-      cursor = new OpenCursor<>(request, ScanType.of(request.query().kind()));
+      cursor = new OpenCursor<>(request, ScanType.of(request.query()));
     }
     if (cursor == null || !cursor.canServe(position)) {
       throw createClosedError(position.range());
@@ -122,9 +121,7 @@ final class ScanCursors {
     OpenCursor(QueryProtocol.ScanRequest request, ScanType<T> type) {
       this.request = request;
       this.type = type;
-      cursor =
-          runner.runQuery(
-              request.query().cut(), store -> type.opener().apply(store, request.query()));
+      cursor = runner.runQuery(request.query().cut(), store -> type.opener().apply(store, request));
     }
 
     boolean isFinished() {
@@ -144,13 +141,13 @@ final class ScanCursors {
         pageIndex = index;
         page = new CompletableFuture<>();
         fillPage(
-            new ByteWriter(index == 0 ? 1024 : request.pageBytes() + 4096),
+            new PageWriter(index == 0 ? 1024 : request.pageBytes() + 4096),
             lastUseMillis + MAX_PAGE_MILLIS);
       }
       return page;
     }
 
-    private void fillPage(ByteWriter writer, long deadlineMillis) {
+    private void fillPage(PageWriter writer, long deadlineMillis) {
       try {
         writeItems(writer);
       } catch (ServiceException failure) {
@@ -169,14 +166,14 @@ final class ScanCursors {
         // A repeated request can compute this page again, so the client need not close the cursor.
         cursorsByScan.remove(request.scanId(), this);
       }
-      page.complete(new QueryProtocol.Page(runner.getStoreId(), id, writer.toByteArray(), last));
+      page.complete(writer.createPage(runner.getStoreId(), id, last));
     }
 
-    private void writeItems(ByteWriter writer) {
+    private void writeItems(PageWriter writer) {
       long endMillis = clock.getMonotonicMillis() + MAX_TASK_MILLIS;
       for (int readCount = 0; writer.getSize() < request.pageBytes(); ) {
         if (nextItemIndex < items.size()) {
-          type.encoder().accept(items.get(nextItemIndex++), writer);
+          type.encoding().writeItem(items.get(nextItemIndex++), writer);
         } else if (exhausted
             || readCount++ == MAX_READS_PER_TASK
             || clock.getMonotonicMillis() > endMillis) {

@@ -15,7 +15,6 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership;
-import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.Pages;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -35,11 +34,11 @@ final class ScanReader<T> implements Pages<T> {
   private static final long CALL_TIMEOUT_MILLIS = 3000;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long MAX_WAIT_MILLIS = 15_000;
-  private static final int MAX_MERGED_ITEM_COUNT = 4096;
+  private static final int MAX_MERGED_ROW_COUNT = 4096;
 
   private final class RangeReader {
     final HashRange range;
-    final Queue<byte[]> pages = new ArrayDeque<>();
+    final Queue<QueryProtocol.Page> pages = new ArrayDeque<>();
     final Queue<T> items = new ArrayDeque<>();
     int pageIndex;
     long storeId;
@@ -56,10 +55,7 @@ final class ScanReader<T> implements Pages<T> {
     /** Returns whether an item is available, decoding the next page if necessary. */
     boolean loadItems() {
       if (items.isEmpty() && !pages.isEmpty()) {
-        ByteReader reader = new ByteReader(pages.remove());
-        while (reader.getRemaining() > 0) {
-          items.add(type.decoder().apply(reader));
-        }
+        type.encoding().readItems(pages.remove(), items);
       }
       return !items.isEmpty();
     }
@@ -146,10 +142,12 @@ final class ScanReader<T> implements Pages<T> {
   private List<T> takeAnyItems() {
     List<T> items = new ArrayList<>();
     int visitedCount = 0;
-    while (visitedCount < readers.size() && items.size() < MAX_MERGED_ITEM_COUNT) {
+    int rowCount = 0;
+    while (visitedCount < readers.size() && rowCount < MAX_MERGED_ROW_COUNT) {
       RangeReader reader = readers.get(visitedCount++);
       if (reader.loadItems()) {
         items.addAll(reader.items);
+        rowCount += reader.items.stream().mapToInt(type.encoding()::getRowCount).sum();
         reader.items.clear();
       }
     }
@@ -164,7 +162,8 @@ final class ScanReader<T> implements Pages<T> {
    */
   private List<T> takeSortedItems(ToLongFunction<T> key) {
     List<T> items = new ArrayList<>();
-    while (items.size() < MAX_MERGED_ITEM_COUNT) {
+    int rowCount = 0;
+    while (rowCount < MAX_MERGED_ROW_COUNT) {
       long lowestKey = Long.MAX_VALUE;
       for (RangeReader reader : readers) {
         if (reader.loadItems()) {
@@ -177,10 +176,11 @@ final class ScanReader<T> implements Pages<T> {
         break;
       }
       for (RangeReader reader : readers) {
-        while (items.size() < MAX_MERGED_ITEM_COUNT
+        while (rowCount < MAX_MERGED_ROW_COUNT
             && !reader.items.isEmpty()
             && key.applyAsLong(reader.items.element()) == lowestKey) {
           items.add(reader.items.remove());
+          rowCount += type.encoding().getRowCount(items.getLast());
         }
       }
     }
@@ -245,7 +245,7 @@ final class ScanReader<T> implements Pages<T> {
                             reader.range, reader.pageIndex, reader.storeId, reader.cursorId))
                 .toList());
     loop.onComplete(
-        context.getNetwork().call(ownerId, QueryProtocol.SCAN, request, CALL_TIMEOUT_MILLIS, loop),
+        context.getNetwork().call(ownerId, query.getEndpoint(), request, CALL_TIMEOUT_MILLIS, loop),
         reply -> {
           for (int index = 0; index < batch.size(); index++) {
             acceptPage(ownerId, batch.get(index), reply.pages().get(index));
@@ -262,8 +262,8 @@ final class ScanReader<T> implements Pages<T> {
     if (!page.last()) {
       nodesWithCursors.add(ownerId);
     }
-    if (page.items().length > 0) {
-      reader.pages.add(page.items());
+    if (page.items().length > 0 || page.batches() != null) {
+      reader.pages.add(page);
     }
     reader.busy = false;
     reader.failingSinceMillis = Long.MAX_VALUE;

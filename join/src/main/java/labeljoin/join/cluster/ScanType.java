@@ -1,13 +1,15 @@
 package labeljoin.join.cluster;
 
+import java.util.Collection;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.Codec;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.TrainingChange;
@@ -17,48 +19,113 @@ import labeljoin.join.store.PartitionStore;
 
 /** How one kind of scan opens its cursor on a store, and how its items are encoded. */
 record ScanType<T>(
-    BiFunction<PartitionStore, QueryProtocol.ScanQuery, Cursor<T>> opener,
-    BiConsumer<T, ByteWriter> encoder,
-    Function<ByteReader, T> decoder) {
-  static final ScanType<Example> EXAMPLES =
-      new ScanType<>(
-          (store, query) -> store.readExamples(Objects.requireNonNull(query.examples())),
-          ItemCodec::writeExample,
-          ItemCodec::readExample);
-  static final ScanType<Example> EXAMPLE_CHANGES =
-      new ScanType<>(
-          (store, query) -> store.readExampleChanges(query.afterCut(), query.cut()),
-          ItemCodec::writeExample,
-          ItemCodec::readExample);
+    BiFunction<PartitionStore, QueryProtocol.ScanRequest, Cursor<T>> opener,
+    PageEncoding<T> encoding) {
+  /** Converts between items and pages. */
+  interface PageEncoding<T> {
+    void writeItem(T item, PageWriter page);
+
+    void readItems(QueryProtocol.Page page, Collection<T> output);
+
+    int getRowCount(T item);
+  }
+
+  private record RowEncoding<T>(BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder)
+      implements PageEncoding<T> {
+    @Override
+    public void writeItem(T item, PageWriter page) {
+      encoder.accept(item, page.getItems());
+    }
+
+    @Override
+    public void readItems(QueryProtocol.Page page, Collection<T> output) {
+      for (ByteReader reader = new ByteReader(page.items()); reader.getRemaining() > 0; ) {
+        output.add(decoder.apply(reader));
+      }
+    }
+
+    @Override
+    public int getRowCount(T item) {
+      return 1;
+    }
+  }
+
+  private record ColumnEncoding(ExampleColumns.Layout layout)
+      implements PageEncoding<ExampleColumns> {
+    @Override
+    public void writeItem(ExampleColumns item, PageWriter page) {
+      page.addBatch(item.getEncoded());
+    }
+
+    @Override
+    public void readItems(QueryProtocol.Page page, Collection<ExampleColumns> output) {
+      Objects.requireNonNull(page.batches())
+          .forEach(batch -> output.add(new ExampleColumns(batch, layout)));
+    }
+
+    @Override
+    public int getRowCount(ExampleColumns item) {
+      return item.getRowCount();
+    }
+  }
+
   static final ScanType<LabelEvent> UNMATCHED_LABELS =
-      new ScanType<>(
+      createForRows(
           (store, query) -> store.readUnmatchedLabels(query.cut()),
           LabelEvent::encode,
           LabelEvent::decode);
+
   static final ScanType<TrainingChange> TRAINING_CHANGES =
-      new ScanType<>(
+      createForRows(
           (store, query) -> store.readTrainingChanges(Objects.requireNonNull(query.training())),
           ItemCodec::writeTrainingChange,
           ItemCodec::readTrainingChange);
+
   static final ScanType<JoinActivity> ACTIVITY =
-      new ScanType<>(
+      createForRows(
           (store, query) -> store.readActivity(query.afterCut(), query.cut()),
           (activity, writer) -> ItemCodec.writeBytes(Codec.encode(activity), writer),
           reader -> Codec.decode(ItemCodec.readBytes(reader), JoinActivity.class));
+
   static final ScanType<LabelEffect> LABEL_EFFECTS =
-      new ScanType<>(
+      createForRows(
           (store, query) -> store.readLabelEffects(query.afterCut(), query.cut()),
           ItemCodec::writeLabelEffect,
           ItemCodec::readLabelEffect);
 
-  static ScanType<?> of(QueryProtocol.ScanKind kind) {
-    return switch (kind) {
-      case EXAMPLES -> EXAMPLES;
-      case EXAMPLE_CHANGES -> EXAMPLE_CHANGES;
+  static ScanType<?> of(QueryProtocol.ScanQuery query) {
+    return switch (query.kind()) {
+      case EXAMPLES, EXAMPLE_CHANGES -> createForExamples(query);
       case UNMATCHED_LABELS -> UNMATCHED_LABELS;
       case TRAINING_CHANGES -> TRAINING_CHANGES;
       case ACTIVITY -> ACTIVITY;
       case LABEL_EFFECTS -> LABEL_EFFECTS;
     };
+  }
+
+  /** Serves the kinds {@code EXAMPLES} and {@code EXAMPLE_CHANGES}. */
+  static ScanType<ExampleColumns> createForExamples(QueryProtocol.ScanQuery query) {
+    ExampleColumns.Layout layout = query.layout();
+    if (layout == null) {
+      throw ServiceException.unavailable(
+          "the scorer requests examples as rows, which this joiner's release does not send; finish the upgrade");
+    }
+    return new ScanType<>(
+        (store, request) ->
+            query.kind() == QueryProtocol.ScanKind.EXAMPLES
+                ? store.readExamples(
+                    Objects.requireNonNull(query.examples()), layout, request.pageBytes())
+                : store.readExampleChanges(
+                    query.afterCut(), query.cut(), layout, request.pageBytes()),
+        new ColumnEncoding(layout));
+  }
+
+  private static <T> ScanType<T> createForRows(
+      BiFunction<PartitionStore, QueryProtocol.ScanQuery, Cursor<T>> opener,
+      BiConsumer<T, ByteWriter> encoder,
+      Function<ByteReader, T> decoder) {
+    return new ScanType<>(
+        (store, request) -> opener.apply(store, request.query()),
+        new RowEncoding<>(encoder, decoder));
   }
 }

@@ -5,7 +5,7 @@ import java.util.Set;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
@@ -129,15 +129,17 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
-  public Cursor<Example> readExamples(ExampleQuery query) {
+  public Cursor<ExampleColumns> readExamples(
+      ExampleQuery query, ExampleColumns.Layout layout, int batchBytes) {
     checkCuts(0, query.cut());
-    return new ExampleCursor(state, query);
+    return new ExampleCursor(state, query, layout, batchBytes);
   }
 
   @Override
-  public Cursor<Example> readExampleChanges(long afterCut, long cut) {
+  public Cursor<ExampleColumns> readExampleChanges(
+      long afterCut, long cut, ExampleColumns.Layout layout, int batchBytes) {
     checkCuts(0, cut);
-    return new ExampleChangeCursor(state, afterCut, cut);
+    return new ExampleChangeCursor(state, afterCut, cut, layout, batchBytes);
   }
 
   @Override

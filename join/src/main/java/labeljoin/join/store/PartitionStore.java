@@ -5,7 +5,7 @@ import java.util.Set;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.ExampleQuery;
@@ -105,9 +105,15 @@ public interface PartitionStore extends AutoCloseable {
    */
   List<byte[]> findRecords(RecordKey key, int maxBytes);
 
-  Cursor<Example> readExamples(ExampleQuery query);
+  /** Returns batches of about {@code batchBytes}, none of them empty. */
+  Cursor<ExampleColumns> readExamples(
+      ExampleQuery query, ExampleColumns.Layout layout, int batchBytes);
 
-  Cursor<Example> readExampleChanges(long afterCut, long cut);
+  /**
+   * Returns batches like {@link #readExamples}, in cut order. The rows of one have the same cut.
+   */
+  Cursor<ExampleColumns> readExampleChanges(
+      long afterCut, long cut, ExampleColumns.Layout layout, int batchBytes);
 
   Cursor<LabelEvent> readUnmatchedLabels(long cut);
 

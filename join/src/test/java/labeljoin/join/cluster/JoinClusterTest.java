@@ -10,7 +10,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.Role;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Pages;
@@ -70,7 +70,8 @@ class JoinClusterTest {
   void aScanThatLosesItsCursorFails() {
     cluster.log.predictionsPerSegment = 100;
     simulator.runForMillis(5000);
-    Pages<Example> pages = cluster.client.readExampleChanges(0, cluster.getJoinedCut());
+    Pages<ExampleColumns> pages =
+        cluster.client.readExampleChanges(0, cluster.getJoinedCut(), false);
     assertThat(simulator.await(pages.readNext(), 1000)).isNotEmpty();
     cluster.startNode(joiner.getId());
     assertThatThrownBy(() -> cluster.readAll(pages))
@@ -85,9 +86,10 @@ class JoinClusterTest {
     simulator.runForMillis(5000);
     cluster.log.predictionsPerSegment = 1;
     long cut = cluster.getJoinedCut();
-    int expectedCount = cluster.readAll(cluster.client.readExampleChanges(0, cut)).size();
-    Pages<Example> pages = cluster.client.readExampleChanges(0, cut);
-    int firstCount = simulator.await(pages.readNext(), 1000).size();
+    int expectedCount =
+        countRows(cluster.readAll(cluster.client.readExampleChanges(0, cut, false)));
+    Pages<ExampleColumns> pages = cluster.client.readExampleChanges(0, cut, false);
+    int firstCount = countRows(simulator.await(pages.readNext(), 1000));
     IntStream.range(0, 12)
         .forEach(
             index ->
@@ -98,7 +100,7 @@ class JoinClusterTest {
     cluster.waitUntilSettled();
     simulator.runForMillis(3000);
     assertThat(joiner.getDisk().listPaths()).isNotEmpty();
-    assertThat(firstCount + cluster.readAll(pages).size()).isEqualTo(expectedCount);
+    assertThat(firstCount + countRows(cluster.readAll(pages))).isEqualTo(expectedCount);
     simulator.runForMillis(3000);
     assertThat(joiner.getDisk().listPaths()).isEmpty();
   }
@@ -109,16 +111,19 @@ class JoinClusterTest {
     simulator.runForMillis(5000);
     cluster.log.predictionsPerSegment = 1;
     long cut = cluster.getJoinedCut();
-    int expectedCount = cluster.readAll(cluster.client.readExampleChanges(0, cut)).size();
-    List<Pages<Example>> scans =
-        IntStream.range(0, 16).mapToObj(_ -> cluster.client.readExampleChanges(0, cut)).toList();
+    int expectedCount =
+        countRows(cluster.readAll(cluster.client.readExampleChanges(0, cut, false)));
+    List<Pages<ExampleColumns>> scans =
+        IntStream.range(0, 16)
+            .mapToObj(_ -> cluster.client.readExampleChanges(0, cut, false))
+            .toList();
     List<Integer> firstCounts =
-        scans.stream().map(pages -> simulator.await(pages.readNext(), 1000).size()).toList();
+        scans.stream().map(pages -> countRows(simulator.await(pages.readNext(), 1000))).toList();
     assertThatThrownBy(() -> cluster.assertReadMatches(0, 0, cut))
         .hasMessageContaining("limit of 16 open scans");
     cluster.assertReadMatches(2, 0, cut);
     for (int index = 0; index < scans.size(); index++) {
-      assertThat(firstCounts.get(index) + cluster.readAll(scans.get(index)).size())
+      assertThat(firstCounts.get(index) + countRows(cluster.readAll(scans.get(index))))
           .isEqualTo(expectedCount);
     }
     cluster.assertReadMatches(0, 0, cut);
@@ -304,5 +309,9 @@ class JoinClusterTest {
     simulator.runForMillis(9000);
     joiner.setPaused(false);
     simulator.runForMillis(3000);
+  }
+
+  private static int countRows(List<ExampleColumns> batches) {
+    return batches.stream().mapToInt(ExampleColumns::getRowCount).sum();
   }
 }

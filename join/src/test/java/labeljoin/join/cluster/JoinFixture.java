@@ -20,6 +20,7 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
 import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Pages;
@@ -186,14 +187,18 @@ final class JoinFixture {
         new JoinReader.ExampleQuery((int) (cut % 2), cut, Long.MIN_VALUE, Long.MAX_VALUE, 0, 1);
     JoinReader.TrainingQuery training =
         new JoinReader.TrainingQuery(afterCut, cut, Long.MIN_VALUE, Long.MAX_VALUE, 1);
+    var layout = ExampleColumns.Layout.of(simulator.getCluster().config().initialSchema(), false);
     switch (kind) {
       case 0 ->
           assertThat(
-                  assertSameItems(
-                      client.readExampleChanges(afterCut, cut),
-                      reference.readExampleChanges(afterCut, cut)))
+                  assertSameExamples(
+                      client.readExampleChanges(afterCut, cut, false),
+                      reference.readExampleChanges(afterCut, cut, layout, Integer.MAX_VALUE)))
               .isSortedAccordingTo(Comparator.comparingLong(Example::cut));
-      case 1 -> assertSameItems(client.readExamples(examples), reference.readExamples(examples));
+      case 1 ->
+          assertSameExamples(
+              client.readExamples(examples, false),
+              reference.readExamples(examples, layout, Integer.MAX_VALUE));
       case 2 ->
           assertSameItems(
               client.readTrainingChanges(training), reference.readTrainingChanges(training));
@@ -224,9 +229,20 @@ final class JoinFixture {
     return items;
   }
 
-  private <T> List<T> assertSameItems(Pages<T> pages, Cursor<T> cursor) {
-    List<T> actual = readAll(pages);
-    List<T> expected = readAll(cursor);
+  static List<Example> toExamples(List<ExampleColumns> batches) {
+    return batches.stream().flatMap(batch -> batch.toExamples().stream()).toList();
+  }
+
+  private List<Example> assertSameExamples(
+      Pages<ExampleColumns> pages, Cursor<ExampleColumns> cursor) {
+    return assertSameItems(toExamples(readAll(pages)), toExamples(readAll(cursor)));
+  }
+
+  private <T> void assertSameItems(Pages<T> pages, Cursor<T> cursor) {
+    assertSameItems(readAll(pages), readAll(cursor));
+  }
+
+  private static <T> List<T> assertSameItems(List<T> actual, List<T> expected) {
     assertThat(actual.size()).as("item count").isEqualTo(expected.size());
     assertThat(actual.stream().map(JoinFixture::encodeValue).sorted().toList())
         .isEqualTo(expected.stream().map(JoinFixture::encodeValue).sorted().toList());

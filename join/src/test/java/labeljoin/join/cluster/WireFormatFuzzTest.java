@@ -2,12 +2,15 @@ package labeljoin.join.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Outcome;
@@ -56,7 +59,7 @@ class WireFormatFuzzTest {
   @Test
   void decodesScanPages() {
     byte[] encoded = record.encode();
-    checkPages(ScanType.EXAMPLES, new Example(encoded, 5, 1, FRAUD, 2, 3));
+
     checkPages(ScanType.UNMATCHED_LABELS, EVENT);
     checkPages(
         ScanType.TRAINING_CHANGES,
@@ -70,6 +73,31 @@ class WireFormatFuzzTest {
             new long[] {2, 3},
             new long[] {1, -1},
             List.of(new JoinActivity.LabelCount(1, 2, 3, 4))));
+  }
+
+  @Test
+  void decodesExampleColumns() {
+    var layout = ExampleColumns.Layout.of(SCHEMA, false);
+    Example dense = new Example(record.encode(), record.eventTime, 1, FRAUD, 2, 3);
+    record.clearFeatures();
+    List<Example> examples =
+        List.of(
+            dense,
+            new Example(record.encode(), record.eventTime, 0, Outcome.UNLABELED, 1, 4),
+            dense);
+    byte[] encoded = ExampleColumnsWriter.encodeExamples(examples, layout).getEncoded();
+    assertThat(new ExampleColumns(encoded, layout).toExamples())
+        .usingRecursiveComparison()
+        .isEqualTo(examples);
+    double refusedShare =
+        new Fuzzer(List.of(encoded))
+            .checkInputs(
+                INPUT_COUNT,
+                CorruptDataException.class,
+                input ->
+                    assertThat(new ExampleColumns(input, layout).toExamples())
+                        .doesNotContainNull());
+    assertThat(refusedShare).isStrictlyBetween(0.1, 1.0);
   }
 
   private void decodeEntries(byte[] input) {
@@ -89,23 +117,25 @@ class WireFormatFuzzTest {
   }
 
   private static <T> void checkPages(ScanType<T> type, T item) {
-    ByteWriter page = new ByteWriter(0);
-    type.encoder().accept(item, page);
-    assertThat(type.decoder().apply(new ByteReader(page.toByteArray())))
+    PageWriter page = new PageWriter(0);
+    type.encoding().writeItem(item, page);
+    assertThat(decodePage(type, page.getItems().toByteArray()))
         .usingRecursiveComparison()
-        .isEqualTo(item);
-    type.encoder().accept(item, page);
+        .isEqualTo(List.of(item));
+    type.encoding().writeItem(item, page);
     double refusedShare =
-        new Fuzzer(List.of(page.toByteArray()))
+        new Fuzzer(List.of(page.getItems().toByteArray()))
             .checkInputs(
                 INPUT_COUNT,
                 CorruptDataException.class,
-                input -> {
-                  for (ByteReader reader = new ByteReader(input); reader.getRemaining() > 0; ) {
-                    assertThat(type.decoder().apply(reader)).isNotNull();
-                  }
-                });
+                input -> assertThat(decodePage(type, input)).doesNotContainNull());
     assertThat(refusedShare).isStrictlyBetween(0.1, 1.0);
+  }
+
+  private static <T> List<T> decodePage(ScanType<T> type, byte[] items) {
+    List<T> output = new ArrayList<>();
+    type.encoding().readItems(new QueryProtocol.Page(0, 0, items, null, true), output);
+    return output;
   }
 
   private static PredictionRecord createRecord() {

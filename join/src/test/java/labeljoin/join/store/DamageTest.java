@@ -180,8 +180,12 @@ class DamageTest {
           "held "
               + store.getHeldLabelCount()
               + StoreFixture.drainCursor(store.readUnmatchedLabels(cut + 1)));
-      StoreFixture.drainCursor(
-              store.readExamples(new ExampleQuery(4, cut + 1, 0, Long.MAX_VALUE, 0, 1)))
+      StoreFixture.toExamples(
+              StoreFixture.drainCursor(
+                  store.readExamples(
+                      new ExampleQuery(4, cut + 1, 0, Long.MAX_VALUE, 0, 1),
+                      fixture.getLayout(),
+                      StoreFixture.BATCH_BYTES)))
           .forEach(example -> lines.add(Descriptions.describe(example)));
     }
     return lines;

@@ -6,10 +6,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.join.store.block.RecordFields;
 
 /** Text forms of results that hold arrays, so that tests can compare them by value. */
 final class Descriptions {
@@ -32,6 +34,20 @@ final class Descriptions {
         + example.outcome()
         + " "
         + describe(example.record());
+  }
+
+  /** In {@code ExampleColumns}, a later attempt's record has the event time of its prediction. */
+  static String describeAsExported(Example example) {
+    byte[] record = example.record().clone();
+    ByteWriter.setLong(record, 1 + RecordFields.getIdLength(record, 0), example.eventTime());
+    return describe(
+        new Example(
+            record,
+            example.eventTime(),
+            example.windowIndex(),
+            example.outcome(),
+            example.revision(),
+            example.cut()));
   }
 
   static String describe(TrainingChange change) {

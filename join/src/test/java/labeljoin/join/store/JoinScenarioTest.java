@@ -133,7 +133,7 @@ class JoinScenarioTest {
     fixture.applyCut(List.of(higher));
 
     Example example = fixture.readExamples(0).getFirst();
-    assertThat(example.record()).isEqualTo(higher.encode());
+    assertThat(example.record()).isEqualTo(fixture.createRecord("p", ORIGIN, 1, 3).encode());
     assertThat(example.eventTime()).isEqualTo(ORIGIN);
     assertThat(example.revision()).isEqualTo(2);
     assertThat(fixture.findOwner("p").findRecords(new RecordKey("p", ORIGIN), Integer.MAX_VALUE))
@@ -291,6 +291,8 @@ class JoinScenarioTest {
   }
 
   private List<Example> readChanges() {
-    return fixture.readAll(store -> store.readExampleChanges(0, fixture.cut));
+    return fixture.stores.stream()
+        .flatMap(store -> fixture.readChanges(store, 0, fixture.cut).stream())
+        .toList();
   }
 }

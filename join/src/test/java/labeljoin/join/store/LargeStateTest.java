@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.TrainingQuery;
@@ -114,7 +115,11 @@ class LargeStateTest {
     fixture.applyCut(createHour(1, 2000));
     List<String> expected = describeTraining(fixture);
     var query = new ExampleQuery(0, 1, Long.MIN_VALUE, Long.MAX_VALUE, 0, 1);
-    Cursor<Example> examples = fixture.stores.getFirst().readExamples(query);
+    Cursor<ExampleColumns> examples =
+        fixture
+            .stores
+            .getFirst()
+            .readExamples(query, fixture.getLayout(), StoreFixture.BATCH_BYTES);
     fixture.advanceTime(ORIGIN + 400 * DAY);
     fixture.stores.getFirst().writeCheckpoint();
     fixture.finishMaintenance(0);

@@ -119,7 +119,7 @@ final class NaiveJoin {
             payment -> payment.getTime() >= query.fromTime() && payment.getTime() < query.toTime())
         .map(payment -> payment.getExample(query.windowIndex(), query.cut()))
         .filter(Objects::nonNull)
-        .map(Descriptions::describe)
+        .map(Descriptions::describeAsExported)
         .toList();
   }
 
@@ -128,7 +128,7 @@ final class NaiveJoin {
         .filter(payment -> isLive(payment.getTime()))
         .flatMap(payment -> payment.history.stream())
         .filter(example -> example.cut() > afterCut && example.cut() <= cut)
-        .map(Descriptions::describe)
+        .map(Descriptions::describeAsExported)
         .toList();
   }
 

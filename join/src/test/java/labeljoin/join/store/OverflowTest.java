@@ -54,7 +54,7 @@ class OverflowTest {
     assertThat(measureAllocatedBytes(redeliverAndRead)).isLessThan(MAX_ALLOCATED_BYTES);
     for (int cut : new int[] {1, 2, 3, CUT_COUNT / 2, CUT_COUNT + 1}) {
       var query = new ExampleQuery(0, cut, Long.MIN_VALUE, Long.MAX_VALUE, 0, 1);
-      Example example = fixture.<Example>readAll(store -> store.readExamples(query)).getFirst();
+      Example example = fixture.readExamples(query).getFirst();
       assertThat(example.revision()).isEqualTo(cut);
       assertThat(example.outcome().label()).isEqualTo(1 - cut % 2);
     }

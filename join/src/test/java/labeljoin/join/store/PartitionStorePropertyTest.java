@@ -195,7 +195,7 @@ class PartitionStorePropertyTest {
       Stream<Example> examples =
           IntStream.range(0, shardCount)
               .mapToObj(shard -> new ExampleQuery(window, cut, fromTime, toTime, shard, shardCount))
-              .flatMap(query -> fixture.readAll(store -> store.readExamples(query)).stream());
+              .flatMap(query -> fixture.readExamples(query).stream());
       assertSameItems(
           examples.map(Descriptions::describe),
           naive.listExamples(new ExampleQuery(window, cut, fromTime, toTime, 0, 1)));
@@ -206,7 +206,7 @@ class PartitionStorePropertyTest {
       long afterCut = random.nextBoolean() ? 0 : random.nextLong(cut + 1);
       List<Example> changes = new ArrayList<>();
       for (PartitionStore store : fixture.stores) {
-        List<Example> own = StoreFixture.drainCursor(store.readExampleChanges(afterCut, cut));
+        List<Example> own = fixture.readChanges(store, afterCut, cut);
         assertThat(own).isSortedAccordingTo(Comparator.comparingLong(Example::cut));
         changes.addAll(own);
       }

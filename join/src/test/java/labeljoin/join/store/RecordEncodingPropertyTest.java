@@ -1,6 +1,7 @@
 package labeljoin.join.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,6 +13,10 @@ import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -57,6 +62,11 @@ class RecordEncodingPropertyTest {
     fixture.applyCut(records);
     fixture.reopenStore(0);
 
+    for (PredictionRecord record : records.subList(0, Math.min(records.size(), 200))) {
+      assertThat(fixture.stores.getFirst().lookUp(record.getRequestId(), 1).records())
+          .containsExactly(record.encode());
+    }
+    fixture.schema = new Schema(features);
     assertThat(
             fixture.readExamples(0).stream()
                 .map(example -> Descriptions.describe(example.record()))
@@ -67,6 +77,28 @@ class RecordEncodingPropertyTest {
                 .map(record -> Descriptions.describe(record.encode()))
                 .sorted()
                 .toList());
+  }
+
+  @Test
+  void aReaderWithAnOlderSchemaIsRefusedWithoutHarmingTheStore() {
+    StoreFixture fixture = new StoreFixture(StoreFixture.CONFIG, 1 << 20, 64);
+    Schema oldSchema = fixture.schema;
+    List<Schema.Feature> features = new ArrayList<>(oldSchema.features());
+    features.add(new Schema.Feature("added", FeatureType.BOOL, false));
+    fixture.schema = new Schema(features);
+    List<PredictionRecord> records = new ArrayList<>();
+    for (int row = 0; row < 200; row++) {
+      records.add(fixture.createRecord("id-" + row, StoreFixture.ORIGIN, 0, 1));
+      records.getLast().setBits(features.size() - 1, 1);
+    }
+    fixture.setTime(StoreFixture.ORIGIN + StoreFixture.HOUR);
+    fixture.applyCut(records);
+
+    assertThat(fixture.readExamples(0)).hasSize(200);
+    fixture.schema = oldSchema;
+    assertThatThrownBy(() -> fixture.readExamples(0))
+        .isInstanceOfSatisfying(
+            ServiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   @Test
@@ -86,9 +118,16 @@ class RecordEncodingPropertyTest {
       }
       records.add(record);
     }
+    fixture.setTime(StoreFixture.ORIGIN + StoreFixture.HOUR);
     fixture.applyCut(records);
     fixture.reopenStore(0);
 
+    var query = new ExampleQuery(0, 1, Long.MIN_VALUE, Long.MAX_VALUE, 0, 1);
+    assertThat(
+            fixture.readAll(
+                store -> store.readExamples(query, fixture.getLayout(), StoreFixture.BATCH_BYTES)))
+        .extracting(ExampleColumns::getRowCount)
+        .containsExactly(1, 1, 1, 1);
     for (PredictionRecord record : records) {
       assertThat(fixture.stores.getFirst().lookUp(record.getRequestId(), 1).records())
           .containsExactly(record.encode());

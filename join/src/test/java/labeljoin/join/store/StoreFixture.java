@@ -14,6 +14,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
@@ -27,6 +28,7 @@ import labeljoin.testkit.TestClusters;
 
 /** Stores that cover all hashes together, on one simulated disk, with a clock and frontiers. */
 final class StoreFixture {
+  static final int BATCH_BYTES = 64 << 10;
   static final long MINUTE = 60_000;
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
@@ -200,10 +202,24 @@ final class StoreFixture {
   }
 
   List<Example> readExamples(int windowIndex) {
-    return readAll(
-        store ->
-            store.readExamples(
-                new ExampleQuery(windowIndex, cut, Long.MIN_VALUE, Long.MAX_VALUE, 0, 1)));
+    return readExamples(new ExampleQuery(windowIndex, cut, Long.MIN_VALUE, Long.MAX_VALUE, 0, 1));
+  }
+
+  List<Example> readExamples(ExampleQuery query) {
+    return toExamples(readAll(store -> store.readExamples(query, getLayout(), BATCH_BYTES)));
+  }
+
+  List<Example> readChanges(PartitionStore store, long afterCut, long lastCut) {
+    return toExamples(
+        drainCursor(store.readExampleChanges(afterCut, lastCut, getLayout(), BATCH_BYTES)));
+  }
+
+  ExampleColumns.Layout getLayout() {
+    return ExampleColumns.Layout.of(schema, false);
+  }
+
+  static List<Example> toExamples(List<ExampleColumns> batches) {
+    return batches.stream().flatMap(batch -> batch.toExamples().stream()).toList();
   }
 
   /** Opens the store's checkpoint, with only the files that it lists, as the given ranges. */

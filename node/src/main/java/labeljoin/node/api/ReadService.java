@@ -9,7 +9,7 @@ import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Pages;
@@ -90,7 +90,8 @@ public final class ReadService {
             });
   }
 
-  public CompletableFuture<Snapshot<Example>> readExamples(ExampleFilter filter) {
+  public CompletableFuture<Snapshot<ExampleColumns>> readExamples(
+      ExampleFilter filter, boolean omitFeatures) {
     int windowIndex = getWindowIndex(filter.window());
     if (filter.shardCount() < 1) {
       throw ServiceException.invalid("shard_count must be at least 1");
@@ -112,11 +113,12 @@ public final class ReadService {
                             filter.fromTime(),
                             Math.max(filter.fromTime(), filter.toTime()),
                             filter.shard(),
-                            filter.shardCount()))));
+                            filter.shardCount()),
+                        omitFeatures)));
   }
 
-  public CompletableFuture<Snapshot<Example>> readExampleChanges(
-      long afterCut, @Nullable Long cut) {
+  public CompletableFuture<Snapshot<ExampleColumns>> readExampleChanges(
+      long afterCut, @Nullable Long cut, boolean omitFeatures) {
     RequestRules.checkNotNegative("after_cut", afterCut);
     if (cut != null && afterCut > cut) {
       throw ServiceException.invalid("after_cut " + afterCut + " is greater than cut " + cut);
@@ -126,7 +128,7 @@ public final class ReadService {
             last -> {
               checkJoined("after_cut", afterCut, last);
               return new Snapshot<>(
-                  last.number(), join.readExampleChanges(afterCut, last.number()));
+                  last.number(), join.readExampleChanges(afterCut, last.number(), omitFeatures));
             });
   }
 

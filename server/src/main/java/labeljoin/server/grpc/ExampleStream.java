@@ -8,7 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.core.ServiceException;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.record.Schema;
 import labeljoin.node.api.ReadService;
 import labeljoin.server.api.Blocking;
@@ -36,9 +36,10 @@ final class ExampleStream {
     replies.setOnCancelHandler(events::release);
   }
 
-  void sendExamples(CompletableFuture<ReadService.Snapshot<Example>> opened, boolean omitFeatures) {
+  void sendExamples(
+      CompletableFuture<ReadService.Snapshot<ExampleColumns>> opened, boolean omitFeatures) {
     try {
-      ReadService.Snapshot<Example> snapshot = Blocking.await(opened);
+      ReadService.Snapshot<ExampleColumns> snapshot = Blocking.await(opened);
       try (var _ = api.acquireStreamPermit()) {
         sendPages(snapshot, omitFeatures);
       } finally {
@@ -50,21 +51,21 @@ final class ExampleStream {
     }
   }
 
-  private void sendPages(ReadService.Snapshot<Example> snapshot, boolean omitFeatures) {
+  private void sendPages(ReadService.Snapshot<ExampleColumns> snapshot, boolean omitFeatures) {
     Schema schema = api.services.state().getSchema();
     ExampleBatchWriter writer =
         new ExampleBatchWriter(api.getConfig(), schema, snapshot.cut(), omitFeatures);
-    // A missing feature takes no space in a record, but a value in its column.
-    int rowOverheadBytes = 32 + (omitFeatures ? 0 : 8 * schema.features().size());
-    List<Example> page = Blocking.await(snapshot.pages().readNext(), Blocking.PAGE_TIMEOUT);
+    List<ExampleColumns> page = Blocking.await(snapshot.pages().readNext(), Blocking.PAGE_TIMEOUT);
     if (page.isEmpty()) {
       replies.onNext(writer.encodeBatch(page));
     }
     while (!page.isEmpty()) {
-      CompletableFuture<List<Example>> nextPage = snapshot.pages().readNext();
+      CompletableFuture<List<ExampleColumns>> nextPage = snapshot.pages().readNext();
       for (int start = 0, end = 0; start < page.size(); start = end) {
-        for (int byteCount = 0; end < page.size() && byteCount < MAX_BATCH_BYTES; end++) {
-          byteCount += page.get(end).record().length + rowOverheadBytes;
+        long byteCount = page.get(end++).estimateDenseBytes();
+        while (end < page.size()
+            && (byteCount += page.get(end).estimateDenseBytes()) <= MAX_BATCH_BYTES) {
+          end++;
         }
         ExampleBatch batch = writer.encodeBatch(page.subList(start, end));
         awaitReady();

@@ -22,7 +22,7 @@ import labeljoin.api.v1.PaymentScore;
 import labeljoin.api.v1.ScoreBatch;
 import labeljoin.api.v1.StatusRequest;
 import labeljoin.core.ServiceException;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.node.api.FeatureIndex;
 import labeljoin.node.api.ReadService;
@@ -124,7 +124,10 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
             request.hasToTimeMs() ? request.getToTimeMs() : Long.MAX_VALUE,
             request.getShard(),
             request.getShardCount() == 0 ? 1 : request.getShardCount());
-    streamExamples(observer, request.getOmitFeatures(), () -> api.reads.readExamples(filter));
+    streamExamples(
+        observer,
+        request.getOmitFeatures(),
+        () -> api.reads.readExamples(filter, request.getOmitFeatures()));
   }
 
   @Override
@@ -134,16 +137,16 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
     streamExamples(
         observer,
         request.getOmitFeatures(),
-        () -> api.reads.readExampleChanges(request.getAfterCut(), cut));
+        () -> api.reads.readExampleChanges(request.getAfterCut(), cut, request.getOmitFeatures()));
   }
 
   private void streamExamples(
       StreamObserver<ExampleBatch> observer,
       boolean omitFeatures,
-      Supplier<CompletableFuture<ReadService.Snapshot<Example>>> open) {
+      Supplier<CompletableFuture<ReadService.Snapshot<ExampleColumns>>> open) {
     try {
       TokenInterceptor.checkScope(Authorizer.READ);
-      CompletableFuture<ReadService.Snapshot<Example>> opened = open.get();
+      CompletableFuture<ReadService.Snapshot<ExampleColumns>> opened = open.get();
       ExampleStream stream =
           new ExampleStream(api, (ServerCallStreamObserver<ExampleBatch>) observer);
       workers.execute(() -> stream.sendExamples(opened, omitFeatures));

@@ -4,11 +4,15 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.ExampleRowReader;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.record.LabelEvent;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.api.ReadService.Snapshot;
@@ -17,7 +21,6 @@ import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConcurrencyLimit;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.ClusterWriter;
-import labeljoin.server.http.json.JsonOutput;
 import labeljoin.server.http.json.LabelBatchParser;
 import labeljoin.server.http.json.RecordWriter;
 import labeljoin.server.security.Authorizer;
@@ -85,7 +88,8 @@ final class DataRoutes {
     try {
       JoinReader.History history =
           Blocking.await(api.reads.readHistory(requestId, SMALL_HISTORY_BYTES));
-      return Reply.createJson(json -> createRecordWriter().writeHistory(json, history));
+      return Reply.createBytes(
+          Reply.JSON, HistoryChunks.renderWhole(history, createRecordWriter()));
     } catch (ServiceException failure) {
       if (failure.getCode() != ErrorCode.TOO_LARGE) {
         throw failure;
@@ -100,7 +104,7 @@ final class DataRoutes {
       JoinReader.History history =
           Blocking.await(api.reads.readHistory(requestId, JoinReader.MAX_HISTORY_BYTES));
       return new Reply.Streamed(
-          Reply.JSON, "", new HistoryChunks(history, createRecordWriter(), permit));
+          Reply.JSON, "", new HistoryChunks(history, createRecordWriter(), permit::close));
     } catch (RuntimeException failure) {
       permit.close();
       throw failure;
@@ -120,32 +124,57 @@ final class DataRoutes {
             request.getTime("to_time", Long.MAX_VALUE),
             request.getInt("shard", 0),
             shardCount);
-    return streamLines(api.reads.readExamples(filter), writer -> writer::writeExample);
+    return streamExamples(api.reads.readExamples(filter, /* omitFeatures= */ false));
   }
 
   private Reply readChanges(Request request) {
     long afterCut = Objects.requireNonNullElse(request.findNumber("after_cut"), 0L);
-    return streamLines(
-        api.reads.readExampleChanges(afterCut, request.findNumber("cut")),
-        writer -> writer::writeExample);
+    return streamExamples(
+        api.reads.readExampleChanges(
+            afterCut, request.findNumber("cut"), /* omitFeatures= */ false));
   }
 
   private Reply readUnmatched() {
-    return streamLines(api.reads.readUnmatchedLabels(), writer -> writer::writeLabel);
+    Snapshot<LabelEvent> snapshot = Blocking.await(api.reads.readUnmatchedLabels());
+    RecordWriter writer = createRecordWriter();
+    return streamLines(
+        snapshot,
+        PagedChunks.MAX_ROWS_PER_CHUNK,
+        (output, event) -> {
+          writer.writeLabel(output, event);
+          output.writeByte('\n');
+        });
+  }
+
+  private Reply streamExamples(CompletableFuture<Snapshot<ExampleColumns>> opened) {
+    Snapshot<ExampleColumns> snapshot = Blocking.await(opened);
+    RecordWriter writer = createRecordWriter();
+    return streamLines(
+        snapshot,
+        1,
+        (output, examples) -> {
+          for (ExampleRowReader rows = new ExampleRowReader(examples); rows.readNextRow(); ) {
+            writer.writeExampleRow(output, rows);
+            output.writeByte('\n');
+          }
+        });
   }
 
   private <T> Reply streamLines(
-      CompletableFuture<Snapshot<T>> opened,
-      Function<RecordWriter, JsonOutput.ItemWriter<T>> selectWriter) {
-    Snapshot<T> snapshot = Blocking.await(opened);
-    JsonOutput.ItemWriter<T> writer = selectWriter.apply(createRecordWriter());
+      Snapshot<T> snapshot, int itemsPerChunk, BiConsumer<ByteWriter, T> writeLines) {
+    ByteWriter output = new ByteWriter(0);
     return new Reply.Streamed(
         NDJSON,
         "labeljoin-cut: " + snapshot.cut() + "\r\n",
         new PagedChunks<>(
             api::acquireStreamPermit,
             snapshot.pages(),
-            items -> JsonOutput.encodeLines(items, writer)));
+            itemsPerChunk,
+            items -> {
+              output.truncate(0);
+              items.forEach(item -> writeLines.accept(output, item));
+              return output.toByteArray();
+            }));
   }
 
   private RecordWriter createRecordWriter() {

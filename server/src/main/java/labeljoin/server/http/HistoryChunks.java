@@ -1,26 +1,24 @@
 package labeljoin.server.http;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader;
-import labeljoin.server.api.ConcurrencyLimit;
-import labeljoin.server.http.json.JsonOutput;
+import labeljoin.server.http.json.JsonValues;
 import labeljoin.server.http.json.RecordWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Renders a large history one item at a time, since JSON can be six times as large. */
+/** Renders a history one item at a time, since JSON can be six times as large. */
 final class HistoryChunks implements Reply.Chunks {
   private static final int MIN_CHUNK_BYTES = 64 << 10;
 
-  private final ArrayDeque<Supplier<byte[]>> parts = new ArrayDeque<>();
-  private final ConcurrencyLimit.Permit permit;
+  private final ArrayDeque<Consumer<ByteWriter>> parts = new ArrayDeque<>();
+  private final Runnable onClose;
 
-  /** Releases {@code permit} when it is closed. */
-  HistoryChunks(JoinReader.History history, RecordWriter writer, ConcurrencyLimit.Permit permit) {
-    this.permit = permit;
+  HistoryChunks(JoinReader.History history, RecordWriter writer, Runnable onClose) {
+    this.onClose = onClose;
     addText("{\"records\":[");
     addItems(history.records(), writer::writeRecord);
     addText("],\"labels\":[");
@@ -30,31 +28,39 @@ final class HistoryChunks implements Reply.Chunks {
     addText("]}\n");
   }
 
+  static byte[] renderWhole(JoinReader.History history, RecordWriter writer) {
+    return new HistoryChunks(history, writer, () -> {}).renderParts(Integer.MAX_VALUE);
+  }
+
   @Override
   public byte @Nullable [] readNext() {
-    ByteWriter chunk = new ByteWriter(MIN_CHUNK_BYTES);
-    while (chunk.getSize() < MIN_CHUNK_BYTES && !parts.isEmpty()) {
-      chunk.writeBytes(parts.remove().get());
-    }
-    return chunk.getSize() == 0 ? null : chunk.toByteArray();
+    return parts.isEmpty() ? null : renderParts(MIN_CHUNK_BYTES);
   }
 
   @Override
   public void close() {
-    permit.close();
+    onClose.run();
   }
 
-  private <T> void addItems(List<T> items, JsonOutput.ItemWriter<T> writer) {
+  private byte[] renderParts(int minBytes) {
+    ByteWriter chunk = new ByteWriter(8 << 10);
+    while (chunk.getSize() < minBytes && !parts.isEmpty()) {
+      parts.remove().accept(chunk);
+    }
+    return chunk.toByteArray();
+  }
+
+  private <T> void addItems(List<T> items, BiConsumer<ByteWriter, T> writer) {
     for (int index = 0; index < items.size(); index++) {
       if (index > 0) {
         addText(",");
       }
       T item = items.get(index);
-      parts.add(() -> JsonOutput.encodeLines(List.of(item), writer));
+      parts.add(output -> writer.accept(output, item));
     }
   }
 
   private void addText(String text) {
-    parts.add(() -> text.getBytes(StandardCharsets.US_ASCII));
+    parts.add(output -> JsonValues.writeAscii(output, text));
   }
 }

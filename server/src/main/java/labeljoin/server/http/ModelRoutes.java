@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.Pages;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Model;
@@ -15,6 +16,7 @@ import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.ClusterWriter;
 import labeljoin.server.http.json.JsonOutput;
+import labeljoin.server.http.json.JsonValues;
 import labeljoin.server.http.json.RecordParser;
 import labeljoin.server.security.Authorizer;
 
@@ -48,7 +50,10 @@ final class ModelRoutes {
         Reply.JSON,
         "",
         new PagedChunks<>(
-            api::acquireStreamPermit, new LimitedPages<>(pages, limit), new ManifestArray()));
+            api::acquireStreamPermit,
+            new LimitedPages<>(pages, limit),
+            PagedChunks.MAX_ROWS_PER_CHUNK,
+            new ManifestArray()));
   }
 
   private Reply readArtifact(Request request) {
@@ -60,7 +65,11 @@ final class ModelRoutes {
     Model model = Blocking.await(models.load(request.getPathVersion()));
     FeatureIndex features = new FeatureIndex(api.services.state().getSchema());
     float score = model.score(new RecordParser().parseModelInput(request.body, features));
-    return Reply.createJson(json -> JsonOutput.writeFloat32(json, "score", score));
+    ByteWriter body = new ByteWriter(32);
+    JsonValues.writeAscii(body, "{\"score\":");
+    JsonValues.writeFloat32(body, score);
+    JsonValues.writeAscii(body, "}\n");
+    return Reply.createBytes(Reply.JSON, body.toByteArray());
   }
 
   private final class ManifestArray implements PagedChunks.Renderer<Manifest> {

@@ -16,9 +16,10 @@ final class PagedChunks<T> implements Reply.Chunks {
   }
 
   /** Bounds the size of a chunk, since JSON is several times as large as the records. */
-  private static final int MAX_ITEMS_PER_CHUNK = 256;
+  static final int MAX_ROWS_PER_CHUNK = 256;
 
   private final Pages<T> pages;
+  private final int itemsPerChunk;
   private final Renderer<T> renderer;
   private final ConcurrencyLimit.Permit permit;
   private List<T> page = List.of();
@@ -26,7 +27,12 @@ final class PagedChunks<T> implements Reply.Chunks {
   private boolean ended;
 
   /** Takes ownership of {@code pages}, also if {@code admission} refuses the stream. */
-  PagedChunks(Supplier<ConcurrencyLimit.Permit> admission, Pages<T> pages, Renderer<T> renderer) {
+  PagedChunks(
+      Supplier<ConcurrencyLimit.Permit> admission,
+      Pages<T> pages,
+      int itemsPerChunk,
+      Renderer<T> renderer) {
+    this.itemsPerChunk = itemsPerChunk;
     this.pages = pages;
     this.renderer = renderer;
     try {
@@ -48,7 +54,7 @@ final class PagedChunks<T> implements Reply.Chunks {
       ended = page.isEmpty();
     }
     int start = position;
-    position = Math.min(page.size(), start + MAX_ITEMS_PER_CHUNK);
+    position = Math.min(page.size(), start + itemsPerChunk);
     byte[] chunk = renderer.render(page.subList(start, position));
     return chunk.length == 0 ? null : chunk;
   }

@@ -3,11 +3,12 @@ package labeljoin.server.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Arrays;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.node.api.FeatureIndex;
 import labeljoin.node.api.ScoreListener;
 import labeljoin.node.api.ScoringLane;
-import labeljoin.server.http.json.JsonOutput;
+import labeljoin.server.http.json.JsonValues;
 import labeljoin.server.http.json.RecordParser;
 import labeljoin.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
@@ -48,14 +49,15 @@ final class ScoreHandler {
       implements ScoreListener {
     @Override
     public void onScored(int row, float score, int modelVersion) {
-      connection.completeExchange(
-          exchange,
-          Reply.createJson(
-              json -> {
-                JsonOutput.writeUtf8(json, "request_id", requestId, requestId.length);
-                JsonOutput.writeFloat32(json, "score", score);
-                json.writeNumberField("model_version", modelVersion);
-              }));
+      ByteWriter body = new ByteWriter(requestId.length + 96);
+      JsonValues.writeAscii(body, "{\"request_id\":");
+      JsonValues.writeString(body, requestId, 0, requestId.length);
+      JsonValues.writeAscii(body, ",\"score\":");
+      JsonValues.writeFloat32(body, score);
+      JsonValues.writeAscii(body, ",\"model_version\":");
+      JsonValues.writeInteger(body, modelVersion);
+      JsonValues.writeAscii(body, "}\n");
+      connection.completeExchange(exchange, Reply.createBytes(Reply.JSON, body.toByteArray()));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package labeljoin.join.store.block;
 
+import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.store.column.TileRows;
 
 /** The first records of up to 4,096 predictions, in arrival order. */
 public interface Block {
@@ -16,4 +18,14 @@ public interface Block {
 
   /** Returns the encoded {@link PredictionRecord}, byte for byte as it was logged. */
   byte[] readRecord(int rowIndex);
+
+  /** Returns about an upper bound on the size of the row's record. */
+  int getMaxRecordBytes(int rowIndex);
+
+  /** Appends the records of {@code rows} to {@code writer}. */
+  default void copyRecords(TileRows rows, ExampleColumnsWriter writer) {
+    for (int index = 0; index < rows.getCount(); index++) {
+      writer.addRecord(readRecord(rows.getRow(index)));
+    }
+  }
 }

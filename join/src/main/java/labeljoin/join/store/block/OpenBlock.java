@@ -90,4 +90,9 @@ final class OpenBlock implements Block {
   public byte[] readRecord(int rowIndex) {
     return Arrays.copyOfRange(records.getArray(), offsets[rowIndex], offsets[rowIndex + 1]);
   }
+
+  @Override
+  public int getMaxRecordBytes(int rowIndex) {
+    return offsets[rowIndex + 1] - offsets[rowIndex];
+  }
 }

@@ -2,10 +2,14 @@ package labeljoin.join.store.block;
 
 import java.util.Arrays;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.column.BytesColumn;
 import labeljoin.join.store.column.ColumnReader;
 import labeljoin.join.store.column.LongColumn;
+import labeljoin.join.store.column.TileRows;
 import labeljoin.join.store.file.PagedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -16,25 +20,16 @@ final class SealedBlock implements Block {
     private final ColumnReader keys = new ColumnReader();
     private final ColumnReader payload = new ColumnReader();
     private final ByteWriter output = new ByteWriter(512);
+    private final RowShapes shapes = new RowShapes();
     private @Nullable KeyColumns keyColumns;
     private @Nullable PayloadColumns payloadColumns;
+    private @Nullable SealedBlock payloadOwner;
   }
 
   private record KeyColumns(SealedBlock owner, LongColumn time, LongColumn cut, BytesColumn id) {}
 
-  private record FeatureColumn(int feature, int prefixBytes, BytesColumn values) {}
-
-  private record PayloadColumns(
-      SealedBlock owner,
-      BytesColumn[] leadingFields,
-      BytesColumn[] derivedFeatures,
-      BytesColumn merchantId,
-      BytesColumn shape,
-      FeatureColumn[] features,
-      BytesColumn remainder) {}
-
-  /** Attempt, model version, score and derived count. */
-  private static final int LEADING_FIELD_COUNT = 4;
+  /** Fewer rows are read as records, which does not load the block's whole heap. */
+  private static final int MIN_COLUMN_COPY_ROW_COUNT = 3;
 
   private final PagedFile file;
   private final BlockLocation location;
@@ -84,44 +79,33 @@ final class SealedBlock implements Block {
     ByteWriter output = buffers.output;
     output.truncate(0);
     KeyColumns keys = selectKeys(rowIndex);
-    writePrefixed(keys.id, buffers.keys, 1, output);
+    PayloadColumns.writePrefixed(keys.id, buffers.keys, 1, output);
     output.writeLong(buffers.keys.getLong(keys.time));
 
-    PayloadColumns columns = selectPayload(rowIndex);
-    ColumnReader reader = buffers.payload;
-    for (BytesColumn field : columns.leadingFields) {
-      field.writeValue(reader, output);
-    }
-    int derivedCount = output.getArray()[output.getSize() - 1] & 0xFF;
-    for (int index = 0; index < derivedCount; index++) {
-      columns.derivedFeatures[index].writeValue(reader, output);
-    }
-    writePrefixed(columns.merchantId, reader, 1, output);
-    int shapeOffset = output.getSize();
-    columns.shape.writeValue(reader, output);
-    for (FeatureColumn column : columns.features) {
-      if (!BlockEncoder.isPresent(output.getArray(), shapeOffset, column.feature)) {
-        continue;
-      }
-      // Separate call sites see few column classes each, so the compiler inlines them.
-      if (column.prefixBytes == 0) {
-        column.values.writeValue(reader, output);
-      } else {
-        writePrefixed(column.values, reader, column.prefixBytes, output);
-      }
-    }
-    columns.remainder.writeValue(reader, output);
+    openPayload().writeRecord(rowIndex, output);
     return output.toByteArray();
   }
 
-  private static void writePrefixed(
-      BytesColumn column, ColumnReader reader, int prefixBytes, ByteWriter output) {
-    int prefixOffset = output.reserve(prefixBytes);
-    column.writeValue(reader, output);
-    int length = output.getSize() - prefixOffset - prefixBytes;
-    for (int index = 0; index < prefixBytes; index++) {
-      output.getArray()[prefixOffset + index] = (byte) (length >> (Byte.SIZE * index));
+  @Override
+  public int getMaxRecordBytes(int rowIndex) {
+    return 2 * PredictionRecord.MAX_ID_BYTES + openPayload().getMaxFeatureBytes();
+  }
+
+  @Override
+  public void copyRecords(TileRows rows, ExampleColumnsWriter writer) {
+    PayloadColumns payload = openPayload();
+    if (rows.getCount() < MIN_COLUMN_COPY_ROW_COUNT
+        || !payload.canCopyRows(rows, writer.getLayout(), buffers.output)) {
+      Block.super.copyRecords(rows, writer);
+      return;
     }
+    PayloadColumns.copyColumn(
+        selectKeys(rows.getRow(0)).id,
+        buffers.keys,
+        rows,
+        writer.getField(ExampleColumns.Field.REQUEST_ID));
+    payload.copyRows(rows, writer, buffers.shapes);
+    writer.finishRecords(rows.getCount());
   }
 
   private ByteWriter readId(int rowIndex) {
@@ -150,42 +134,15 @@ final class SealedBlock implements Block {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private PayloadColumns selectPayload(int rowIndex) {
-    ColumnReader reader = buffers.payload;
-    PayloadColumns columns = buffers.payloadColumns;
-    if (columns == null || columns.owner != this) {
+  private PayloadColumns openPayload() {
+    if (buffers.payloadColumns == null || buffers.payloadOwner != this) {
       buffers.payloadColumns = null;
       long position = location.position() + location.keyBytes();
       int length = location.totalBytes() - location.keyBytes();
-      reader.openGroup(file, position, length, getInfo().rowCount());
-      columns =
-          new PayloadColumns(
-              this,
-              readColumns(reader, LEADING_FIELD_COUNT),
-              readColumns(reader, reader.readParameter()),
-              BytesColumn.readDescriptor(reader),
-              BytesColumn.readDescriptor(reader),
-              readFeatureColumns(reader),
-              BytesColumn.readDescriptor(reader));
-      buffers.payloadColumns = columns;
+      buffers.payload.openGroup(file, position, length, getInfo().rowCount());
+      buffers.payloadColumns = new PayloadColumns(buffers.payload);
+      buffers.payloadOwner = this;
     }
-    reader.selectRow(rowIndex);
-    return columns;
-  }
-
-  private static BytesColumn[] readColumns(ColumnReader reader, int count) {
-    BytesColumn[] columns = new BytesColumn[count];
-    Arrays.setAll(columns, index -> BytesColumn.readDescriptor(reader));
-    return columns;
-  }
-
-  private static FeatureColumn[] readFeatureColumns(ColumnReader reader) {
-    FeatureColumn[] columns = new FeatureColumn[reader.readParameter()];
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] =
-          new FeatureColumn(
-              reader.readParameter(), reader.readParameter(), BytesColumn.readDescriptor(reader));
-    }
-    return columns;
+    return buffers.payloadColumns;
   }
 }

@@ -19,6 +19,7 @@ public final class ColumnReader {
 
   private final ReadBuffer tiles = new ReadBuffer();
   private final ReadBuffer heap = new ReadBuffer();
+  private final long[] longs = new long[ColumnWriter.TILE_ROW_COUNT];
   private @Nullable PagedFile file;
   private ByteReader header = new ByteReader(new byte[0]);
   private long tilesPosition;
@@ -68,8 +69,36 @@ public final class ColumnReader {
 
   /** Returns the selected row's value. */
   public long getLong(LongColumn column) {
+    return getLong(column, selectedRow);
+  }
+
+  /** Returns the values of {@code rows}, which are in the selected tile, until the next call. */
+  long[] getLongs(LongColumn column, TileRows rows) {
     int width = column.width();
-    int bitIndex = (selectedRow & (ColumnWriter.TILE_ROW_COUNT - 1)) * width;
+    int count = rows.count;
+    int[] indexes = rows.rows;
+    long[] values = longs;
+    if (width > Long.SIZE - Byte.SIZE) {
+      for (int index = 0; index < count; index++) {
+        values[index] = getLong(column, indexes[index]);
+      }
+      return values;
+    }
+    byte[] array = selectedArray;
+    int offset = selectedOffset + column.tileOffset();
+    long base = column.base();
+    long mask = (1L << width) - 1;
+    for (int index = 0; index < count; index++) {
+      int bitIndex = (indexes[index] & (ColumnWriter.TILE_ROW_COUNT - 1)) * width;
+      values[index] =
+          base + (ByteReader.getLong(array, offset + (bitIndex >>> 3)) >>> (bitIndex & 7) & mask);
+    }
+    return values;
+  }
+
+  private long getLong(LongColumn column, int row) {
+    int width = column.width();
+    int bitIndex = (row & (ColumnWriter.TILE_ROW_COUNT - 1)) * width;
     int offset = selectedOffset + column.tileOffset() + (bitIndex >>> 3);
     int shift = bitIndex & 7;
     long bits = ByteReader.getLong(selectedArray, offset) >>> shift;
@@ -97,6 +126,12 @@ public final class ColumnReader {
       return heap.load(source, heapPosition, heapLength) + offset;
     }
     return heap.load(source, heapPosition + offset, length);
+  }
+
+  /** Makes the whole heap resident, and returns its offset in {@link #getHeapArray}. */
+  int loadWholeHeap() {
+    heapReadCount = WHOLE_HEAP_READ_COUNT;
+    return loadHeap(0, 0);
   }
 
   byte[] getHeapArray() {

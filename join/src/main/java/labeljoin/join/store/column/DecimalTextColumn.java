@@ -62,6 +62,11 @@ record DecimalTextColumn(byte[] prefix, int minDigitCount, LongColumn numbers)
     }
   }
 
+  @Override
+  public int getMaxLength() {
+    return prefix.length + MAX_DIGIT_COUNT;
+  }
+
   /** Returns the number, or -1 if a byte is not a digit. */
   private static long parseNumber(byte[] array, int offset, int digitCount) {
     long number = 0;

@@ -66,6 +66,11 @@ record HexTextColumn(
     writeDigits(reader.getLong(high), lowCount, positions.length, output.getArray(), offset);
   }
 
+  @Override
+  public int getMaxLength() {
+    return template.length;
+  }
+
   private void writeDigits(long word, int start, int end, byte[] array, int offset) {
     long digits = word;
     for (int index = end - 1; index >= start; index--, digits >>>= 4) {

@@ -2,6 +2,7 @@ package labeljoin.join.store.column;
 
 import labeljoin.core.format.ByteWriter;
 import labeljoin.join.store.file.Varints;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Floats that are all an integer divided by one power of ten or two: counts, flags, amounts and
@@ -55,6 +56,28 @@ record ScaledFloatColumn(boolean single, double divisor, LongColumn numerators)
     } else {
       output.writeLong(bits);
     }
+  }
+
+  @Override
+  public void writeValues(
+      ColumnReader reader, TileRows rows, ByteWriter output, @Nullable ByteWriter lengths) {
+    if (!single) {
+      BytesColumn.super.writeValues(reader, rows, output, lengths);
+      return;
+    }
+    long[] numbers = reader.getLongs(numerators, rows);
+    int count = rows.count;
+    int offset = output.reserve(Float.BYTES * count);
+    byte[] array = output.getArray();
+    for (int index = 0; index < count; index++) {
+      ByteWriter.setInt(
+          array, offset + Float.BYTES * index, (int) divideToBits(true, numbers[index], divisor));
+    }
+  }
+
+  @Override
+  public int getMaxLength() {
+    return single ? Float.BYTES : Double.BYTES;
   }
 
   private static boolean scaleValues(

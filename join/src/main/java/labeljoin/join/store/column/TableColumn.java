@@ -2,6 +2,7 @@ package labeljoin.join.store.column;
 
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,53 @@ record TableColumn(
       int offset = reader.loadHeap(entriesOffset + start, length);
       output.writeBytes(reader.getHeapArray(), offset, length);
     }
+  }
+
+  @Override
+  public void writeValues(
+      ColumnReader reader, TileRows rows, ByteWriter output, @Nullable ByteWriter lengths) {
+    if (indexes == null) {
+      BytesColumn.super.writeValues(reader, rows, output, lengths);
+      return;
+    }
+    long[] entries = reader.getLongs(indexes, rows);
+    int heapOffset = reader.loadWholeHeap();
+    byte[] heap = reader.getHeapArray();
+    for (int row = 0; row < rows.count; row++) {
+      int index = (int) entries[row];
+      int start = index * fixedLength;
+      int length = fixedLength;
+      if (offsetBytes > 0) {
+        int offset = heapOffset + tableOffset + index * offsetBytes;
+        start = getOffset(heap, offset);
+        length = getOffset(heap, offset + offsetBytes) - start;
+      }
+      if (prefix.length > 0) {
+        output.writeBytes(prefix);
+      }
+      copyEntry(heap, heapOffset + entriesOffset + start, length, output);
+      if (lengths != null) {
+        lengths.writeShort(prefix.length + length);
+      }
+    }
+  }
+
+  @Override
+  public int getMaxLength() {
+    return offsetBytes == 0 ? prefix.length + fixedLength : Schema.MAX_STRING_BYTES;
+  }
+
+  /** Two words cost less than a copy of variable length. The heap's buffer is padded for them. */
+  private static void copyEntry(byte[] heap, int offset, int length, ByteWriter output) {
+    if (length > 2 * Long.BYTES) {
+      output.writeBytes(heap, offset, length);
+      return;
+    }
+    int target = output.reserve(2 * Long.BYTES);
+    ByteWriter.setLong(output.getArray(), target, ByteReader.getLong(heap, offset));
+    ByteWriter.setLong(
+        output.getArray(), target + Long.BYTES, ByteReader.getLong(heap, offset + Long.BYTES));
+    output.truncate(target + length);
   }
 
   private int getOffset(byte[] array, int offset) {

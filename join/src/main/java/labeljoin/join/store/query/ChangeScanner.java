@@ -55,7 +55,18 @@ final class ChangeScanner {
           this::planBlock);
       planned = true;
     }
-    return rows.scanPage(row -> mayHaveChanged(row) ? visitor.visitRow(row) : 0);
+    return rows.scanPage(
+        new RowScanner.Visitor() {
+          @Override
+          public int visitRow(ScannedRow row) {
+            return mayHaveChanged(row) ? visitor.visitRow(row) : 0;
+          }
+
+          @Override
+          public int finishTile() {
+            return visitor.finishTile();
+          }
+        });
   }
 
   long getEarliestPlannedTime() {

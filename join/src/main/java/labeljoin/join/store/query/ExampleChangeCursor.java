@@ -1,7 +1,7 @@
 package labeljoin.join.store.query;
 
 import java.util.List;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
@@ -9,28 +9,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The examples and revisions of a range of cuts, cut by cut, for the predictions that are still
- * live.
+ * live. The rows of one batch have the same cut.
  */
-public final class ExampleChangeCursor implements Cursor<Example> {
+public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   private static final int MAX_CUTS_PER_PAGE = 64;
 
   private final StoreState state;
   private final long lastCut;
   private final TileExtents tiles;
+  private final ExampleCollector collector;
   private long finishedCut;
   private @Nullable CutRange range;
   private @Nullable ChangeScanner scanner;
-  private long pageBytes;
 
-  public ExampleChangeCursor(StoreState state, long afterCut, long cut) {
+  public ExampleChangeCursor(
+      StoreState state, long afterCut, long cut, ExampleColumns.Layout layout, int batchBytes) {
     this.state = state;
+    collector = new ExampleCollector(state, layout, batchBytes);
     lastCut = cut;
     tiles = new TileExtents(state);
     finishedCut = afterCut;
   }
 
   @Override
-  public boolean readPage(List<Example> output) {
+  public boolean readPage(List<ExampleColumns> output) {
     long liveFromTime = state.getLiveFromTime();
     // A cut before the retention can have changed only predictions that have since expired.
     long lastExpiredCut =
@@ -39,9 +41,9 @@ public final class ExampleChangeCursor implements Cursor<Example> {
       finishedCut = lastExpiredCut;
       scanner = null;
     }
-    pageBytes = 0;
+    long maxByteCount = collector.getByteCount() + state.options.pageBytes() / 2;
     for (int count = 0; count < MAX_CUTS_PER_PAGE && finishedCut < lastCut; count++) {
-      if (pageBytes >= state.options.pageBytes() / 2 || scanCut(liveFromTime, output)) {
+      if (collector.getByteCount() >= maxByteCount || scanCut(liveFromTime, output)) {
         return true;
       }
       finishedCut++;
@@ -51,35 +53,38 @@ public final class ExampleChangeCursor implements Cursor<Example> {
   }
 
   /** Returns whether rows of the current cut remain. */
-  private boolean scanCut(long liveFromTime, List<Example> output) {
+  private boolean scanCut(long liveFromTime, List<ExampleColumns> output) {
     if (scanner == null || range == null) {
       range = new CutRange(state, finishedCut, finishedCut + 1);
       scanner = new ChangeScanner(state, range, false, liveFromTime, Long.MAX_VALUE, tiles);
     }
     CutRange current = range;
-    return scanner.scanPage(
-        row -> row.eventTime >= liveFromTime ? addChanges(row, current, output) : 0);
+    boolean remaining =
+        scanner.scanPage(
+            collector.createVisitor(
+                row -> {
+                  if (row.eventTime >= liveFromTime) {
+                    addChanges(row, current);
+                  }
+                }));
+    collector.drainBatches(output);
+    return remaining;
   }
 
-  private int addChanges(ScannedRow row, CutRange cuts, List<Example> output) {
+  private void addChanges(ScannedRow row, CutRange cuts) {
     Timeline timeline = row.createTimeline();
-    Timeline.Snapshot before = timeline.getSnapshot(cuts.afterCut);
-    Timeline.Snapshot after = timeline.getSnapshot(cuts.cut);
-    byte[] record = null;
-    int bytes = 0;
+    boolean annotated = row.isAnnotatedAfter(cuts.afterCut);
     for (int window = 0; window < cuts.windowCount; window++) {
-      boolean emitted = cuts.emitsExample(window, row.eventTime, row.arrivalCut);
-      if (emitted
-          || (cuts.wasEmittedBefore(window, row.eventTime, row.arrivalCut)
-              && !before.hasSameExample(after, window))) {
-        record = record == null ? row.readRecord(after) : record;
-        long emissionCut =
-            emitted ? cuts.cut : state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
-        output.add(timeline.createExample(record, row.eventTime, window, emissionCut, cuts.cut));
-        bytes += record.length;
+      if (cuts.emitsExample(window, row.eventTime, row.arrivalCut)) {
+        collector.addExample(row, timeline, window, cuts.cut, cuts.cut);
+      } else if (annotated
+          && cuts.wasEmittedBefore(window, row.eventTime, row.arrivalCut)
+          && !timeline
+              .getSnapshot(cuts.afterCut)
+              .hasSameExample(timeline.getSnapshot(cuts.cut), window)) {
+        long emissionCut = state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
+        collector.addExample(row, timeline, window, emissionCut, cuts.cut);
       }
     }
-    pageBytes += bytes;
-    return bytes;
   }
 }

@@ -2,21 +2,23 @@ package labeljoin.join.store.query;
 
 import java.util.List;
 import labeljoin.core.config.Times;
-import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
 
 /** One window's examples as of a cut, for the predictions that are still live. */
-public final class ExampleCursor implements Cursor<Example> {
+public final class ExampleCursor implements Cursor<ExampleColumns> {
   private final StoreState state;
   private final ExampleQuery query;
   private final long maxTime;
   private final RowScanner rows;
+  private final ExampleCollector collector;
 
-  public ExampleCursor(StoreState state, ExampleQuery query) {
+  public ExampleCursor(
+      StoreState state, ExampleQuery query, ExampleColumns.Layout layout, int batchBytes) {
     this.state = state;
+    collector = new ExampleCollector(state, layout, batchBytes);
     this.query = query;
     CutRange.checkCutIsKept(state, query.cut());
     long frontier = state.cuts.getFrontiers(query.cut())[query.windowIndex()];
@@ -32,10 +34,18 @@ public final class ExampleCursor implements Cursor<Example> {
   }
 
   @Override
-  public boolean readPage(List<Example> output) {
+  public boolean readPage(List<ExampleColumns> output) {
     long minTime = getMinTime();
-    return rows.scanPage(
-        row -> row.eventTime >= minTime && isSelected(row) ? addExample(row, output) : 0);
+    boolean remaining =
+        rows.scanPage(
+            collector.createVisitor(
+                row -> {
+                  if (row.eventTime >= minTime && isSelected(row)) {
+                    addExample(row);
+                  }
+                }));
+    collector.drainBatches(output);
+    return remaining;
   }
 
   private long getMinTime() {
@@ -54,12 +64,9 @@ public final class ExampleCursor implements Cursor<Example> {
     return Integer.remainderUnsigned((int) (idHash >>> 16), query.shardCount());
   }
 
-  private int addExample(ScannedRow row, List<Example> output) {
-    Timeline timeline = row.createTimeline();
-    byte[] record = row.readRecord(timeline.getSnapshot(query.cut()));
+  private void addExample(ScannedRow row) {
     int window = query.windowIndex();
     long emissionCut = state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
-    output.add(timeline.createExample(record, row.eventTime, window, emissionCut, query.cut()));
-    return record.length;
+    collector.addExample(row, row.createTimeline(), window, emissionCut, query.cut());
   }
 }

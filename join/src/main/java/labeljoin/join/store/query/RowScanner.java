@@ -16,6 +16,11 @@ final class RowScanner {
   interface Visitor {
     /** Returns the number of record bytes that it added to the page. */
     int visitRow(ScannedRow row);
+
+    /** Is called before the scan leaves a tile or pauses. Returns the same as {@link #visitRow}. */
+    default int finishTile() {
+      return 0;
+    }
   }
 
   /** Which rows are visited, and what is loaded for them. */
@@ -99,16 +104,22 @@ final class RowScanner {
     }
     pageCost += RANGE_COST;
     boolean flaggedOnly = mode == Mode.SAMPLED_OR_FLAGGED_ROWS && !row.info.isSampled();
+    int tile = nextRowIndex / TILE_ROW_COUNT;
     do {
       int rowIndex =
           flaggedOnly ? state.blockAnnotations.findFlaggedRow(nextRowIndex) : nextRowIndex;
       if (rowIndex < 0) {
         nextRowIndex = endIndex;
-        return;
+        break;
+      }
+      if (rowIndex / TILE_ROW_COUNT != tile) {
+        pageCost += visitor.finishTile();
+        tile = rowIndex / TILE_ROW_COUNT;
       }
       row.selectRow(rowIndex);
       pageCost += ROW_COST + visitor.visitRow(row);
       nextRowIndex = rowIndex + 1;
     } while (nextRowIndex < endIndex && pageCost < state.options.pageBytes());
+    pageCost += visitor.finishTile();
   }
 }

@@ -9,12 +9,13 @@ import labeljoin.join.store.state.Timeline;
  * The row that a {@link RowScanner} is at. Only its event time and arrival cut are read eagerly.
  */
 final class ScannedRow {
+  final Block block;
   final BlockInfo info;
   long eventTime;
   long arrivalCut;
 
   private final StoreState state;
-  private final Block block;
+
   private final boolean inherited;
   private int rowIndex;
 
@@ -29,6 +30,10 @@ final class ScannedRow {
     rowIndex = index;
     eventTime = block.getEventTime(index);
     arrivalCut = block.getArrivalCut(index);
+  }
+
+  int getRowIndex() {
+    return rowIndex;
   }
 
   long getIdHash() {

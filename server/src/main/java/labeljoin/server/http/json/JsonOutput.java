@@ -24,31 +24,18 @@ public final class JsonOutput {
   private static final JsonFactory FACTORY =
       new com.fasterxml.jackson.core.JsonFactoryBuilder()
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-          .rootValueSeparator((String) null)
           .build();
-
-  /**
-   * The one float32 magnitude whose shortest text gives another float32 when it is parsed as a
-   * double and then narrowed, which is how most JSON libraries read it.
-   */
-  private static final float DOUBLE_ROUNDING_HAZARD = 7.038531e-26f;
 
   private JsonOutput() {}
 
+  /** Returns one object, followed by a newline. */
   public static byte[] encodeObject(Members members) {
-    return encodeLines(List.of(members), (json, item) -> item.write(json));
-  }
-
-  /** Returns one object per item, each followed by a newline. */
-  public static <T> byte[] encodeLines(List<T> items, ItemWriter<T> writer) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream(128 * items.size());
+    ByteArrayOutputStream output = new ByteArrayOutputStream(128);
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
-      for (T item : items) {
-        json.writeStartObject();
-        writer.write(json, item);
-        json.writeEndObject();
-        json.writeRaw('\n');
-      }
+      json.writeStartObject();
+      members.write(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -76,19 +63,6 @@ public final class JsonOutput {
       throws IOException {
     json.writeFieldName(name);
     json.writeUTF8String(utf8, 0, length);
-  }
-
-  public static void writeFloat32(JsonGenerator json, String name, float value) throws IOException {
-    json.writeFieldName(name);
-    writeFloat32(json, value);
-  }
-
-  static void writeFloat32(JsonGenerator json, float value) throws IOException {
-    if (Math.abs(value) == DOUBLE_ROUNDING_HAZARD) {
-      json.writeNumber((double) value);
-    } else {
-      json.writeNumber(value);
-    }
   }
 
   /** Writes null for NaN. */

@@ -1,109 +1,164 @@
 package labeljoin.server.http.json;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
-import java.io.IOException;
-import java.util.List;
+import static labeljoin.server.http.json.JsonValues.writeAscii;
+import static labeljoin.server.http.json.JsonValues.writeFloat32;
+import static labeljoin.server.http.json.JsonValues.writeInteger;
+import static labeljoin.server.http.json.JsonValues.writeString;
+import static labeljoin.server.http.json.JsonValues.writeTime;
+
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.Example;
-import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.ExampleRowReader;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 
-/** Writes the members of records, examples and label events. Missing features are omitted. */
+/** Appends records, examples and label events as JSON objects. Missing features are omitted. */
 public final class RecordWriter {
-  private final PipelineConfig config;
-  private final PredictionRecord record;
-  private final List<SerializedString> featureNames;
+  private final PredictionRecord buffer;
+
+  /** Each name as JSON, with the colon if it is a member's. */
+  private final byte[][] featureNames;
+
+  private final byte[][] derivedNames;
+  private final byte[][] windowNames;
+  private final byte[][] sourceNames;
 
   public RecordWriter(PipelineConfig config, Schema schema) {
-    this.config = config;
-    record = new PredictionRecord(schema);
+    buffer = new PredictionRecord(schema);
     featureNames =
-        schema.features().stream().map(feature -> new SerializedString(feature.name())).toList();
+        schema.features().stream()
+            .map(feature -> JsonValues.encodeName(feature.name()))
+            .toArray(byte[][]::new);
+    derivedNames =
+        DerivedFeatures.NAMES.stream().map(JsonValues::encodeName).toArray(byte[][]::new);
+    windowNames =
+        config.windows().stream().map(window -> encodeString(window.name())).toArray(byte[][]::new);
+    sourceNames =
+        config.labelSources().stream()
+            .map(source -> encodeString(source.name()))
+            .toArray(byte[][]::new);
   }
 
-  public void writeHistory(JsonGenerator json, JoinReader.History history) throws IOException {
-    JsonOutput.writeObjects(json, "records", history.records(), this::writeRecord);
-    JsonOutput.writeObjects(json, "labels", history.labels(), this::writeLabel);
-    JsonOutput.writeObjects(json, "examples", history.examples(), this::writeExample);
+  public void writeRecord(ByteWriter output, byte[] encoded) {
+    writeRecordMembers(output, buffer.decode(encoded));
+    output.writeByte('}');
   }
 
-  public void writeExample(JsonGenerator json, Example example) throws IOException {
-    record.decode(example.record());
-    record.eventTime = example.eventTime();
-    writeDecodedRecord(json);
-    Outcome outcome = example.outcome();
-    json.writeStringField("window", config.windows().get(example.windowIndex()).name());
-    json.writeNumberField("label", outcome.label());
+  public void writeExample(ByteWriter output, Example example) {
+    buffer.decode(example.record()).eventTime = example.eventTime();
+    writeRecordMembers(output, buffer);
+    finishExample(
+        output, example.windowIndex(), example.outcome(), example.revision(), example.cut());
+  }
+
+  /** Appends the example that {@code rows} is at. */
+  public void writeExampleRow(ByteWriter output, ExampleRowReader rows) {
+    writeRecordMembers(output, rows.getRecord());
+    finishExample(
+        output, rows.getWindowIndex(), rows.getOutcome(), rows.getRevision(), rows.getCut());
+  }
+
+  public void writeLabel(ByteWriter output, LabelEvent event) {
+    writeAscii(output, "{\"request_id\":");
+    writeString(output, event.requestId());
+    writeAscii(output, ",\"label_time\":");
+    writeTime(output, event.labelTime());
+    writeAscii(output, ",\"label\":");
+    writeString(output, event.value().getPublicName());
+    writeAscii(output, ",\"revision\":");
+    writeInteger(output, event.revision());
+    writeAscii(output, ",\"source\":");
+    output.writeBytes(sourceNames[event.sourceIndex()]);
+    writeAscii(output, ",\"partition\":");
+    writeInteger(output, event.partition());
+    output.writeByte('}');
+  }
+
+  private void finishExample(
+      ByteWriter output, int windowIndex, Outcome outcome, int revision, long cut) {
+    writeAscii(output, ",\"window\":");
+    output.writeBytes(windowNames[windowIndex]);
+    writeAscii(output, ",\"label\":");
+    writeInteger(output, outcome.label());
+    writeAscii(output, ",\"label_source\":");
     if (outcome.sourceIndex() == Outcome.NO_SOURCE) {
-      json.writeNullField("label_source");
+      writeAscii(output, "null");
     } else {
-      json.writeStringField("label_source", getSourceName(outcome.sourceIndex()));
+      output.writeBytes(sourceNames[outcome.sourceIndex()]);
     }
-    json.writeNumberField("weight", outcome.weight());
-    json.writeNumberField("revision", example.revision());
-    json.writeNumberField("cut", example.cut());
+    writeAscii(output, ",\"weight\":");
+    writeInteger(output, outcome.weight());
+    writeAscii(output, ",\"revision\":");
+    writeInteger(output, revision);
+    writeAscii(output, ",\"cut\":");
+    writeInteger(output, cut);
+    output.writeByte('}');
   }
 
-  public void writeLabel(JsonGenerator json, LabelEvent event) throws IOException {
-    json.writeStringField("request_id", event.requestId());
-    JsonOutput.writeTime(json, "label_time", event.labelTime());
-    json.writeStringField("label", event.value().getPublicName());
-    json.writeNumberField("revision", event.revision());
-    json.writeStringField("source", getSourceName(event.sourceIndex()));
-    json.writeNumberField("partition", event.partition());
-  }
-
-  private String getSourceName(int sourceIndex) {
-    return config.labelSources().get(sourceIndex).name();
-  }
-
-  public void writeRecord(JsonGenerator json, byte[] encoded) throws IOException {
-    record.decode(encoded);
-    writeDecodedRecord(json);
-  }
-
-  private void writeDecodedRecord(JsonGenerator json) throws IOException {
-    JsonOutput.writeUtf8(json, "request_id", record.requestId, record.requestIdLength);
-    JsonOutput.writeTime(json, "event_time", record.eventTime);
-    JsonOutput.writeUtf8(json, "merchant_id", record.merchantId, record.merchantIdLength);
-    json.writeNumberField("attempt", record.attempt);
-    json.writeNumberField("model_version", record.modelVersion);
-    JsonOutput.writeFloat32(json, "score", record.score);
-    json.writeObjectFieldStart("features");
+  /** Leaves the object open. */
+  private void writeRecordMembers(ByteWriter output, PredictionRecord record) {
+    writeAscii(output, "{\"request_id\":");
+    writeString(output, record.requestId, 0, record.requestIdLength);
+    writeAscii(output, ",\"event_time\":");
+    writeTime(output, record.eventTime);
+    writeAscii(output, ",\"merchant_id\":");
+    writeString(output, record.merchantId, 0, record.merchantIdLength);
+    writeAscii(output, ",\"attempt\":");
+    writeInteger(output, record.attempt);
+    writeAscii(output, ",\"model_version\":");
+    writeInteger(output, record.modelVersion);
+    writeAscii(output, ",\"score\":");
+    writeFloat32(output, record.score);
+    writeAscii(output, ",\"features\":{");
+    int start = output.getSize();
     for (int index = 0; index < record.getFeatureCount(); index++) {
       if (record.isPresent(index)) {
-        json.writeFieldName(featureNames.get(index));
-        writeFeatureValue(json, index);
+        writeName(output, start, featureNames[index]);
+        writeFeatureValue(output, record, index);
       }
     }
-    json.writeEndObject();
-    json.writeObjectFieldStart("derived_features");
+    writeAscii(output, "},\"derived_features\":{");
+    start = output.getSize();
     for (int index = 0; index < record.derivedFeatures.length; index++) {
       if (!Float.isNaN(record.derivedFeatures[index])) {
-        JsonOutput.writeFloat32(
-            json, DerivedFeatures.NAMES.get(index), record.derivedFeatures[index]);
+        writeName(output, start, derivedNames[index]);
+        writeFloat32(output, record.derivedFeatures[index]);
       }
     }
-    json.writeEndObject();
+    output.writeByte('}');
   }
 
-  private void writeFeatureValue(JsonGenerator json, int index) throws IOException {
+  /** {@code membersOffset} is where the members of the enclosing object start. */
+  private static void writeName(ByteWriter output, int membersOffset, byte[] name) {
+    if (output.getSize() > membersOffset) {
+      output.writeByte(',');
+    }
+    output.writeBytes(name);
+  }
+
+  private static void writeFeatureValue(ByteWriter output, PredictionRecord record, int index) {
     long bits = record.getBits(index);
     switch (record.getType(index)) {
-      case FLOAT32 -> JsonOutput.writeFloat32(json, Float.intBitsToFloat((int) bits));
-      case FLOAT64 -> json.writeNumber(Double.longBitsToDouble(bits));
-      case INT64 -> json.writeNumber(bits);
-      case BOOL -> json.writeBoolean(bits != 0);
+      case FLOAT32 -> writeFloat32(output, Float.intBitsToFloat((int) bits));
+      case FLOAT64 -> JsonValues.writeFloat64(output, Double.longBitsToDouble(bits));
+      case INT64 -> writeInteger(output, bits);
+      case BOOL -> writeAscii(output, bits == 0 ? "false" : "true");
       case STRING ->
-          json.writeUTF8String(
+          writeString(
+              output,
               record.getStringArray(),
               record.getStringOffset(index),
               record.getStringLength(index));
     }
+  }
+
+  private static byte[] encodeString(String value) {
+    ByteWriter output = new ByteWriter(value.length() + 2);
+    writeString(output, value);
+    return output.toByteArray();
   }
 }

@@ -1,0 +1,124 @@
+package labeljoin.join.store.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.ExampleColumnsWriter;
+import labeljoin.join.store.block.Block;
+import labeljoin.join.store.column.TileRows;
+import labeljoin.join.store.state.StoreState;
+import labeljoin.join.store.state.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the examples of a scan into {@link ExampleColumns}. It defers the records until the scan
+ * leaves their tile, and then has the block decode them column by column.
+ */
+final class ExampleCollector {
+  private static final byte[] DEFERRED_RECORD = new byte[0];
+
+  private final StoreState state;
+  private final ExampleColumnsWriter writer;
+  private final int batchBytes;
+  private final TileRows deferredRows = new TileRows();
+  private final List<ExampleColumns> batches = new ArrayList<>();
+  private @Nullable Block block;
+  private long currentBatchBytes;
+  private long byteCount;
+  private long reportedByteCount;
+
+  /**
+   * A batch ends once it has {@code batchBytes}, which it exceeds at most twofold or by one row.
+   */
+  ExampleCollector(StoreState state, ExampleColumns.Layout layout, int batchBytes) {
+    this.state = state;
+    this.batchBytes = Math.min(batchBytes, state.options.pageBytes());
+    writer = new ExampleColumnsWriter(layout);
+  }
+
+  /** Adds the row's example of {@code window}, as of {@code cut}. */
+  void addExample(ScannedRow row, Timeline timeline, int window, long emissionCut, long cut) {
+    byte[] attemptRecord = state.readAttemptRecord(timeline.getSnapshot(cut));
+    if (attemptRecord != null) {
+      copyDeferredRows();
+    }
+    writer.addOutcome(
+        timeline.createExample(DEFERRED_RECORD, row.eventTime, window, emissionCut, cut));
+    if (attemptRecord != null) {
+      writer.addRecord(attemptRecord);
+      updateSize();
+      return;
+    }
+    block = row.block;
+    deferredRows.addRow(row.getRowIndex());
+    long maxRowBytes =
+        block.getMaxRecordBytes(row.getRowIndex())
+            + Long.BYTES * (long) writer.getLayout().getFeatureCount();
+    if (deferredRows.isFull() || deferredRows.getCount() * maxRowBytes >= 2L * batchBytes) {
+      copyDeferredRows();
+    }
+  }
+
+  /** Must be called before the scan moves to another tile, and before the store changes. */
+  void copyDeferredRows() {
+    if (block != null) {
+      block.copyRecords(deferredRows, writer);
+      block = null;
+      deferredRows.clear();
+      updateSize();
+    }
+  }
+
+  /** Returns the size of the examples that were completed since the last call. */
+  int takeAddedBytes() {
+    long addedCount = byteCount - reportedByteCount;
+    reportedByteCount = byteCount;
+    return (int) addedCount;
+  }
+
+  /** Returns the size of all examples that were ever completed. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Ends the current batch, and moves all batches to {@code output}. */
+  void drainBatches(List<ExampleColumns> output) {
+    finishBatch();
+    output.addAll(batches);
+    batches.clear();
+  }
+
+  /** Returns a visitor that calls {@code selector}, which adds the examples of a row. */
+  RowScanner.Visitor createVisitor(Consumer<ScannedRow> selector) {
+    return new RowScanner.Visitor() {
+      @Override
+      public int visitRow(ScannedRow row) {
+        selector.accept(row);
+        return takeAddedBytes();
+      }
+
+      @Override
+      public int finishTile() {
+        copyDeferredRows();
+        return takeAddedBytes();
+      }
+    };
+  }
+
+  private void updateSize() {
+    long size = writer.estimateDenseBytes();
+    byteCount += size - currentBatchBytes;
+    currentBatchBytes = size;
+    if (size >= batchBytes) {
+      finishBatch();
+    }
+  }
+
+  private void finishBatch() {
+    if (writer.getRecordCount() > 0) {
+      batches.add(writer.takeColumns());
+      currentBatchBytes = 0;
+    }
+  }
+}
