@@ -229,6 +229,19 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: Training rounds are held or their models are refused. See refusal_reason in the status.
+  - name: A degraded feed fires
+    interval: 1m
+    input_series:
+      - series: 'labeljoin_degraded_feeds{instance="n1"}'
+        values: 0x50 1x60
+    alert_rule_test:
+      - {alertname: LabeljoinFeedDegraded, eval_time: 50m, exp_alerts: []}
+      - alertname: LabeljoinFeedDegraded
+        eval_time: 1h45m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A label feed sends far fewer labels than usual. See training_warnings in the status.
   - name: A doubled observed rate fires
     interval: 1m
     input_series:

@@ -98,6 +98,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Training rounds are held or their models are refused. See refusal_reason in the status.
+      - alert: LabeljoinFeedDegraded
+        expr: min(labeljoin_degraded_feeds) > 0
+        for: 45m
+        labels: {severity: ticket}
+        annotations:
+          summary: A label feed sends far fewer labels than usual. See training_warnings in the status.
       - alert: LabeljoinFraudRateMismatch
         expr: exp(abs(ln(avg(labeljoin_predicted_fraud_rate >= 0) / avg(labeljoin_observed_fraud_rate >= 0)))) > 1.5
         for: 2h

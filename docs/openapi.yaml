@@ -464,6 +464,7 @@ components:
         training_paused: {type: boolean}
         trained_cut: {type: integer}
         refusal_reason: {type: [string, "null"]}
+        training_warnings: {type: array, items: {type: string}}
         predicted_fraud_rate: {type: [number, "null"]}
         observed_fraud_rate: {type: [number, "null"]}
         retention_ms: {type: integer}

@@ -151,6 +151,14 @@ final class ClusterMetrics {
         section,
         training -> training.refusalReason() == null ? 0 : 1);
     addGauge(
+        "degraded_feeds",
+        "Label feeds whose volume has fallen while that of the others has not; at most 8.",
+        section,
+        training ->
+            training.warnings().stream()
+                .filter(warning -> warning.startsWith("feed_degraded"))
+                .count());
+    addGauge(
         "predicted_fraud_rate",
         "Recent mean of the served scores.",
         section,

@@ -34,6 +34,9 @@ public final class StatusCommand extends OperatorCommand {
     printSources(output, status);
     output.println();
     status.path("wait_reasons").forEach(reason -> output.println("Waiting: " + reason.asText()));
+    status
+        .path("training_warnings")
+        .forEach(warning -> output.println("Warning: " + warning.asText()));
     if (status.hasNonNull("refusal_reason")) {
       output.println("Training is held: " + status.path("refusal_reason").asText());
     }

@@ -1,8 +1,10 @@
 package labeljoin.cli.compatibility;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -52,6 +54,11 @@ class CompatibilityTest {
 
       StoredCluster.sendPayments(api, 330, 360);
       assertThat(api.getLines("/v1/examples?window=1h")).hasSize(360);
+      HttpResponse<byte[]> refusal = api.send("/v1/admin/models/1/reproduce", Map.of());
+      assertThat(refusal.statusCode()).isEqualTo(409);
+      assertThat(refusal.body()).asString(UTF_8).contains("which learner version 0 trained");
+      StoredCluster.sendPayments(api, 360, 370);
+      ApiCaller.waitUntil("the newest version is reproduced", () -> reproducesNewestVersion(api));
       for (LocalNode node : cluster.getNodes()) {
         assertThat(Files.readString(cluster.getLogFile(node.id())))
             .doesNotContainIgnoringCase("suspect", "damaged", "corrupt");
@@ -59,5 +66,16 @@ class CompatibilityTest {
     } finally {
       cluster.stop();
     }
+  }
+
+  private static boolean reproducesNewestVersion(ApiCaller api) {
+    int version = api.get("/v1/status").get("model_version").asInt();
+    String path = "/v1/admin/models/" + version + "/reproduce";
+    if (api.send(path, Map.of()).statusCode() == 409) {
+      return false;
+    }
+    JsonNode reproduction = api.post(path, Map.of());
+    assertThat(reproduction.get("actual_sha256")).isEqualTo(reproduction.get("expected_sha256"));
+    return true;
   }
 }

@@ -1,5 +1,7 @@
 package labeljoin.core.model;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusalReason why the newest round was held or its candidate was refused, or null
  * @param predictedFraudRate the recent mean of served scores, or NaN
  * @param observedFraudRate the recent fraud rate by labels, corrected for maturity, or NaN
+ * @param warnings why the served fraud rate may be wrong, each a code, a colon and details
  */
 public record TrainingProgress(
     @Nullable String trainerNodeId,
@@ -19,4 +22,10 @@ public record TrainingProgress(
     boolean paused,
     @Nullable String refusalReason,
     double predictedFraudRate,
-    double observedFraudRate) {}
+    double observedFraudRate,
+    List<String> warnings) {
+  public TrainingProgress {
+    // Release 0.1.0 encodes no warnings.
+    warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+}

@@ -37,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * the wall clock's speed every round has a fit, and so has a round without new predictions.
  */
 public final class Learner {
+  /**
+   * Rises with each change that makes the same rounds give other bytes. Release 0.1.0 recorded no
+   * version, which decodes as 0.
+   */
+  public static final int VERSION = 1;
+
   /** The recommended number of changes in a chunk. */
   public static final int CHUNK_SIZE = 65_536;
 
@@ -293,6 +299,11 @@ public final class Learner {
     }
     if (!priorSteps.isEmpty()) {
       notes.put("maturity_prior", String.join(", ", priorSteps));
+      notes.put(
+          RoundResult.COLD_START_NOTE,
+          "the predicted fraud rate rests on an assumption about the fraud that is reported after "
+              + String.join(", ", priorSteps)
+              + ", because too few frauds are that old; with slow labels, scores are too low");
     }
     if (fitState.refusalCount() >= QualityGate.MAX_CONSECUTIVE_REFUSALS) {
       notes.put("quality_gate", "not applied after " + fitState.refusalCount() + " refusals");

@@ -23,6 +23,15 @@ public record RoundResult(
     double predictedFraudRate,
     double observedFraudRate,
     boolean refitted) {
+  /** The key of the note that says that the fraud rate rests on an assumption. */
+  static final String COLD_START_NOTE = "cold_start";
+
+  /** Returns why the model's fraud rate may be wrong, each as a code, a colon and details. */
+  public List<String> listWarnings() {
+    String note = notes.get(COLD_START_NOTE);
+    return note == null ? List.of() : List.of(COLD_START_NOTE + ": " + note);
+  }
+
   /**
    * A model that passed the quality gate.
    *

@@ -6,6 +6,7 @@ import labeljoin.core.format.Sha256;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
+import labeljoin.learning.learner.Learner;
 import labeljoin.learning.trainer.TrainingProtocol.CommitCheckpoint;
 import labeljoin.learning.trainer.TrainingProtocol.RecoveryPoint;
 
@@ -28,6 +29,7 @@ final class CheckpointWriter {
   private long lastBaseTime;
   private long replayMillis;
   private boolean uploading;
+  private boolean baseRequired;
 
   CheckpointWriter(
       NodeContext context, Archive archive, TaskScope scope, long epoch, RecoveryPoint start) {
@@ -47,6 +49,11 @@ final class CheckpointWriter {
     lastBaseTime = Math.max(origin, start.newestBaseTime());
   }
 
+  /** Makes the next checkpoint a base one, due at once. */
+  void requireBase() {
+    baseRequired = true;
+  }
+
   /** Completes when {@code state} and {@code monitor} may change again. */
   CompletableFuture<?> checkpointIfDue(
       TrainingState state, FeedMonitor monitor, long elapsedMillis) {
@@ -55,7 +62,8 @@ final class CheckpointWriter {
     if (uploading || totals.round() == lastRound || !isDue(totals)) {
       return CompletableFuture.completedFuture(false);
     }
-    boolean base = totals.cutTime() - lastBaseTime >= baseInterval;
+    boolean base = baseRequired || totals.cutTime() - lastBaseTime >= baseInterval;
+    baseRequired = false;
     uploading = true;
     replayMillis = 0;
     lastRound = totals.round();
@@ -66,7 +74,8 @@ final class CheckpointWriter {
             () -> {
               byte[] bytes =
                   Checkpoint.ENVELOPE.encode(
-                      new Checkpoint(totals, state.saveLearner(), monitor.getState()));
+                      new Checkpoint(
+                          totals, state.saveLearner(), monitor.getState(), Learner.VERSION));
               return Map.entry(
                   new CheckpointPointer(
                       totals.round(),
@@ -80,7 +89,8 @@ final class CheckpointWriter {
   }
 
   private boolean isDue(TrainingState.Totals totals) {
-    return replayMillis >= MAX_REPLAY_MILLIS
+    return baseRequired
+        || replayMillis >= MAX_REPLAY_MILLIS
         || totals.round() - lastRound >= maxReplayRoundCount
         || totals.cutTime() - lastTime >= VersionLedger.getPeriodLength(context);
   }

@@ -3,10 +3,13 @@ package labeljoin.learning.trainer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.JoinActivity.LabelCount;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,17 +46,24 @@ final class FeedMonitor {
   }
 
   private static final int AVERAGED_OBSERVATION_COUNT = 100;
+  private static final int MAX_WARNING_COUNT = 8;
   private static final long MIN_BURST_MILLIS = 8 * JoinActivity.BUCKET_MILLIS;
   private static final long MIN_BURST_WALL_MILLIS = 5000;
 
   private final PipelineConfig config;
   private final State state;
   private final long burstMillis;
+  private final List<String> feedNames = new ArrayList<>();
 
   FeedMonitor(PipelineConfig config, State state) {
     this.config = config;
     this.state = state;
     burstMillis = Math.max(MIN_BURST_MILLIS, (long) (MIN_BURST_WALL_MILLIS * config.clockSpeed()));
+    for (PipelineConfig.LabelSource source : config.labelSources()) {
+      for (int partition = 0; partition < source.partitionCount(); partition++) {
+        feedNames.add("source " + source.name() + " partition " + partition);
+      }
+    }
     while (state.feeds.size() < config.getFeedCount()) {
       state.feeds.add(new Feed());
     }
@@ -80,13 +90,14 @@ final class FeedMonitor {
         Math.max(
             updatePredictionRate(cut.time(), activity.predictionCount()),
             updateRateByWatermark(cut, activity.predictionCount()));
-    long[] eventCounts = new long[state.feeds.size()];
-    activity.labelCounts().forEach(count -> eventCounts[count.feedIndex()] += count.eventCount());
-    double[] shares = new double[eventCounts.length];
+    List<List<LabelCount>> countsByFeed =
+        state.feeds.stream().<List<LabelCount>>map(_ -> new ArrayList<>()).toList();
+    activity.labelCounts().forEach(count -> countsByFeed.get(count.feedIndex()).add(count));
+    double[] shares = new double[countsByFeed.size()];
     for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
-      observeSource(sourceIndex, cut, activity.predictionCount(), eventCounts, shares);
+      observeSource(sourceIndex, cut, activity.predictionCount(), countsByFeed, shares);
     }
-    for (JoinActivity.LabelCount count : activity.labelCounts()) {
+    for (LabelCount count : activity.labelCounts()) {
       state
           .feeds
           .get(count.feedIndex())
@@ -103,19 +114,43 @@ final class FeedMonitor {
 
   /** Returns a code, a colon and details for the first feed that looks broken, or null. */
   @Nullable String findHoldReason() {
-    int feedIndex = 0;
-    for (PipelineConfig.LabelSource source : config.labelSources()) {
-      for (int partition = 0; partition < source.partitionCount(); partition++) {
-        String reason =
-            describeFault(
-                state.feeds.get(feedIndex++),
-                "source " + source.name() + " partition " + partition);
-        if (reason != null) {
-          return reason;
-        }
-      }
-    }
-    return null;
+    return IntStream.range(0, state.feeds.size())
+        .mapToObj(index -> describeFault(state.feeds.get(index), feedNames.get(index)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns a code, a colon and details for the first few feeds whose volume has fallen while that
+   * of the others has not. They hold no round, since the end of an attack can look the same.
+   */
+  List<String> listWarnings() {
+    return IntStream.range(0, state.feeds.size())
+        .filter(index -> getTrend(index).isDegraded(computePeerRatio(index)))
+        .limit(MAX_WARNING_COUNT)
+        .mapToObj(
+            index ->
+                "feed_degraded: " + feedNames.get(index) + " " + getTrend(index).describeDecrease())
+        .toList();
+  }
+
+  /** Returns the mean volume ratio of the feeds other than {@code feedIndex}, or 1. */
+  private double computePeerRatio(int feedIndex) {
+    return IntStream.range(0, state.feeds.size())
+        .filter(index -> index != feedIndex)
+        .mapToDouble(index -> getTrend(index).getRatio())
+        .filter(Double::isFinite)
+        .average()
+        .orElse(1);
+  }
+
+  private VolumeTrend getTrend(int feedIndex) {
+    return state.feeds.get(feedIndex).silence.getTrend();
+  }
+
+  private static long countEvents(List<LabelCount> counts) {
+    return counts.stream().mapToLong(LabelCount::eventCount).sum();
   }
 
   private @Nullable String describeFault(Feed feed, String feedName) {
@@ -127,20 +162,26 @@ final class FeedMonitor {
   }
 
   private void observeSource(
-      int sourceIndex, CutSummary cut, long predictionCount, long[] eventCounts, double[] shares) {
+      int sourceIndex,
+      CutSummary cut,
+      long predictionCount,
+      List<List<LabelCount>> countsByFeed,
+      double[] shares) {
     PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
     int firstFeed = config.getFeedIndex(sourceIndex, 0);
     long sourceEventCount =
-        Arrays.stream(eventCounts, firstFeed, firstFeed + source.partitionCount()).sum();
+        countsByFeed.subList(firstFeed, firstFeed + source.partitionCount()).stream()
+            .mapToLong(FeedMonitor::countEvents)
+            .sum();
     for (int index = firstFeed; index < firstFeed + source.partitionCount(); index++) {
       Feed feed = state.feeds.get(index);
       feed.silence.observe(
-          cut.time(), cut.watermarks()[index], predictionCount, eventCounts[index]);
+          cut.time(), cut.watermarks()[index], predictionCount, countsByFeed.get(index));
       feed.silence.detectOutage(source.minDelayMillis());
       shares[index] = Math.max(feed.share, 1.0 / source.partitionCount());
       if (sourceEventCount > 0) {
         feed.share +=
-            ((double) eventCounts[index] / sourceEventCount - feed.share)
+            ((double) countEvents(countsByFeed.get(index)) / sourceEventCount - feed.share)
                 / Math.min(AVERAGED_OBSERVATION_COUNT, ++feed.shareObservationCount);
       }
     }

@@ -16,6 +16,7 @@ import labeljoin.core.model.Manifest;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
+import labeljoin.learning.learner.Learner;
 import labeljoin.learning.learner.RoundResult;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
@@ -174,7 +175,10 @@ public final class ModelAdmin {
                         _ ->
                             runner.replay(
                                 version.sourceRound(),
-                                finished -> lastCandidate.set(finished.result().candidate())))
+                                finished -> {
+                                  requireSameLearner(version, finished.round());
+                                  lastCandidate.set(finished.result().candidate());
+                                }))
                     .thenApply(
                         _ -> {
                           RoundResult.Candidate candidate = lastCandidate.get();
@@ -184,6 +188,15 @@ public final class ModelAdmin {
                               candidate == null ? null : Sha256.computeHash(candidate.artifact()),
                               version.sourceRound() - point.checkpoint().round());
                         }));
+  }
+
+  private static void requireSameLearner(PublishedVersion version, TrainingRound round) {
+    if (round.learnerVersion() != Learner.VERSION) {
+      throw TrainingProtocol.createConflict(
+          "cannot reproduce model version %d: it depends on round %d, which learner version %d trained, and this node has learner version %d; use the release that trained it"
+              .formatted(
+                  version.getNumber(), round.number(), round.learnerVersion(), Learner.VERSION));
+    }
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> command) {

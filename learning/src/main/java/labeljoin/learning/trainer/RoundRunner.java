@@ -2,7 +2,6 @@ package labeljoin.learning.trainer;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -38,6 +37,7 @@ final class RoundRunner {
   private final PipelineConfig config;
   private final LongConsumer changeCounter;
   private TrainingState state;
+  private boolean usesOtherLearnerVersion;
 
   RoundRunner(
       NodeContext context, ClusterState clusterState, JoinReader joinReader, TaskScope scope) {
@@ -57,6 +57,11 @@ final class RoundRunner {
     return state;
   }
 
+  /** Returns whether the checkpoint, or a round since, is from another {@link Learner#VERSION}. */
+  boolean usesOtherLearnerVersion() {
+    return usesOtherLearnerVersion;
+  }
+
   /** Loads the checkpoint, and returns the feed monitor's part of it. */
   CompletableFuture<FeedMonitor.State> restore(Archive archive, CheckpointPointer pointer) {
     if (pointer.round() == 0) {
@@ -67,21 +72,17 @@ final class RoundRunner {
             "read the checkpoint of round " + pointer.round(),
             () -> archive.get(pointer.getDirectory(), pointer.getName()))
         .thenCompose(
-            bytes ->
-                scope.compute(
-                    () -> {
-                      Checkpoint checkpoint = Checkpoint.ENVELOPE.decode(bytes, Checkpoint.class);
-                      return Map.entry(
-                          new TrainingState(
-                              Learner.restore(config, checkpoint.learnerState()),
-                              checkpoint.totals()),
-                          checkpoint.feedMonitor());
-                    }))
-        .thenApply(
-            restored -> {
-              state = restored.getKey();
-              return restored.getValue();
-            });
+            bytes -> scope.compute(() -> Checkpoint.ENVELOPE.decode(bytes, Checkpoint.class)))
+        .thenCompose(
+            checkpoint ->
+                scope
+                    .compute(() -> Learner.restore(config, checkpoint.learnerState()))
+                    .thenApply(
+                        learner -> {
+                          state = new TrainingState(learner, checkpoint.totals());
+                          usesOtherLearnerVersion = checkpoint.learnerVersion() != Learner.VERSION;
+                          return checkpoint.feedMonitor();
+                        }));
   }
 
   /** Runs the committed rounds up to {@code lastRound}, and passes each to {@code listener}. */
@@ -147,6 +148,7 @@ final class RoundRunner {
 
   /** Runs {@code round}. After a failure the state is unusable. */
   CompletableFuture<FinishedRound> runRound(TrainingRound round, JoinActivity activity) {
+    usesOtherLearnerVersion |= round.learnerVersion() != Learner.VERSION;
     return scope
         .retry(
             "get the schema",

@@ -1,13 +1,17 @@
 package labeljoin.learning.trainer;
 
+import java.util.List;
 import java.util.Locale;
 import labeljoin.core.config.Times;
+import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.JoinActivity.LabelCount;
 
 /**
  * Detects a feed whose labels stop while its watermark advances and predictions continue.
  *
  * <p>Labels are expected only for the time, and the predictions, that the watermark has passed, so
- * a paused feed is never silent. The expectation is the lower of one by time and one by
+ * a paused feed is never silent. Labels too count only as the watermark passes them: in a backlog
+ * they enter the cuts long before it does. The expectation is the lower of one by time and one by
  * predictions, so neither a surge nor a lull in traffic raises it. The fields are the saved state.
  */
 final class SilenceDetector {
@@ -47,6 +51,12 @@ final class SilenceDetector {
 
   private long watermark = Times.NONE;
   private double unpassedPredictionCount;
+
+  /** Events whose label times lie between the watermark and {@code unpassedEventEndTime}. */
+  private double unpassedEventCount;
+
+  private long unpassedEventEndTime = Times.NONE;
+  private final VolumeTrend trend = new VolumeTrend();
   private Exposure baseline = Exposure.NONE;
   private Exposure gap = Exposure.NONE;
   private double longestGapMillis;
@@ -58,7 +68,9 @@ final class SilenceDetector {
   /** The length of the silence, or 0 while the feed is healthy. */
   private double outageMillis;
 
-  void observe(long cutTime, long newWatermark, long predictionCount, long eventCount) {
+  void observe(
+      long cutTime, long newWatermark, long predictionCount, List<LabelCount> labelCounts) {
+    double eventCount = countPassedEvents(cutTime, newWatermark, labelCounts);
     unpassedPredictionCount += predictionCount;
     long advance = watermark == Times.NONE ? 0 : Math.max(0, newWatermark - watermark);
     double passedCount =
@@ -69,9 +81,7 @@ final class SilenceDetector {
     watermark = Math.max(watermark, newWatermark);
     double silentMillis = gap.millis();
     gap =
-        gap.add(
-            new Exposure(
-                (double) eventCount, passedCount, (double) advance, passedCount >= 1 ? 1 : 0));
+        gap.add(new Exposure(eventCount, passedCount, (double) advance, passedCount >= 1 ? 1 : 0));
     if (baseline.eventCount() == 0 && eventCount == 0 && passedCount >= 1) {
       startupMillis += advance;
     }
@@ -94,8 +104,7 @@ final class SilenceDetector {
     if (getExpectedByTime() >= 5
         && getExpectedByPredictions() < IDLE_TRAFFIC_SHARE * getExpectedByTime()) {
       dormant = true;
-    } else if (baseline.observationCount() >= MIN_BASELINE_OBSERVATION_COUNT
-        && baseline.eventCount() >= MIN_BASELINE_EVENT_COUNT
+    } else if (hasBaseline()
         && baseline.millis()
             >= 3
                 * Math.max(
@@ -108,6 +117,10 @@ final class SilenceDetector {
     }
   }
 
+  VolumeTrend getTrend() {
+    return trend;
+  }
+
   boolean isBroken() {
     return outageMillis > 0;
   }
@@ -118,6 +131,30 @@ final class SilenceDetector {
         "sent %.0f labels where about %.0f were expected, while its watermark advanced",
         gap.eventCount(),
         getExpectedCount());
+  }
+
+  /**
+   * Returns the events that count toward the advance to {@code newWatermark}. Those that arrive
+   * ahead of it are spread evenly up to the newest one's label time.
+   */
+  private double countPassedEvents(long cutTime, long newWatermark, List<LabelCount> labelCounts) {
+    double passedCount = 0;
+    for (LabelCount count : labelCounts) {
+      long endTime = Math.min(cutTime, count.bucketStartTime() + JoinActivity.BUCKET_MILLIS);
+      if (endTime <= newWatermark) {
+        passedCount += count.eventCount();
+      } else if (count.eventCount() > 0) {
+        unpassedEventCount += count.eventCount();
+        unpassedEventEndTime = Math.max(unpassedEventEndTime, endTime);
+      }
+    }
+    if (unpassedEventCount > 0 && watermark != Times.NONE && newWatermark > watermark) {
+      double passedShare =
+          Math.min(1, (double) (newWatermark - watermark) / (unpassedEventEndTime - watermark));
+      passedCount += passedShare * unpassedEventCount;
+      unpassedEventCount *= 1 - passedShare;
+    }
+    return passedCount;
   }
 
   private void observeOutage(boolean delivering) {
@@ -140,6 +177,14 @@ final class SilenceDetector {
       baseline = baseline.add(new Exposure(baseline.eventCount() == 0 ? 1 : 0, 0, 0, 0));
     } else {
       longestGapMillis = Math.max(longestGapMillis, silentMillis);
+      if (hasBaseline()) {
+        trend.addInterval(
+            gap.eventCount(),
+            getExpectedByTime(),
+            getExpectedByPredictions(),
+            gap.millis(),
+            longestGapMillis);
+      }
       baseline =
           baseline.add(
               new Exposure(
@@ -164,6 +209,11 @@ final class SilenceDetector {
     return baseline.observationCount() < MIN_BASELINE_OBSERVATION_COUNT
         ? gap.eventCount()
         : Math.min(gap.eventCount(), MAX_BASELINE_RISE_FACTOR * (expectedCount + 5));
+  }
+
+  private boolean hasBaseline() {
+    return baseline.observationCount() >= MIN_BASELINE_OBSERVATION_COUNT
+        && baseline.eventCount() >= MIN_BASELINE_EVENT_COUNT;
   }
 
   private double getExpectedCount() {

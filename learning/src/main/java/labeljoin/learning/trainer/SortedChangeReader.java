@@ -11,13 +11,15 @@ import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.learning.learner.Learner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a round's changes as sorted chunks, in bounded memory.
  *
  * <p>The join returns changes in any order. A range of sort keys that exceeds the buffer is split
- * at the median of what arrived, and each half is read again; that at most doubles the reading. The
- * splits depend on the heap size and on arrival order, but the sorted sequence does not, and chunks
+ * at the median of what arrived, and read again. Later ranges are sized by the density of the one
+ * before, so that few overflow, and each is read while the learner takes the previous one. The
+ * ranges depend on the heap size and on arrival order, but the sorted sequence does not, and chunks
  * are cut from that sequence by fixed limits. So every trainer gets the same chunks.
  */
 final class SortedChangeReader {
@@ -45,6 +47,12 @@ final class SortedChangeReader {
   private static final long MAX_CHUNK_BYTES = 32 << 20;
 
   private static final int CHANGE_OVERHEAD_BYTES = 200;
+
+  /** The share of the buffer that a range should fill; the rest absorbs a rise in the density. */
+  private static final double TARGET_FILL = 0.6;
+
+  private static final double MAX_SPAN_GROWTH = 4;
+  private static final Key END = new Key(Long.MAX_VALUE - 1, Long.MAX_VALUE);
   private static final Comparator<TrainingChange> ORDER =
       Comparator.comparingLong(TrainingChange::eventTime)
           .thenComparingLong(TrainingChange::idHash)
@@ -55,8 +63,16 @@ final class SortedChangeReader {
   private final TrainingRound round;
   private final int sampleShift;
   private final long bufferBytes;
-  private final ArrayDeque<Range> unreadRanges = new ArrayDeque<>();
+
   private final ArrayDeque<TrainingChange> sortedChanges = new ArrayDeque<>();
+
+  /** The read of the keys after those in {@code sortedChanges}; null if there are none. */
+  private @Nullable CompletableFuture<Buffer> pendingRead;
+
+  /** The range of {@code pendingRead}. */
+  private Range pendingRange = new Range(new Key(Long.MIN_VALUE, Long.MIN_VALUE), END);
+
+  private boolean started;
 
   SortedChangeReader(
       TaskScope scope,
@@ -69,13 +85,14 @@ final class SortedChangeReader {
     this.round = round;
     this.sampleShift = sampleShift;
     this.bufferBytes = bufferBytes;
-    unreadRanges.add(
-        new Range(
-            new Key(Long.MIN_VALUE, Long.MIN_VALUE), new Key(Long.MAX_VALUE - 1, Long.MAX_VALUE)));
   }
 
   /** Returns the next chunk; an empty one is the end. */
   CompletableFuture<List<TrainingChange>> readChunk() {
+    if (!started) {
+      started = true;
+      startRead(pendingRange);
+    }
     Buffer chunk = new Buffer();
     return scope
         .repeatWhile(
@@ -83,31 +100,52 @@ final class SortedChangeReader {
               while (!sortedChanges.isEmpty() && !chunk.isFullChunk()) {
                 chunk.add(sortedChanges.removeFirst());
               }
-              return chunk.isFullChunk() || unreadRanges.isEmpty()
+              return chunk.isFullChunk() || pendingRead == null
                   ? CompletableFuture.completedFuture(false)
-                  : readNextRange();
+                  : pendingRead.thenApply(this::acceptBuffer);
             })
         .thenApply(_ -> chunk.changes);
   }
 
-  private CompletableFuture<Boolean> readNextRange() {
-    Range range = unreadRanges.removeFirst();
-    return scope
-        .retry(
-            "read the example changes up to cut " + round.cut().number(), () -> fillBuffer(range))
-        .thenCompose(buffer -> scope.compute(buffer::sort))
-        .thenApply(
-            buffer -> {
-              if (buffer.overflowed) {
-                Key median = Key.of(buffer.changes.get(buffer.changes.size() / 2));
-                Key split = median.equals(range.from()) ? Key.of(buffer.changes.getLast()) : median;
-                unreadRanges.addFirst(new Range(split, range.to()));
-                unreadRanges.addFirst(new Range(range.from(), split));
-              } else {
-                sortedChanges.addAll(buffer.changes);
-              }
-              return true;
-            });
+  private void startRead(Range range) {
+    pendingRange = range;
+    pendingRead =
+        scope
+            .retry(
+                "read the example changes up to cut " + round.cut().number(),
+                () -> fillBuffer(range))
+            .thenCompose(buffer -> scope.compute(buffer::sort));
+  }
+
+  /** Takes the result of {@code pendingRead}, starts the next read, and returns true. */
+  private boolean acceptBuffer(Buffer buffer) {
+    pendingRead = null;
+    if (buffer.overflowed) {
+      Key median = Key.of(buffer.changes.get(buffer.changes.size() / 2));
+      Key split = median.equals(pendingRange.from()) ? Key.of(buffer.changes.getLast()) : median;
+      startRead(new Range(pendingRange.from(), split));
+    } else {
+      sortedChanges.addAll(buffer.changes);
+      if (!pendingRange.to().equals(END)) {
+        startRead(new Range(pendingRange.to(), estimateNextEnd(buffer)));
+      }
+    }
+    return true;
+  }
+
+  /** Returns the end of the range after {@code pendingRange}, whose changes {@code buffer} has. */
+  private Key estimateNextEnd(Buffer buffer) {
+    long startTime = pendingRange.to().eventTime();
+    long previousStartTime =
+        pendingRange.from().eventTime() != Long.MIN_VALUE
+            ? pendingRange.from().eventTime()
+            : buffer.changes.isEmpty() ? startTime : buffer.changes.getFirst().eventTime();
+    double growth = Math.min(MAX_SPAN_GROWTH, TARGET_FILL * bufferBytes / buffer.byteCount);
+    double endTime = startTime + Math.ceil(growth * Math.max(1, startTime - previousStartTime));
+    // No example is later than the highest frontier.
+    return endTime > Arrays.stream(round.cut().frontiers()).max().orElseThrow()
+        ? END
+        : new Key(Math.max(startTime + 1, (long) endTime), Long.MIN_VALUE);
   }
 
   private CompletableFuture<Buffer> fillBuffer(Range range) {

@@ -141,7 +141,7 @@ public final class Trainer {
 
   private Report createReport(long failingMillis) {
     return session == null
-        ? new Report(epoch, 0, null, false, failingMillis, Double.NaN, Double.NaN)
+        ? Report.createEmpty(epoch, failingMillis)
         : session.createReport(failingMillis);
   }
 

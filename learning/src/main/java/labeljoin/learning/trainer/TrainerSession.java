@@ -1,9 +1,11 @@
 package labeljoin.learning.trainer;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -51,6 +53,7 @@ final class TrainerSession {
   private @Nullable RoundResult lastResult;
   private @Nullable FinishedRound lastReplayedRound;
   private @Nullable String holdReason;
+  private List<String> feedWarnings = List.of();
   private long trainedCut;
   private long examinedCut;
   private long nextRoundTime = Times.NONE;
@@ -100,7 +103,11 @@ final class TrainerSession {
         holdReason != null,
         failingMillis,
         result == null ? Double.NaN : result.predictedFraudRate(),
-        result == null ? Double.NaN : result.observedFraudRate());
+        result == null ? Double.NaN : result.observedFraudRate(),
+        Stream.concat(
+                Stream.ofNullable(result).flatMap(round -> round.listWarnings().stream()),
+                feedWarnings.stream())
+            .toList());
   }
 
   private CompletableFuture<?> repeatRoundIfBugPlanted() {
@@ -126,6 +133,10 @@ final class TrainerSession {
         totals.round() - recoveryPoint.checkpoint().round(),
         getMonotonicMillis() - startMillis);
     examinedCut = totals.cut();
+    if (runner.usesOtherLearnerVersion()) {
+      // Otherwise no version could be reproduced until the next regular base checkpoint.
+      checkpoints.requireBase();
+    }
     if (totals.round() > 0) {
       nextRoundTime = getNextIntervalStart(totals.cutTime());
     }
@@ -176,6 +187,7 @@ final class TrainerSession {
             activity -> {
               monitor.observe(cut, activity, getAssignment().acceptedCut());
               updateHoldReason(monitor.findHoldReason());
+              feedWarnings = monitor.listWarnings();
               if (holdReason != null) {
                 return CompletableFuture.completedFuture(false);
               }

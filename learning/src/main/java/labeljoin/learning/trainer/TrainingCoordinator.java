@@ -84,7 +84,7 @@ public final class TrainingCoordinator implements ControllerModule {
           new TrainerSelector(term.getContext().getClock(), term.getContext().getSelf().id());
       assignment =
           new StoredValue<>(term, stored, "assignment", Assignment.class, Assignment.INITIAL);
-      report = new Report(0, 0, null, false, 0, Double.NaN, Double.NaN);
+      report = Report.createEmpty(0, 0);
     }
 
     void start() {
@@ -256,7 +256,8 @@ public final class TrainingCoordinator implements ControllerModule {
               committed.paused(),
               report.refusalReason(),
               report.predictedFraudRate(),
-              report.observedFraudRate()));
+              report.observedFraudRate(),
+              report.warnings()));
       List<String> waitReasons = new ArrayList<>();
       if (committed.paused()) {
         waitReasons.add("Training is paused until `labeljoin models resume`.");

@@ -56,7 +56,13 @@ final class TrainingProtocol {
       boolean held,
       long failingMillis,
       double predictedFraudRate,
-      double observedFraudRate) {}
+      double observedFraudRate,
+      List<String> warnings) {
+    /** Returns the report of a trainer that has not run a round. */
+    static Report createEmpty(long epoch, long failingMillis) {
+      return new Report(epoch, 0, null, false, failingMillis, Double.NaN, Double.NaN, List.of());
+    }
+  }
 
   /** Asks where to start in order to reach the state after {@code round}. */
   record RecoveryQuery(long round) {}

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.learner.Learner;
 
 /**
  * A committed round: with the state after the previous round, all that determines its result.
@@ -13,9 +14,15 @@ import labeljoin.core.record.Schema;
  * @param number from 1, without gaps
  * @param featureCount the length of the schema when the round was committed
  * @param retiredFeatures the indexes of the features that were retired then
+ * @param learnerVersion the {@link Learner#VERSION} of the trainer that committed the round
  */
 record TrainingRound(
-    long number, long afterCut, CutSummary cut, int featureCount, List<Integer> retiredFeatures) {
+    long number,
+    long afterCut,
+    CutSummary cut,
+    int featureCount,
+    List<Integer> retiredFeatures,
+    int learnerVersion) {
   static TrainingRound create(long number, long afterCut, CutSummary cut, Schema schema) {
     List<Schema.Feature> features = schema.features();
     return new TrainingRound(
@@ -26,7 +33,8 @@ record TrainingRound(
         IntStream.range(0, features.size())
             .filter(index -> features.get(index).retired())
             .boxed()
-            .toList());
+            .toList(),
+        Learner.VERSION);
   }
 
   /** Returns the schema as it was for this round, given a later one. */

@@ -181,6 +181,47 @@ class FeedMonitorTest {
     }
   }
 
+  /** Each watermark waits for a cut that covers the predictions before it; the labels do not. */
+  @Test
+  void doesNotHoldWhenLabelsEnterTheCutsAheadOfTheirWatermarks() {
+    run(BUCKETS_PER_DAY, NORMAL);
+    clockFactor = 100;
+    observe(
+        5000,
+        LongStream.range(cut, cut + 5 * BUCKETS_PER_DAY)
+            .mapToObj(bucket -> new LabelCount(1, bucket * BUCKET, 10, 10))
+            .toList());
+    clockFactor = 1;
+    Rates withoutIssuer = new Rates(5000, 100, 5, 0);
+    assertNeverHeld(5 * BUCKETS_PER_DAY - 1, withoutIssuer);
+    assertThat(monitor.listWarnings()).isEmpty();
+    run(20, withoutIssuer);
+    assertThat(monitor.findHoldReason()).startsWith("feed_silent: source issuer");
+  }
+
+  @Test
+  void warnsWithoutHoldingWhileAFeedLosesHalfOfItsLabels() {
+    assertNeverHeld(7 * BUCKETS_PER_DAY, NORMAL);
+    assertThat(monitor.listWarnings()).isEmpty();
+    assertNeverHeld(2 * BUCKETS_PER_DAY, new Rates(5000, 100, 5, 5));
+    assertThat(monitor.listWarnings())
+        .singleElement()
+        .asString()
+        .startsWith("feed_degraded: source issuer partition 0");
+    assertNeverHeld(2 * BUCKETS_PER_DAY, NORMAL);
+    assertThat(monitor.listWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2500, 5000})
+  void doesNotWarnWhenEveryFeedHalves(int paymentCount) {
+    run(7 * BUCKETS_PER_DAY, NORMAL);
+    for (int bucket = 0; bucket < 5 * BUCKETS_PER_DAY; bucket++) {
+      run(1, new Rates(paymentCount, 50, 2.5, 5));
+      assertThat(monitor.listWarnings()).as("cut %d", cut).isEmpty();
+    }
+  }
+
   private void assertNeverHeld(int bucketCount, Rates rates) {
     for (int index = 0; index < bucketCount; index++) {
       run(1, rates);

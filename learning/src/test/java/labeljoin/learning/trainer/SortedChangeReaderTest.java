@@ -18,6 +18,7 @@ import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.learning.learner.Learner;
 import labeljoin.testkit.SimulatedProcess;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 
 class SortedChangeReaderTest {
   private static final int PAGE_SIZE = 7;
+
+  private long returnedChangeCount;
 
   @Property(tries = 100)
   void returnsEachChangeOnceInOrderForAnyBufferSizeArrivalOrderAndFailure(
@@ -61,6 +64,15 @@ class SortedChangeReaderTest {
     }
   }
 
+  @Test
+  void readsALongBacklogAboutOnce() {
+    Random random = new Random(1);
+    List<TrainingChange> changes = createChanges(random, 50_000, 1000);
+
+    assertThat(readChunks(changes, random, 200_000, 0).equals(List.of(changes))).isTrue();
+    assertThat(returnedChangeCount).isLessThan(60_000);
+  }
+
   private static List<TrainingChange> createChanges(
       Random random, int count, int distinctTimeCount) {
     return Stream.generate(
@@ -80,7 +92,7 @@ class SortedChangeReaderTest {
         .toList();
   }
 
-  private static List<List<TrainingChange>> readChunks(
+  private List<List<TrainingChange>> readChunks(
       List<TrainingChange> changes, Random random, int bufferBytes, double failureProbability) {
     Simulator simulator = new Simulator(1, TestClusters.createSpec(3));
     SimulatedProcess process = simulator.getMachine("n1").start();
@@ -93,8 +105,11 @@ class SortedChangeReaderTest {
                 (_, _, arguments) ->
                     createPages(changes, (TrainingQuery) arguments[0], random, failureProbability));
     TrainingRound round =
-        new TrainingRound(
-            1, 0, new CutSummary(1, 0, new long[1], new double[1], new long[1]), 0, List.of());
+        TrainingRound.create(
+            1,
+            0,
+            new CutSummary(1, 0, new long[] {1000}, new double[1], new long[1]),
+            new Schema(List.of()));
     SortedChangeReader reader =
         new SortedChangeReader(
             new TaskScope(process.getClock(), null, loop, loop, Long.MAX_VALUE),
@@ -107,7 +122,7 @@ class SortedChangeReaderTest {
         .toList();
   }
 
-  private static Pages<TrainingChange> createPages(
+  private Pages<TrainingChange> createPages(
       List<TrainingChange> changes, TrainingQuery query, Random random, double failureProbability) {
     List<TrainingChange> selected =
         changes.stream()
@@ -126,6 +141,7 @@ class SortedChangeReaderTest {
         }
         int start = offset;
         offset = Math.min(selected.size(), offset + PAGE_SIZE);
+        returnedChangeCount += offset - start;
         return CompletableFuture.completedFuture(selected.subList(start, offset));
       }
 

@@ -60,7 +60,7 @@ public final class StatusService {
   private static final int MAX_RECENT_CUT_COUNT = 64;
   private static final JoinProgress NO_JOIN_PROGRESS = new JoinProgress(0, 0, 0, 0, 0);
   private static final TrainingProgress NO_TRAINING_PROGRESS =
-      new TrainingProgress(null, 0, 0, 0, false, null, Double.NaN, Double.NaN);
+      new TrainingProgress(null, 0, 0, 0, false, null, Double.NaN, Double.NaN, List.of());
 
   /** Without a report, full replication is unproven, so the count is not 0. */
   private static final Health NO_HEALTH_REPORT =

@@ -56,6 +56,7 @@ public final class ClusterMessages {
             .setUnderReplicatedCount(status.health().underReplicatedCount())
             .setPendingCount(status.join().predictionCount())
             .setJoinDiskBytes(status.join().diskBytes())
+            .addAllTrainingWarnings(status.training().warnings())
             .addAllWaitReasons(status.health().waitReasons());
     Optional.ofNullable(status.cut()).ifPresent(cut -> message.setCut(toCut(api.getConfig(), cut)));
     Optional.ofNullable(status.training().trainerNodeId()).ifPresent(message::setTrainerNode);

@@ -60,8 +60,9 @@ function renderTraining(status) {
   if (status.refusal_reason && !status.wait_reasons.some((reason) => reason.includes(status.refusal_reason))) {
     items.unshift(createElement("li.warning", status.refusal_reason));
   }
+  const warnings = status.training_warnings.map((warning) => createElement("li.warning", warning));
   const idleText = `Nothing blocks training. A round runs every ${formatDuration(status.training_interval_ms)}.`;
-  setChildren("wait-reasons", ...(items.length ? items : [createElement("li.muted", idleText)]));
+  setChildren("wait-reasons", ...(items.length ? items : [createElement("li.muted", idleText)]), ...warnings);
 }
 
 function renderNodes({ nodes, stale }) {

@@ -120,6 +120,11 @@ public final class ClusterWriter {
     json.writeBooleanField("training_paused", training.paused());
     json.writeNumberField("trained_cut", training.trainedCut());
     json.writeStringField("refusal_reason", training.refusalReason());
+    json.writeArrayFieldStart("training_warnings");
+    for (String warning : training.warnings()) {
+      json.writeString(warning);
+    }
+    json.writeEndArray();
     JsonOutput.writeOptionalNumber(json, "predicted_fraud_rate", training.predictedFraudRate());
     JsonOutput.writeOptionalNumber(json, "observed_fraud_rate", training.observedFraudRate());
   }
