@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
 import labeljoin.server.NodeProcess;
 import labeljoin.server.identity.IdentityDirectory;
+import labeljoin.server.runtime.HeapPrefaulter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -44,6 +45,7 @@ public final class NodeCommand implements Callable<Integer> {
       throw new UsageException(
           "--identity must be outside --data-dir, so that the node can rejoin after losing its data");
     }
+    HeapPrefaulter.start();
     NodeProcess node =
         NodeProcess.start(new IdentityDirectory(identityDirectory), dataDirectory, insecure);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));

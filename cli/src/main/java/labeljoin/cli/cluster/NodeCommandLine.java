@@ -16,18 +16,13 @@ import labeljoin.core.config.Role;
 final class NodeCommandLine {
   private static final long MAX_HEAP_MEBIBYTES = 8192;
   private static final long MIN_HEAP_MEBIBYTES = 128;
+  private static final long INITIAL_HEAP_MEBIBYTES = 768;
 
   /**
    * With fewer cores than this per node, concurrent collectors, the optimizing compiler and warm-up
    * cost more than they gain.
    */
   private static final double CROWDED_CORES_PER_NODE = 0.5;
-
-  /** With fewer cores than this per node, requests wait longer for a core than for G1's pauses. */
-  private static final int CONCURRENT_COLLECTOR_CORES_PER_NODE = 2;
-
-  /** In a smaller heap, Shenandoah needs full collections to place the merchant table's arrays. */
-  private static final long CONCURRENT_COLLECTOR_HEAP_MEBIBYTES = 1024;
 
   private NodeCommandLine() {}
 
@@ -86,25 +81,16 @@ final class NodeCommandLine {
     if (nodeCount > 3 && coreCount < CROWDED_CORES_PER_NODE * nodeCount) {
       options.addAll(
           List.of(
-              "-XX:-UseShenandoahGC",
               "-XX:+UseSerialGC",
+              "-XX:MaxTenuringThreshold=15",
+              "-XX:MaxHeapFreeRatio=70",
               "-Xms48m",
               "-XX:TieredStopAtLevel=1",
               "-Dlabeljoin.warmup=false"));
     } else {
-      // A heap that shrinks and grows again pays for page faults; see journal/roofline.md. Unlike
-      // -Xms and -Xmn, these ratios also fit a smaller -Xmx among the user's options.
-      options.addAll(
-          List.of(
-              "-XX:MaxHeapFreeRatio=100",
-              "-XX:InitialRAMPercentage=" + 50.0 * heapMebibytes / memoryMebibytes,
-              "-XX:+UnlockExperimentalVMOptions",
-              "-XX:G1NewSizePercent=25",
-              "-XX:G1MaxNewSizePercent=25"));
-      if (coreCount < CONCURRENT_COLLECTOR_CORES_PER_NODE * nodeCount
-          || heapMebibytes < CONCURRENT_COLLECTOR_HEAP_MEBIBYTES) {
-        options.addAll(List.of("-XX:-UseShenandoahGC", "-XX:+UseG1GC"));
-      }
+      // Unlike -Xms, a percentage also fits a smaller -Xmx among the user's options.
+      long initialMebibytes = Math.min(heapMebibytes, INITIAL_HEAP_MEBIBYTES);
+      options.add("-XX:InitialRAMPercentage=" + 100.0 * initialMebibytes / memoryMebibytes);
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
       }

@@ -1,9 +1,7 @@
 package labeljoin.cli.load;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +11,7 @@ import labeljoin.cli.UsageException;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.cli.cluster.LocalNode;
 import labeljoin.core.config.Times;
+import labeljoin.server.runtime.HeapPrefaulter;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.audit.AuditReport;
 import labeljoin.workload.bench.Benchmark;
@@ -40,7 +39,6 @@ import picocli.CommandLine.Option;
     })
 public final class BenchCommand extends LoadCommand {
   private static final int MAX_UNOVERLAPPED_RATE = 100_000;
-  private static final long SOFT_MAX_HEAP_BYTES = 3L << 30;
 
   @Option(
       names = "--protocol",
@@ -168,7 +166,7 @@ public final class BenchCommand extends LoadCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
-    limitHeapGrowth();
+    HeapPrefaulter.start();
     if (connection.isGiven()) {
       try (HttpCluster cluster = connection.connect()) {
         return runBenchmark(settings, cluster, CpuMeter.ofMetrics(cluster), () -> {});
@@ -249,13 +247,6 @@ public final class BenchCommand extends LoadCommand {
     double millis = batchMillis == null ? defaultMillis : batchMillis;
     requireRange("--batch-millis", millis, 0, 1000);
     return Duration.ofNanos((long) (millis * 1e6));
-  }
-
-  /** Makes ZGC reuse its pages. Growing the heap took a third of this process's CPU time. */
-  private static void limitHeapGrowth() {
-    long softMaxBytes = Math.min(SOFT_MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory());
-    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(softMaxBytes));
   }
 
   private int runBenchmark(

@@ -8,12 +8,12 @@ import labeljoin.core.runtime.Clock;
  * interval in wall time: the batches of a group's writers then arrive together and share one fsync
  * on each disk. Clock skew costs only that sharing.
  *
- * <p>A writer is busy while its calls overlap. Otherwise waiting would merge nothing, so an idle
- * writer and one with a single sequential client send at once.
+ * <p>A writer is busy while more than one call per interval overlaps an earlier one. Otherwise
+ * waiting would merge nothing, so a writer with a sequential client, or with one that batches by
+ * itself, sends at once.
  */
 final class BatchPacer {
   private static final long WINDOW_MILLIS = 100;
-  private static final long MIN_OVERLAPS_PER_WINDOW = 8;
 
   private final Clock clock;
   private final long intervalMicros;
@@ -46,7 +46,7 @@ final class BatchPacer {
     overlapCount += overlappingCallCount;
     long elapsedMillis = clock.getMonotonicMillis() - windowStartMillis;
     if (elapsedMillis >= WINDOW_MILLIS) {
-      busy = overlapCount * WINDOW_MILLIS >= MIN_OVERLAPS_PER_WINDOW * elapsedMillis;
+      busy = overlapCount * intervalMicros > elapsedMillis * 1000;
       windowStartMillis += elapsedMillis;
       overlapCount = 0;
     }

@@ -243,6 +243,7 @@ public final class ScoringLane {
       rows.fail(Failures.toUnconfirmed(failure));
       return;
     }
+    service.loggedCount.addAndGet(rows.getCount());
     service.metrics.scoredCount().accept(rows.getCount());
     service.metrics.batchSeconds().accept((service.clock.getMonotonicNanos() - startNanos) / 1e9);
     rows.complete();

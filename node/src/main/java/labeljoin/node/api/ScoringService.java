@@ -33,6 +33,8 @@ public final class ScoringService {
   /** The size of the records that lanes have accepted and not yet answered. */
   final AtomicLong pendingBytes = new AtomicLong();
 
+  final AtomicLong loggedCount = new AtomicLong();
+
   private final NodeContext context;
   private volatile boolean stopping;
 
@@ -97,6 +99,11 @@ public final class ScoringService {
 
   public boolean isStopping() {
     return stopping;
+  }
+
+  /** Returns the number of requests that were scored and logged. */
+  public long getLoggedCount() {
+    return loggedCount.get();
   }
 
   public boolean hasPendingRequests() {

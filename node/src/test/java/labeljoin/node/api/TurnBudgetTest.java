@@ -2,27 +2,14 @@ package labeljoin.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import labeljoin.core.runtime.Clock;
 import org.junit.jupiter.api.Test;
 
 final class TurnBudgetTest {
   private static final long REQUEST_NANOS = 50_000;
 
-  private long nowNanos;
   private long refusalNanos;
-  private final TurnBudget budget =
-      new TurnBudget(
-          new Clock() {
-            @Override
-            public long getMonotonicNanos() {
-              return nowNanos;
-            }
-
-            @Override
-            public long getWallMillis() {
-              return nowNanos / 1_000_000;
-            }
-          });
+  private final ManualClock clock = new ManualClock();
+  private final TurnBudget budget = new TurnBudget(clock);
 
   @Test
   void acceptsBurstsWithinTheFirstLimit() {
@@ -36,7 +23,7 @@ final class TurnBudgetTest {
     runTurn(5000, 1);
     runTurn(5000, 1);
     assertThat(runTurn(5000, 1)).isEqualTo(TurnBudget.OVERLOADED_NANOS / REQUEST_NANOS + 1);
-    nowNanos += TurnBudget.RECOVERY_NANOS;
+    clock.nowNanos += TurnBudget.RECOVERY_NANOS;
     assertThat(runTurn(5000, 1)).isEqualTo(5000);
   }
 
@@ -61,10 +48,10 @@ final class TurnBudgetTest {
         admittedCount++;
         for (int request = 0; request < requestsPerCall; request++) {
           budget.countRequest();
-          nowNanos += REQUEST_NANOS;
+          clock.nowNanos += REQUEST_NANOS;
         }
       } else {
-        nowNanos += refusalNanos;
+        clock.nowNanos += refusalNanos;
       }
     }
     budget.endTurn();

@@ -33,8 +33,21 @@ public final class Blocking {
     } catch (TimeoutException e) {
       throw ServiceException.unavailable("no result within " + timeout.toSeconds() + " s");
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw ServiceException.unavailable("the node is stopping");
+      throw createInterruptFailure();
     }
+  }
+
+  /** Returns at once if {@code durationNanos} is not positive. */
+  static void sleepNanos(long durationNanos) {
+    try {
+      TimeUnit.NANOSECONDS.sleep(durationNanos);
+    } catch (InterruptedException e) {
+      throw createInterruptFailure();
+    }
+  }
+
+  private static ServiceException createInterruptFailure() {
+    Thread.currentThread().interrupt();
+    return ServiceException.unavailable("the node is stopping");
   }
 }

@@ -1,5 +1,7 @@
 package labeljoin.server.api;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.config.NodeSpec;
@@ -9,6 +11,7 @@ import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
+import labeljoin.node.api.LabelThrottle;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.api.ScoringService;
 import labeljoin.node.api.StatusService;
@@ -22,15 +25,16 @@ public final class ScorerApi {
 
   public final NodeServices services;
   public final ScoringService scoring;
-  public final LabelService labels;
   public final ReadService reads;
   public final StatusService status;
 
   public final ConcurrencyLimit largeHistoryLimit;
 
   /** Keeps the decoding of a label burst to a fraction of the cores. */
-  public final ConcurrencyLimit labelDecodingLimit;
+  private final ConcurrencyLimit labelDecodingLimit;
 
+  private final LabelService labels;
+  private final LabelThrottle labelThrottle;
   private final ConcurrencyLimit streamLimit;
   private final boolean tlsEnabled;
   private volatile boolean warm;
@@ -48,6 +52,8 @@ public final class ScorerApi {
             services.cuts(),
             services.join());
     labels = new LabelService(context, services.log());
+    labelThrottle =
+        new LabelThrottle(context.getClock(), context.getProcessorCount(), scoring::getLoggedCount);
     status = new StatusService(context, services.state(), services.cuts(), services.models());
     reads = new ReadService(context, services.state(), services.cuts(), services.join(), status);
     streamLimit =
@@ -63,6 +69,23 @@ public final class ScorerApi {
 
   public PipelineConfig getConfig() {
     return services.context().getCluster().config();
+  }
+
+  /**
+   * Decodes and logs a label batch, and returns the number of accepted events. It blocks until they
+   * are durable and the {@link LabelThrottle} allows the reply.
+   */
+  public int appendLabels(Supplier<LabelService.Batch> decoder) {
+    CompletableFuture<Integer> appended;
+    long replyNanos;
+    try (var _ = labelDecodingLimit.acquire()) {
+      LabelService.Batch batch = decoder.get();
+      replyNanos = labelThrottle.admitBatch(batch.labels().size());
+      appended = labels.append(batch);
+    }
+    int acceptedCount = Blocking.await(appended);
+    Blocking.sleepNanos(replyNanos - services.context().getClock().getMonotonicNanos());
+    return acceptedCount;
   }
 
   /** Admits a streamed read, or throws {@code UNAVAILABLE}. Large records count as more streams. */

@@ -81,11 +81,8 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
         observer,
         () -> {
           TokenInterceptor.checkScope(Authorizer.getLabelScope(batch.getSource()));
-          CompletableFuture<Integer> appended;
-          try (var _ = api.labelDecodingLimit.acquire()) {
-            appended = api.labels.append(LabelBatchReader.readBatch(batch));
-          }
-          return LabelReceipt.newBuilder().setAcceptedCount(Blocking.await(appended)).build();
+          int acceptedCount = api.appendLabels(() -> LabelBatchReader.readBatch(batch));
+          return LabelReceipt.newBuilder().setAcceptedCount(acceptedCount).build();
         });
   }
 

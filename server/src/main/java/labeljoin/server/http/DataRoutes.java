@@ -54,13 +54,13 @@ final class DataRoutes {
   }
 
   private Reply appendLabels(Request request) {
-    CompletableFuture<Integer> appended;
-    try (var _ = api.labelDecodingLimit.acquire()) {
-      LabelService.Batch batch = LabelBatchParser.parseBatch(request.body);
-      request.grant.check(Authorizer.getLabelScope(batch.source()));
-      appended = api.labels.append(batch);
-    }
-    int acceptedCount = Blocking.await(appended);
+    int acceptedCount =
+        api.appendLabels(
+            () -> {
+              LabelService.Batch batch = LabelBatchParser.parseBatch(request.body);
+              request.grant.check(Authorizer.getLabelScope(batch.source()));
+              return batch;
+            });
     return Reply.createJson(json -> json.writeNumberField("accepted_count", acceptedCount));
   }
 

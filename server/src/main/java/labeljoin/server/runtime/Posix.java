@@ -19,6 +19,7 @@ public final class Posix {
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int PRIO_PROCESS = 0;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   /** The C library has no wrapper of this system call before glibc 2.41. */
   private static final @Nullable Long SYS_SCHED_SETATTR =
@@ -56,6 +57,14 @@ public final class Posix {
       attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, sliceNanos);
       call("syscall", SYS_SCHED_SETATTR, CURRENT_THREAD, attributes.address(), /* flags */ 0);
     }
+  }
+
+  /**
+   * Faults in the pages of an address range without changing their content. Returns false if part
+   * of it is not writable, or before Linux 5.14.
+   */
+  static boolean populateMemory(long address, long byteCount) {
+    return call("madvise", address, byteCount, MADV_POPULATE_WRITE) == 0;
   }
 
   /** The 64-bit calling conventions of Linux pass every integer argument in a whole register. */

@@ -1,0 +1,90 @@
+package labeljoin.server.runtime;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Faults in the committed heap on a background thread, at the start and after each expansion.
+ *
+ * <p>On a VM whose host allocates memory on demand, the first write to a huge page takes about 10
+ * ms. A collection that copies into new pages would spend nine tenths of its pause on those faults.
+ * {@code -XX:+AlwaysPreTouch} is no alternative: it delays the start, and touches an expansion
+ * inside a pause. journal/garbage-collector.md has the measurements.
+ *
+ * <p>The heap and the collector's tables are the mappings that {@code -XX:+UseTransparentHugePages}
+ * has marked. Without that option, or before Linux 5.14, nothing is faulted in.
+ */
+public final class HeapPrefaulter {
+  /** A range of virtual addresses; {@code end} is exclusive. */
+  record Mapping(long start, long end) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(HeapPrefaulter.class);
+  private static final Path MAPPINGS_FILE = Path.of("/proc/self/smaps");
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** One huge page. A call holds the lock that other threads need to map memory. */
+  private static final long BYTES_PER_CALL = 2 << 20;
+
+  private HeapPrefaulter() {}
+
+  public static void start() {
+    if (Files.exists(MAPPINGS_FILE)) {
+      Thread.ofPlatform().name("heap-prefault").daemon().start(HeapPrefaulter::followHeapSize);
+    }
+  }
+
+  private static void followHeapSize() {
+    ThreadPriorities.markBackground();
+    long prefaultedBytes = 0;
+    try {
+      while (true) {
+        long committedBytes = Runtime.getRuntime().totalMemory();
+        if (committedBytes > prefaultedBytes) {
+          parseHugePageMappings(Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1))
+              .forEach(HeapPrefaulter::prefaultMapping);
+        }
+        prefaultedBytes = committedBytes;
+        LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot read {}, so the heap is not faulted in: {}", MAPPINGS_FILE, e.toString());
+    }
+  }
+
+  /** Starts at the highest address, where G1 allocates next. */
+  private static void prefaultMapping(Mapping mapping) {
+    for (long end = mapping.end(); end > mapping.start(); end -= BYTES_PER_CALL) {
+      long start = Math.max(mapping.start(), end - BYTES_PER_CALL);
+      if (!Posix.populateMemory(start, end - start)) {
+        return;
+      }
+    }
+  }
+
+  /** Returns the writable, non-executable mappings that are marked for huge pages. */
+  static List<Mapping> parseHugePageMappings(List<String> smapsLines) {
+    List<Mapping> mappings = new ArrayList<>();
+    String header = "";
+    for (String line : smapsLines) {
+      if (!line.isEmpty() && !Character.isUpperCase(line.charAt(0))) {
+        header = line;
+      } else if (line.startsWith("VmFlags:") && line.contains(" hg") && header.contains(" rw-p ")) {
+        int separatorIndex = header.indexOf('-');
+        mappings.add(
+            new Mapping(
+                HexFormat.fromHexDigitsToLong(header, 0, separatorIndex),
+                HexFormat.fromHexDigitsToLong(header, separatorIndex + 1, header.indexOf(' '))));
+      }
+    }
+    return mappings;
+  }
+}
