@@ -33,4 +33,6 @@ the removal, to end a busy loop.
 | Register the channel again | It is removed again after each blocked write |
 | NIO for client connections | Changes the transport of every score for one rare kind of client |
 
-None was built. The reset stays, as a documented limit. It never makes a truncated stream look complete, which `HttpReadTest` checks.
+None of these was built. Netty lets an `IoHandler` be decorated, so `EpollRegistrationFix` replaces the empty event mask with `EPOLLET`
+alone. The socket then stays registered, and an error or a hang-up, which epoll reports whatever the mask, wakes the loop once and not for
+ever. It adds no system call. `HttpReadTest` reads the whole stream after a half-close.

@@ -90,21 +90,14 @@ class HttpReadTest {
     scorer.get("/v1/examples?window=1h").assertError(503, "injected");
   }
 
-  /** Netty's epoll transport resets such a connection; see journal/request-limits.md. */
   @Test
-  void neverEndsATruncatedStreamCleanlyAfterTheClientClosesItsOutput() throws IOException {
+  void completesALongStreamAfterTheClientClosesItsOutput() throws IOException {
     scorer.score("a", "\"country\":\"" + "x".repeat(1000) + "\"");
     scorer.join.pageRepeatCount = 20_000;
     try (RawConnection connection = new RawConnection(scorer)) {
       connection.write("GET /v1/examples?window=1h HTTP/1.1\r\n\r\n").socket.shutdownOutput();
       assertThat(FakeScorer.waitUntilStable(scorer.join.pageCount)).isLessThan(20_000);
-      try {
-        assertThat(connection.readToEnd().endsWith("\r\n0\r\n\r\n"))
-            .as("has the last chunk")
-            .isTrue();
-      } catch (SocketException failure) {
-        assertThat(failure).hasMessageContaining("reset");
-      }
+      assertThat(connection.readToEnd().endsWith("\r\n0\r\n\r\n")).as("has the last chunk").isTrue();
     }
   }
 

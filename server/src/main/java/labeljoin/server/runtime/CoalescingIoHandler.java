@@ -13,14 +13,13 @@ import org.jspecify.annotations.Nullable;
  * anyway. Tasks and timers are not delayed, nor is a loop with few events. journal/roofline.md has
  * the gain.
  */
-final class CoalescingIoHandler implements IoHandler {
+final class CoalescingIoHandler extends ForwardingIoHandler {
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
   private static final long WINDOW_NANOS = 100_000_000;
 
   /** 3,000 a second: below that, an interval would merge hardly two events. */
   private static final int MIN_EVENTS_PER_WINDOW = 300;
 
-  private final IoHandler delegate;
   private volatile @Nullable Thread parkedThread;
   private long lastPollNanos = System.nanoTime();
   private long windowStartNanos = lastPollNanos;
@@ -28,7 +27,7 @@ final class CoalescingIoHandler implements IoHandler {
   private boolean busy;
 
   CoalescingIoHandler(IoHandler delegate) {
-    this.delegate = delegate;
+    super(delegate);
   }
 
   @Override
@@ -43,7 +42,7 @@ final class CoalescingIoHandler implements IoHandler {
       windowStartNanos = lastPollNanos;
       eventCount = 0;
     }
-    int handledCount = delegate.run(context);
+    int handledCount = super.run(context);
     eventCount += handledCount;
     return handledCount;
   }
@@ -65,31 +64,6 @@ final class CoalescingIoHandler implements IoHandler {
     if (thread != null) {
       LockSupport.unpark(thread);
     }
-    delegate.wakeup();
-  }
-
-  @Override
-  public void initialize() {
-    delegate.initialize();
-  }
-
-  @Override
-  public void prepareToDestroy() {
-    delegate.prepareToDestroy();
-  }
-
-  @Override
-  public void destroy() {
-    delegate.destroy();
-  }
-
-  @Override
-  public IoRegistration register(IoHandle handle) throws Exception {
-    return delegate.register(handle);
-  }
-
-  @Override
-  public boolean isCompatible(Class<? extends IoHandle> handleType) {
-    return delegate.isCompatible(handleType);
+    super.wakeup();
   }
 }

@@ -44,7 +44,11 @@ public final class NettyThreads {
   }
 
   private static IoHandlerFactory createHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    if (!Epoll.isAvailable()) {
+      return NioIoHandler.newFactory();
+    }
+    IoHandlerFactory factory = EpollIoHandler.newFactory();
+    return executor -> new EpollRegistrationFix(factory.newHandler(executor));
   }
 
   public static Class<? extends ServerSocketChannel> getServerChannelType() {
