@@ -18,6 +18,7 @@ public final class TestCluster implements AutoCloseable {
           "-Xmx512m",
           "-XX:ActiveProcessorCount=2",
           "-XX:TieredStopAtLevel=1",
+          "-Dio.netty.leakDetection.samplingInterval=8",
           "-Dlabeljoin.warmup=false");
 
   private final Path directory;
@@ -48,7 +49,7 @@ public final class TestCluster implements AutoCloseable {
     return cluster;
   }
 
-  /** Fails if a node stopped on a broken invariant. */
+  /** Fails if a node stopped on a broken invariant, or leaked a buffer. */
   @Override
   public void close() throws IOException, InterruptedException {
     for (LocalNode node : cluster.getNodes()) {
@@ -56,7 +57,7 @@ public final class TestCluster implements AutoCloseable {
     }
     for (LocalNode node : cluster.getNodes()) {
       String log = Files.readString(cluster.getLogFile(node.id()));
-      int index = log.indexOf("stopping the node");
+      int index = Math.max(log.indexOf("stopping the node"), log.indexOf("LEAK:"));
       if (index >= 0) {
         throw new AssertionError(
             "node "

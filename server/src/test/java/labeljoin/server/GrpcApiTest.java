@@ -1,5 +1,6 @@
 package labeljoin.server;
 
+import com.google.common.collect.Iterators;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,7 +75,7 @@ class GrpcApiTest {
                 .build());
     assertThat(score.getScore()).isEqualTo(0.1f);
     ExampleBatch examples =
-        stub.readExamples(ExamplesRequest.newBuilder().setWindow("1h").build()).next();
+        Iterators.getOnlyElement(stub.readExamples(ExamplesRequest.newBuilder().setWindow("1h").build()));
     assertThat(scoreBatch(examples.getPayments()).getScoresList()).containsExactly(0.1f, 0.1f);
     assertThat(scorer.log.records)
         .hasSize(4)
@@ -183,6 +184,14 @@ class GrpcApiTest {
     assertThat(batch.getSourceNames(batch.getLabelSources(0))).isEqualTo("issuer");
     assertThat(FakeScorer.waitUntilStable(scorer.join.pageCount)).isLessThan(50_000);
     call.cancel("the test is over", null);
+    // A blocking call releases the messages that it has received only when they are read.
+    assertThatThrownBy(
+            () -> {
+              while (call.hasNext()) {
+                call.read();
+              }
+            })
+        .hasMessageContaining("CANCELLED");
     FakeScorer.waitUntil("the stream is closed", () -> scorer.join.closedStreamCount.get() == 1);
   }
 

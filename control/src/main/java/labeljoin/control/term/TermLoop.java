@@ -25,6 +25,11 @@ final class TermLoop implements EventLoop {
   }
 
   @Override
+  public void executeOrDiscard(Runnable task, Runnable onDiscard) {
+    loop.executeOrDiscard(() -> (closed ? onDiscard : task).run(), onDiscard);
+  }
+
+  @Override
   public Timer scheduleMicros(long delayMicros, Runnable task) {
     return loop.scheduleMicros(delayMicros, guardTask(task));
   }

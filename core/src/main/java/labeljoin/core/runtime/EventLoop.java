@@ -20,6 +20,14 @@ public interface EventLoop extends Executor {
     void cancel();
   }
 
+  /**
+   * Runs {@code task}, or {@code onDiscard} on any thread if the loop has ended and drops it. A task
+   * that owns a resource, such as a pooled buffer, must be submitted this way.
+   */
+  default void executeOrDiscard(Runnable task, Runnable onDiscard) {
+    execute(task);
+  }
+
   Timer scheduleMicros(long delayMicros, Runnable task);
 
   default Timer scheduleMillis(long delayMillis, Runnable task) {
@@ -72,30 +80,35 @@ public interface EventLoop extends Executor {
       Supplier<CompletableFuture<T>> handler,
       Consumer<T> onSuccess,
       Consumer<ServiceException> onFailure) {
-    execute(
-        () -> {
-          CompletableFuture<T> result;
-          try {
-            result = handler.get();
-          } catch (ServiceException expected) {
-            onFailure.accept(expected);
-            return;
-          }
-          result
-              .handle(
-                  (value, failure) -> {
-                    dispatch(value, failure, onSuccess, onFailure);
-                    return true;
-                  })
-              .exceptionally(
-                  failure -> {
-                    execute(
-                        () -> {
-                          throw new IllegalStateException("a handler failed", failure);
-                        });
-                    return false;
+    execute(() -> runHandler(handler, onSuccess, onFailure));
+  }
+
+  /** Does what {@link #serve} does, at once. Call it on this loop. */
+  default <T> void runHandler(
+      Supplier<CompletableFuture<T>> handler,
+      Consumer<T> onSuccess,
+      Consumer<ServiceException> onFailure) {
+    CompletableFuture<T> result;
+    try {
+      result = handler.get();
+    } catch (ServiceException expected) {
+      onFailure.accept(expected);
+      return;
+    }
+    result
+        .handle(
+            (value, failure) -> {
+              dispatch(value, failure, onSuccess, onFailure);
+              return true;
+            })
+        .exceptionally(
+            failure -> {
+              execute(
+                  () -> {
+                    throw new IllegalStateException("a handler failed", failure);
                   });
-        });
+              return false;
+            });
   }
 
   private static <T> void dispatch(

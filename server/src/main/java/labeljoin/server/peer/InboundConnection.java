@@ -1,5 +1,6 @@
 package labeljoin.server.peer;
 
+import labeljoin.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -111,12 +112,14 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
     if (queuedBytes.addAndGet(weight) > MAX_QUEUED_BYTES) {
       updateAutoRead();
     }
-    service
-        .loop()
-        .serve(
-            () -> service.handler().handle(sender, dequeue(content, weight, service.endpoint())),
-            reply -> sendReply(service, callId, reply),
-            failure -> sendFailure(callId, failure));
+    EventLoop loop = service.loop();
+    loop.executeOrDiscard(
+        () ->
+            loop.runHandler(
+                () -> service.handler().handle(sender, dequeue(content, weight, service.endpoint())),
+                reply -> sendReply(service, callId, reply),
+                failure -> sendFailure(callId, failure)),
+        content::release);
   }
 
   private <Q> Q dequeue(ByteBuf content, int weight, Endpoint<Q, ?> endpoint) {

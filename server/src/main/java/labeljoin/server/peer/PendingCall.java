@@ -46,7 +46,8 @@ final class PendingCall<R> {
 
   /** Takes ownership of {@code content}. */
   void completeEncoded(ByteBuf content) {
-    finish(
+    cancelTimeout();
+    replyLoop.executeOrDiscard(
         () -> {
           try {
             result.complete(Frames.decode(content, replyType));
@@ -56,7 +57,8 @@ final class PendingCall<R> {
           } finally {
             content.release();
           }
-        });
+        },
+        content::release);
   }
 
   void fail(ServiceException failure) {
@@ -64,10 +66,14 @@ final class PendingCall<R> {
   }
 
   private void finish(Runnable completion) {
+    cancelTimeout();
+    replyLoop.execute(completion);
+  }
+
+  private void cancelTimeout() {
     EventLoop.Timer timer = timeout;
     if (timer != null) {
       timer.cancel();
     }
-    replyLoop.execute(completion);
   }
 }

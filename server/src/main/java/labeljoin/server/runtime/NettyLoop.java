@@ -1,5 +1,6 @@
 package labeljoin.server.runtime;
 
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,16 @@ public final class NettyLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     thread.execute(() -> runTask(task));
+  }
+
+  /** A Netty thread runs every task that it has accepted before it ends. */
+  @Override
+  public void executeOrDiscard(Runnable task, Runnable onDiscard) {
+    try {
+      execute(task);
+    } catch (RejectedExecutionException ended) {
+      onDiscard.run();
+    }
   }
 
   @Override

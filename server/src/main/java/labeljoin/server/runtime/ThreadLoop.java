@@ -28,12 +28,20 @@ public final class ThreadLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  private record DiscardableTask(Runnable task, Runnable onDiscard) implements Runnable {
+    @Override
+    public void run() {
+      task.run();
+    }
+  }
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<ScheduledTask> timers =
       new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
   private final AtomicBoolean parked = new AtomicBoolean();
   private final Thread thread;
   private volatile boolean closed;
+  private volatile boolean ended;
 
   public ThreadLoop(String name, boolean background, Consumer<Throwable> onFailure) {
     thread =
@@ -50,6 +58,14 @@ public final class ThreadLoop implements EventLoop, AutoCloseable {
     tasks.add(task);
     if (parked.get() && parked.compareAndSet(true, false)) {
       LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public void executeOrDiscard(Runnable task, Runnable onDiscard) {
+    execute(new DiscardableTask(task, onDiscard));
+    if (ended) {
+      discardTasks();
     }
   }
 
@@ -88,6 +104,16 @@ public final class ThreadLoop implements EventLoop, AutoCloseable {
             next == null ? Long.MAX_VALUE : next.deadlineNanos - System.nanoTime());
       }
       parked.set(false);
+    }
+    ended = true;
+    discardTasks();
+  }
+
+  private void discardTasks() {
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      if (task instanceof DiscardableTask discardable) {
+        discardable.onDiscard().run();
+      }
     }
   }
 

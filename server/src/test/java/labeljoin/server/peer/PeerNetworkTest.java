@@ -89,6 +89,27 @@ class PeerNetworkTest {
     assertThat(receivedLengths).isEqualTo(lengths);
   }
 
+  /** {@link labeljoin.server.BufferLeakCheck} fails if the request or the reply keeps its buffer. */
+  @Test
+  void releasesTheMessagesOfALoopThatHasEnded() throws IOException {
+    ThreadLoop endedLoop = new ThreadLoop("ended", false, failures::add);
+    endedLoop.close();
+    Endpoint<Payload, Payload> dropped =
+        new Endpoint<>("test.dropped", 1, Payload.class, Payload.class, ECHO.lane());
+    PeerNetwork server = start("a", 1);
+    server.serve(ECHO, serverLoop, (_, request) -> CompletableFuture.completedFuture(request));
+    server.serve(dropped, endedLoop, (_, request) -> CompletableFuture.completedFuture(request));
+    PeerNetwork client = start("a", 0);
+
+    List<CompletableFuture<Payload>> droppedCalls =
+        List.of(
+            client.call("n2", dropped, SMALL, TIMEOUT_MILLIS, clientLoop),
+            client.call("n2", ECHO, SMALL, TIMEOUT_MILLIS, endedLoop));
+    client.call("n2", ECHO, SMALL, TIMEOUT_MILLIS, clientLoop).join();
+
+    assertThat(droppedCalls).noneMatch(CompletableFuture::isDone);
+  }
+
   @Test
   void passesOnTheHandlersErrorAndRefusesAnotherFormatVersion() throws IOException {
     start("a", 1)
@@ -191,14 +212,16 @@ class PeerNetworkTest {
   private static List<byte[]> decodeFrames(byte[] input) {
     EmbeddedChannel channel = new EmbeddedChannel(Frames.createDecoder());
     int split = input.length / 2;
-    channel.writeInbound(Unpooled.wrappedBuffer(input, 0, split));
-    channel.writeInbound(Unpooled.wrappedBuffer(input, split, input.length - split));
-    List<byte[]> frames =
-        channel.inboundMessages().stream()
-            .map(frame -> ByteBufUtil.getBytes((ByteBuf) frame))
-            .toList();
-    channel.finishAndReleaseAll();
-    return frames;
+    try {
+      channel.writeInbound(Unpooled.wrappedBuffer(input, 0, split));
+      channel.writeInbound(Unpooled.wrappedBuffer(input, split, input.length - split));
+      return channel.inboundMessages().stream()
+          .map(frame -> ByteBufUtil.getBytes((ByteBuf) frame))
+          .toList();
+    } finally {
+      channel.pipeline().removeFirst();
+      channel.finishAndReleaseAll();
+    }
   }
 
   @Test
