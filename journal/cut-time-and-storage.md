@@ -21,6 +21,23 @@ A watermark from the future, accepted by a scorer with a fast clock, had two tre
 The second was chosen: training may lag, but must not be wrong. Clamping exactly to the time would cut honest watermarks by the ordinary
 skew, so the bound is 1 s later, and a flush waits until the time has reached it.
 
+### Scorers follow the median
+
+The clamp left three faults. A partition stalled until real time passed the logged watermark. A node's clock never moved back, so one
+reading during a forward step kept it wrong until a restart. And a window could still close early: the Kafka connector sends a scorer's time
+less the maximum lateness, so a clock that is fast by less than that lateness gave a watermark that was too high and yet not in the future,
+which no clamp can notice. The cause of all three is that a scorer believed its own clock.
+
+| Option | Verdict |
+|---|---|
+| Report every watermark, not only the highest | Ends the stall alone |
+| Bound the clock by the newest cut's time | That time is old by an unknown amount, and absent during an outage |
+| Add the median to the heartbeat's reply | A long poll has no usable round trip, and a changed format would end rolling upgrades |
+| Ask the controller for the median, and peers when it is down | Chosen. One request per scorer every 10 s |
+
+The controller's lower median of two clocks follows a slow one. That is safe for cuts, but a healthy scorer that adopted it would refuse current
+payments as future ones. So two clocks that disagree give no reference, and the previous one stays.
+
 ## Storage
 
 ZooKeeper's data must stay bounded while all joiners are down, yet they need every cut after their checkpoint.

@@ -220,9 +220,19 @@ public final class LabeljoinClient implements AutoCloseable {
         FLUSH_TIMEOUT);
   }
 
-  /** Returns a scorer's reading of the cluster clock. Any token may ask for it. */
+  /**
+   * Returns a scorer's reading of the cluster clock. Any token may ask for it. It fails with {@code
+   * UNAVAILABLE} if no other node has confirmed that scorer's clock yet.
+   */
   public CompletableFuture<Long> getClusterTime() {
-    return callDiscover(ATTEMPT_TIMEOUT).thenApply(Discovery::getNowMs);
+    return callDiscover(ATTEMPT_TIMEOUT).thenApply(LabeljoinClient::getConfirmedTime);
+  }
+
+  private static long getConfirmedTime(Discovery discovery) {
+    if (discovery.getClockUnconfirmed()) {
+      throw new LabeljoinException(Status.Code.UNAVAILABLE, "the scorer's clock is not confirmed");
+    }
+    return discovery.getNowMs();
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {

@@ -125,6 +125,10 @@ public final class ClusterAgent implements ClusterState {
     health.putReport(component, report);
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   private void loadSections() {
     ClusterSpec cluster = context.getCluster();
     sections.setLocalValue(Sections.SCHEMA, cluster.config().initialSchema());

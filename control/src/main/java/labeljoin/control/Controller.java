@@ -1,5 +1,6 @@
 package labeljoin.control;
 
+import labeljoin.control.agent.ClockProtocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +139,7 @@ public final class Controller {
     CutLoop cutLoop =
         new CutLoop(current, cuts, collector, FrontierPlanner.create(current, joinReader, archive));
     new CutService(current, cuts, cutLoop).serveEndpoints();
+    current.serve(ClockProtocol.MEDIAN_TIME, (_, _) -> current.getMedianClock().readWallTime());
     new CutArchiver(current, cuts, archive).start();
     continueAfter(current, starts[0], cutLoop::start);
     continueAfter(

@@ -1,5 +1,6 @@
 package labeljoin.node;
 
+import labeljoin.control.ClockSynchronizer;
 import java.util.List;
 import java.util.function.Function;
 import labeljoin.control.ClusterAgent;
@@ -44,12 +45,13 @@ public record Node(
   public static Node start(
       NodeContext context, Function<ClusterState, MetadataStore> openMetadataStore) {
     NodeSpec self = context.getSelf();
-    ClusterState state = ClusterAgent.start(context);
+    ClusterAgent state = ClusterAgent.start(context);
     Archive archive = ArchiveNode.start(context, state);
     Cuts cuts = new CutClient(context, state, archive);
     JoinReader join = new JoinClient(context, state);
     NodeServices scorer = null;
     if (self.hasRole(Role.SCORER)) {
+      ClockSynchronizer.start(context, state);
       LogNode log = LogNode.start(context, state);
       ShuffleSource.start(context, state, log.getReader());
       scorer =

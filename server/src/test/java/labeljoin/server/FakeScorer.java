@@ -217,6 +217,8 @@ final class FakeScorer implements AutoCloseable {
             new Simulator(0, cluster).getMachine(self.id()).start().getNetwork(),
             new PrometheusMetrics(new PrometheusRegistry()),
             true);
+    real.getClusterClock()
+        .setReference(real.getClock().getWallMillis() - real.getClock().getMonotonicMillis(), true);
     return (NodeContext)
         java.lang.reflect.Proxy.newProxyInstance(
             NodeContext.class.getClassLoader(),

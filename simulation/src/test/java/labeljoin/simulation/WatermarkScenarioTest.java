@@ -1,5 +1,8 @@
 package labeljoin.simulation;
 
+import static org.assertj.core.api.Assertions.within;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +27,10 @@ import org.junit.jupiter.api.Test;
 class WatermarkScenarioTest {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long TIMEOUT_MILLIS = 30_000;
+
+  /** 100 ms of wall time. */
+  private static final long MAX_ERROR_MILLIS = 36_000;
+
   private static final List<String> SOURCES = List.of("customer", "issuer", "chargeback");
 
   /** An hour lasts 10 s. */
@@ -99,14 +106,11 @@ class WatermarkScenarioTest {
       simulator.runForMillis(1500);
       long now = simulator.getEventTime();
       Label nextYear = new Label("payment", now + 365 * 24 * HOUR_MILLIS, Label.Value.FRAUD, 0);
-      assertThatThrownBy(
-              () -> sendBatchTo(machine, new LabelBatch("issuer", 0, List.of(nextYear), null)))
-          .isInstanceOfSatisfying(
-              ServiceException.class,
-              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
-      SOURCES.forEach(
-          source ->
-              sendBatchTo(machine, new LabelBatch(source, 0, List.of(), now + 24 * HOUR_MILLIS)));
+      assertInvalid(machine, new LabelBatch("issuer", 0, List.of(nextYear), null));
+      for (String source : SOURCES) {
+        assertInvalid(machine, new LabelBatch(source, 0, List.of(), now + 24 * HOUR_MILLIS));
+        sendBatchTo(machine, new LabelBatch(source, 0, List.of(), now + 5 * HOUR_MILLIS));
+      }
 
       CutSummary cut = cluster.flush();
 
@@ -117,6 +121,90 @@ class WatermarkScenarioTest {
     }
     simulator.runForMillis(30_000);
     assertThat(readExamples()).as("silence closes no window").isEmpty();
+  }
+
+  /** A watermark 50 s of wall time ahead is valid, and is clamped to the cluster clock. */
+  @ParameterizedTest
+  @CsvSource({"3600000, false", "3600000, true", "-3600000, false", "-3600000, true"})
+  void aWrongClockNeitherStallsNorAdvancesAWatermark(long offsetMillis, boolean restarts) {
+    scorePayment();
+    simulator.runForMillis(2000);
+    SimulatedMachine machine = simulator.getMachines().getLast();
+    machine.setWallOffsetMillis(offsetMillis);
+    if (restarts) {
+      machine.kill();
+      cluster.start(machine.getId());
+      simulator.runForMillis(500);
+    }
+    long sentTime = simulator.getEventTime();
+    assertThat(readTime(machine)).isCloseTo(sentTime, within(MAX_ERROR_MILLIS));
+
+    sendBatchTo(machine, new LabelBatch("issuer", 0, List.of(), sentTime + 5 * HOUR_MILLIS));
+    simulator.runForMillis(5000);
+
+    assertThat(cluster.flush().watermarks()[1]).isCloseTo(sentTime, within(MAX_ERROR_MILLIS));
+    assertThat(cluster.readStatus().health().waitReasons())
+        .anyMatch(reason -> reason.contains(machine.getId() + " ignores its wall clock"));
+    long laterWatermark = simulator.getEventTime() - 60_000;
+    sendWatermarks(SOURCES, laterWatermark);
+    assertThat(cluster.flush().watermarks()).containsOnly(laterWatermark);
+
+    machine.setWallOffsetMillis(0);
+    assertThat(readTime(machine)).isEqualTo(simulator.getEventTime());
+  }
+
+  /** The controller's clamp alone would let this watermark rise until the end of the outage. */
+  @Test
+  void scorersConfirmEachOthersClocksWithoutAController() {
+    Simulator nineNodes = new Simulator(1, TestClusters.createSpec(9, ConfigParser.parse(CONFIG_YAML)));
+    SimulatedCluster nodes = new SimulatedCluster(nineNodes);
+    nodes.flush();
+    nineNodes.getMachines().forEach(SimulatedMachine::kill);
+    List<String> scorerIds = nodes.getScorerIds();
+    String fastId = scorerIds.getFirst();
+    nineNodes.getMachine(fastId).setWallOffsetMillis(HOUR_MILLIS);
+    nodes.start(fastId);
+    nodes.start(scorerIds.get(1));
+    nineNodes.runForMillis(2000);
+    LabelBatch batch = new LabelBatch("issuer", 0, List.of(), nineNodes.getEventTime() + 5 * HOUR_MILLIS);
+    assertThatThrownBy(() -> nineNodes.await(nodes.sendLabels(fastId, batch, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
+        .as("two clocks that disagree confirm neither")
+        .hasMessageContaining("confirm this scorer's clock");
+
+    nodes.start(scorerIds.get(2));
+    nineNodes.runForMillis(2000);
+    long sentTime = nineNodes.getEventTime();
+    nineNodes.await(nodes.sendLabels(fastId, batch, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+    nineNodes.runForMillis(20_000);
+    nineNodes.getMachines().stream()
+        .filter(machine -> !machine.isRunning())
+        .forEach(machine -> nodes.start(machine.getId()));
+
+    assertThat(nodes.flush().watermarks()[1]).isCloseTo(sentTime, within(MAX_ERROR_MILLIS));
+  }
+
+  @Test
+  void aSlowClockAmongTwoLiveNodesDoesNotSlowTheOther() {
+    scorePayment();
+    simulator.runForMillis(2000);
+    List<SimulatedMachine> machines = simulator.getMachines();
+    machines.get(0).kill();
+    simulator.runForMillis(5000);
+    machines.get(1).setWallOffsetMillis(-HOUR_MILLIS);
+    simulator.runForMillis(30_000);
+
+    assertThat(readTime(machines.get(2))).isEqualTo(simulator.getEventTime());
+    assertThat(readTime(machines.get(1))).isCloseTo(simulator.getEventTime(), within(MAX_ERROR_MILLIS));
+  }
+
+  private static long readTime(SimulatedMachine machine) {
+    return machine.getProcess().getClusterClock().getEventTime();
+  }
+
+  private void assertInvalid(SimulatedMachine machine, LabelBatch batch) {
+    assertThatThrownBy(() -> sendBatchTo(machine, batch))
+        .isInstanceOfSatisfying(
+            ServiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
   }
 
   private void scorePayment() {

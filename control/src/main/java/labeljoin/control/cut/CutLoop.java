@@ -1,5 +1,6 @@
 package labeljoin.control.cut;
 
+import labeljoin.core.runtime.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +39,6 @@ public final class CutLoop {
   private static final long INTERVAL_MILLIS_PER_MEMBER = 2;
   private static final long IDLE_INTERVAL_COUNT = 4;
   private static final long FAR_BEHIND_CUT_COUNT = 32;
-  private static final long CLOCK_SKEW_MILLIS = 1000;
   private static final int MAX_FLUSH_COUNT = 4096;
 
   /** The time after which the controller forgets a flush; its caller sends it again. */
@@ -125,7 +125,7 @@ public final class CutLoop {
   private void commitProposal(LogCollector.Proposal proposal) {
     CutSummary previous = store.getNewestSummary();
     long time = term.getEventTime();
-    long skew = term.getContext().getClusterClock().toEventDuration(CLOCK_SKEW_MILLIS);
+    long skew = term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
     WatermarkClamp clamp = store.getWatermarkClamp().addReport(proposal.watermarks(), time + skew);
     long[] watermarks = clamp.getWatermarks(time);
     List<Flush> dueFlushes = takeDueFlushes(proposal.coveredRound(), clamp, time);

@@ -9,8 +9,9 @@ import labeljoin.core.config.Times;
 /**
  * Clamps watermarks to the median clock, by feed index.
  *
- * <p>A scorer with a fast clock can log a watermark from the future. It is clamped once, when it is
- * first reported: if it rose with the clock afterwards, silence would advance it. The bound allows
+ * <p>Scorers clamp watermarks to the same median, so this is the second defense: without a
+ * controller, two with equally fast clocks can log one from the future. It is clamped once, when it
+ * is first reported: if it rose with the clock afterwards, silence would advance it. The bound allows
  * for ordinary skew, and a cut still shows no watermark after its own time.
  *
  * @param reported the highest watermarks that the log has reported

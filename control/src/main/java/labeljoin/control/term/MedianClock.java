@@ -1,5 +1,7 @@
 package labeljoin.control.term;
 
+import labeljoin.core.ServiceException;
+import labeljoin.control.agent.ClockProtocol;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,16 @@ public final class MedianClock {
   /** Pauses the clock until the median reaches {@code time}. */
   public void raiseTime(long time) {
     highestTime = Math.max(highestTime, time);
+  }
+
+  /** Returns the median as a wall time, for a scorer to correct its clock by. */
+  public CompletableFuture<ClockProtocol.WallTime> readWallTime() {
+    long offsetMillis =
+        ClockProtocol.findMedian(
+                offsetsByNode.values().stream().map(ClockOffset::getEstimateMillis).toList())
+            .orElseThrow(() -> ServiceException.unavailable("too few clocks agree"));
+    return CompletableFuture.completedFuture(
+        new ClockProtocol.WallTime(context.getClock().getMonotonicMillis() + offsetMillis));
   }
 
   long getEventTime() {

@@ -4,23 +4,68 @@ import java.util.concurrent.atomic.AtomicLong;
 import labeljoin.core.config.ClusterSpec;
 
 /**
- * Event time as this node reads it, in milliseconds since the epoch. It never moves back.
- * Thread-safe.
+ * Event time as this node reads it, in milliseconds since the epoch. Thread-safe.
+ *
+ * <p>It follows the node's wall clock while that is within {@link #MAX_SKEW_MILLIS} of a
+ * <em>reference</em> from other nodes, and the reference otherwise. The reference is an offset from
+ * monotonic time, so a step of the wall clock is noticed at the first reading after it.
  */
 public final class ClusterClock {
+  /** The difference between two wall clocks that counts as ordinary skew. */
+  public static final long MAX_SKEW_MILLIS = 1000;
+
+  private static final long NO_REFERENCE = Long.MIN_VALUE;
+
   private final Clock clock;
   private final ClusterSpec cluster;
   private final AtomicLong highestTime = new AtomicLong(Long.MIN_VALUE);
+  private volatile long referenceOffsetMillis = NO_REFERENCE;
 
   public ClusterClock(Clock clock, ClusterSpec cluster) {
     this.clock = clock;
     this.cluster = cluster;
   }
 
+  /** Returns a time that never moves back, unless {@link #setReference} corrects it. */
   public long getEventTime() {
-    long time = toEventTime(clock.getWallMillis());
+    long time = toEventTime(correctWallMillis(clock.getWallMillis()));
     long highest = highestTime.get();
     return time <= highest ? highest : highestTime.accumulateAndGet(time, Math::max);
+  }
+
+  /** Returns whether the clock has a reference. Until then its readings may be far off. */
+  public boolean isConfirmed() {
+    return referenceOffsetMillis != NO_REFERENCE;
+  }
+
+  /** Returns whether the clock follows its reference and not the node's wall clock. */
+  public boolean isWallClockSkewed() {
+    long wallMillis = clock.getWallMillis();
+    return correctWallMillis(wallMillis) != wallMillis;
+  }
+
+  /**
+   * Sets the reference.
+   *
+   * @param offsetMillis the cluster's wall time less this node's monotonic time
+   * @param correctsReadings whether the clock steps back if an earlier reading is far ahead of the
+   *     reference; otherwise it stands still until the reference reaches that reading
+   */
+  public void setReference(long offsetMillis, boolean correctsReadings) {
+    referenceOffsetMillis = offsetMillis;
+    if (correctsReadings) {
+      long maxTime = toEventTime(clock.getMonotonicMillis() + offsetMillis + MAX_SKEW_MILLIS);
+      highestTime.updateAndGet(highest -> highest > maxTime ? Long.MIN_VALUE : highest);
+    }
+  }
+
+  private long correctWallMillis(long wallMillis) {
+    long offsetMillis = referenceOffsetMillis;
+    if (offsetMillis == NO_REFERENCE) {
+      return wallMillis;
+    }
+    long referenceMillis = clock.getMonotonicMillis() + offsetMillis;
+    return Math.abs(wallMillis - referenceMillis) > MAX_SKEW_MILLIS ? referenceMillis : wallMillis;
   }
 
   /** Returns what the cluster clock reads at {@code wallMillis}. */

@@ -73,6 +73,10 @@ public final class LabelService {
     }
     int labelCount = batch.labels().size();
     RequestRules.checkLabelCount(labelCount);
+    if (batch.watermark() != Times.NONE && !clock.isConfirmed()) {
+      throw ServiceException.unavailable(
+          "watermark cannot be checked until other nodes confirm this scorer's clock; retry on any scorer");
+    }
     long now = clock.getEventTime();
     if (batch.watermark() != Times.NONE) {
       rules.checkTime("watermark", batch.watermark(), now);

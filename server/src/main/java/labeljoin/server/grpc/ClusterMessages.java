@@ -68,6 +68,7 @@ public final class ClusterMessages {
   static Discovery toDiscovery(ScorerApi api) {
     Discovery.Builder discovery =
         Discovery.newBuilder()
+            .setClockUnconfirmed(!api.services.context().getClusterClock().isConfirmed())
             .setNowMs(api.services.context().getClusterClock().getEventTime())
             .setSpeed(api.getConfig().clockSpeed());
     for (Membership.Member member : api.services.state().getMembership().getMembers(Role.SCORER)) {
