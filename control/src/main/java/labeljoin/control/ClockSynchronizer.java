@@ -76,7 +76,10 @@ public final class ClockSynchronizer {
   private void checkClock() {
     boolean confirmed = clusterClock.isConfirmed();
     boolean skewed = clusterClock.isWallClockSkewed();
-    if (!confirmed || skewed || !controllerAnswers || clock.getMonotonicMillis() >= nextRefreshMillis) {
+    if (!confirmed
+        || skewed
+        || !controllerAnswers
+        || clock.getMonotonicMillis() >= nextRefreshMillis) {
       nextRefreshMillis = clock.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
       sampleController();
       if (!controllerAnswers) {
@@ -114,7 +117,8 @@ public final class ClockSynchronizer {
               .getNetwork()
               .call(peer.id(), NODE_TIME, Empty.INSTANCE, MAX_ROUND_TRIP_MILLIS, loop),
           offsetMillis -> {
-            if (!controllerAnswers && offsetsByZone.putIfAbsent(peer.zone(), offsetMillis) == null) {
+            if (!controllerAnswers
+                && offsetsByZone.putIfAbsent(peer.zone(), offsetMillis) == null) {
               ClockProtocol.findMedian(offsetsByZone.values()).ifPresent(this::setReference);
             }
           },

@@ -1,6 +1,5 @@
 package labeljoin.control;
 
-import labeljoin.control.agent.ClockProtocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import labeljoin.control.admin.AdminService;
 import labeljoin.control.admin.SchemaRegistry;
+import labeljoin.control.agent.ClockProtocol;
 import labeljoin.control.completeness.FrontierPlanner;
 import labeljoin.control.cut.CutArchiver;
 import labeljoin.control.cut.CutLoop;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import labeljoin.core.cluster.Sections;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.PlantedBug;
@@ -123,7 +124,7 @@ final class FaultRun {
         !(cluster.isHealthy()
             && cluster.getScorerIds().stream()
                 .allMatch(id -> cluster.getMachine(id).isResponsive()));
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(21)) {
       case 0 -> machine.kill();
       case 1 -> machine.losePowerAfterDiskOperations(random.nextInt(30));
       case 2 -> cluster.startScorer(nodeId);
@@ -150,7 +151,19 @@ final class FaultRun {
       case 13, 14 -> wipeDisk(nodeId);
       case 15 -> damageDisk(nodeId);
       case 16 -> changeMembership(nodeId);
+      case 17 -> blockGroupPeers(nodeId);
       default -> healAll();
+    }
+  }
+
+  /** Makes {@code nodeId} write as a guest, if the cluster has another group. */
+  private void blockGroupPeers(String nodeId) {
+    ReplicaGroups groups = cluster.published.get(Sections.REPLICA_GROUPS);
+    if (groups != null) {
+      groups.groups().stream()
+          .filter(group -> group.nodeIds().contains(nodeId))
+          .flatMap(group -> group.nodeIds().stream())
+          .forEach(peerId -> simulator.getNetwork().block(nodeId, peerId));
     }
   }
 

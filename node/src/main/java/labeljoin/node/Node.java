@@ -1,8 +1,8 @@
 package labeljoin.node;
 
-import labeljoin.control.ClockSynchronizer;
 import java.util.List;
 import java.util.function.Function;
+import labeljoin.control.ClockSynchronizer;
 import labeljoin.control.ClusterAgent;
 import labeljoin.control.Controller;
 import labeljoin.control.CutClient;

@@ -1,9 +1,9 @@
 package labeljoin.server;
 
-import com.google.common.collect.Iterators;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.Grpc;
@@ -75,7 +75,8 @@ class GrpcApiTest {
                 .build());
     assertThat(score.getScore()).isEqualTo(0.1f);
     ExampleBatch examples =
-        Iterators.getOnlyElement(stub.readExamples(ExamplesRequest.newBuilder().setWindow("1h").build()));
+        Iterators.getOnlyElement(
+            stub.readExamples(ExamplesRequest.newBuilder().setWindow("1h").build()));
     assertThat(scoreBatch(examples.getPayments()).getScoresList()).containsExactly(0.1f, 0.1f);
     assertThat(scorer.log.records)
         .hasSize(4)

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.SocketException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +96,9 @@ class HttpReadTest {
     try (RawConnection connection = new RawConnection(scorer)) {
       connection.write("GET /v1/examples?window=1h HTTP/1.1\r\n\r\n").socket.shutdownOutput();
       assertThat(FakeScorer.waitUntilStable(scorer.join.pageCount)).isLessThan(20_000);
-      assertThat(connection.readToEnd().endsWith("\r\n0\r\n\r\n")).as("has the last chunk").isTrue();
+      assertThat(connection.readToEnd().endsWith("\r\n0\r\n\r\n"))
+          .as("has the last chunk")
+          .isTrue();
     }
   }
 

@@ -1,10 +1,8 @@
 package labeljoin.simulation;
 
-import static org.assertj.core.api.Assertions.within;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +20,8 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Watermarks and clocks in whole clusters, seen through the API. */
 class WatermarkScenarioTest {
@@ -156,7 +156,8 @@ class WatermarkScenarioTest {
   /** The controller's clamp alone would let this watermark rise until the end of the outage. */
   @Test
   void scorersConfirmEachOthersClocksWithoutAController() {
-    Simulator nineNodes = new Simulator(1, TestClusters.createSpec(9, ConfigParser.parse(CONFIG_YAML)));
+    Simulator nineNodes =
+        new Simulator(1, TestClusters.createSpec(9, ConfigParser.parse(CONFIG_YAML)));
     SimulatedCluster nodes = new SimulatedCluster(nineNodes);
     nodes.flush();
     nineNodes.getMachines().forEach(SimulatedMachine::kill);
@@ -166,8 +167,10 @@ class WatermarkScenarioTest {
     nodes.start(fastId);
     nodes.start(scorerIds.get(1));
     nineNodes.runForMillis(2000);
-    LabelBatch batch = new LabelBatch("issuer", 0, List.of(), nineNodes.getEventTime() + 5 * HOUR_MILLIS);
-    assertThatThrownBy(() -> nineNodes.await(nodes.sendLabels(fastId, batch, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
+    LabelBatch batch =
+        new LabelBatch("issuer", 0, List.of(), nineNodes.getEventTime() + 5 * HOUR_MILLIS);
+    assertThatThrownBy(
+            () -> nineNodes.await(nodes.sendLabels(fastId, batch, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
         .as("two clocks that disagree confirm neither")
         .hasMessageContaining("confirm this scorer's clock");
 
@@ -194,7 +197,8 @@ class WatermarkScenarioTest {
     simulator.runForMillis(30_000);
 
     assertThat(readTime(machines.get(2))).isEqualTo(simulator.getEventTime());
-    assertThat(readTime(machines.get(1))).isCloseTo(simulator.getEventTime(), within(MAX_ERROR_MILLIS));
+    assertThat(readTime(machines.get(1)))
+        .isCloseTo(simulator.getEventTime(), within(MAX_ERROR_MILLIS));
   }
 
   private static long readTime(SimulatedMachine machine) {
@@ -204,7 +208,8 @@ class WatermarkScenarioTest {
   private void assertInvalid(SimulatedMachine machine, LabelBatch batch) {
     assertThatThrownBy(() -> sendBatchTo(machine, batch))
         .isInstanceOfSatisfying(
-            ServiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
+            ServiceException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
   }
 
   private void scorePayment() {

@@ -1,6 +1,5 @@
 package labeljoin.control.cut;
 
-import labeljoin.core.runtime.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.Clock;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Metrics;
 import org.jspecify.annotations.Nullable;

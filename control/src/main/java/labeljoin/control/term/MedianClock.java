@@ -1,10 +1,10 @@
 package labeljoin.control.term;
 
-import labeljoin.core.ServiceException;
-import labeljoin.control.agent.ClockProtocol;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.control.agent.ClockProtocol;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.runtime.NodeContext;

@@ -21,8 +21,8 @@ public interface EventLoop extends Executor {
   }
 
   /**
-   * Runs {@code task}, or {@code onDiscard} on any thread if the loop has ended and drops it. A task
-   * that owns a resource, such as a pooled buffer, must be submitted this way.
+   * Runs {@code task}, or {@code onDiscard} on any thread if the loop has ended and drops it. A
+   * task that owns a resource, such as a pooled buffer, must be submitted this way.
    */
   default void executeOrDiscard(Runnable task, Runnable onDiscard) {
     execute(task);

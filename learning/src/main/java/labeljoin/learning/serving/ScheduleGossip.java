@@ -50,6 +50,9 @@ final class ScheduleGossip {
   private long nextPollMillis = Long.MIN_VALUE;
   private long roundCount;
 
+  /** Whether no group peer has answered since the last round began. */
+  private boolean groupSilent;
+
   ScheduleGossip(NodeContext context, EventLoop loop, ScorerPeers peers, Listener listener) {
     this.context = context;
     this.loop = loop;
@@ -123,8 +126,16 @@ final class ScheduleGossip {
       return;
     }
     nextPollMillis = now + MIN_POLL_GAP_MILLIS;
-    Set<String> nodeIds = new TreeSet<>(peers.getGroupPeers());
-    if (roundCount++ % ROUNDS_PER_RANDOM_PEER == 0 || !isFresh()) {
+    List<String> groupPeers = peers.getGroupPeers();
+    Set<String> nodeIds = new TreeSet<>(groupPeers);
+    // While the group is down, the scorer logs as a guest elsewhere, and must stay fresh without
+    // it.
+    if (groupSilent) {
+      Optional.ofNullable(lastInformedPeer).ifPresent(nodeIds::add);
+    }
+    boolean asksRandomPeer = roundCount++ % ROUNDS_PER_RANDOM_PEER == 0 || groupSilent;
+    groupSilent = true;
+    if (asksRandomPeer || !isFresh()) {
       Optional.ofNullable(peers.chooseRandomPeer(random)).ifPresent(nodeIds::add);
     }
     PollRound round = new PollRound(now, nodeIds.size());
@@ -134,7 +145,10 @@ final class ScheduleGossip {
           context
               .getNetwork()
               .call(nodeId, ServingProtocol.POLL, poll, ModelSchedule.FRESHNESS_MILLIS, loop),
-          reply -> round.handleReply(nodeId, reply),
+          reply -> {
+            groupSilent &= !groupPeers.contains(nodeId);
+            round.handleReply(nodeId, reply);
+          },
           _ -> round.finishCall());
     }
   }

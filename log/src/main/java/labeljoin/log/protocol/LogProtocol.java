@@ -22,10 +22,18 @@ public final class LogProtocol {
   public static final Endpoint<PollRequest, PollReply> POLL =
       new Endpoint<>("log.poll", 1, PollRequest.class, PollReply.class, Endpoint.Lane.CONTROL);
 
+  /** From a guest writer: repeats the acknowledgement of a stream, without any data. */
+  public static final Endpoint<LengthRequest, AppendReply> READ_LENGTH =
+      new Endpoint<>(
+          "log.read-length", 1, LengthRequest.class, AppendReply.class, Endpoint.Lane.SCORING);
+
   private LogProtocol() {}
 
   /** At least one chunk of one stream, in stream order. */
   public record AppendRequest(List<Chunk> chunks) {}
+
+  /** Asks for the length of one stream. */
+  public record LengthRequest(String streamId, long groupId) {}
 
   /** The length of the stream's fsynced prefix on that replica. */
   public record AppendReply(long length) {}

@@ -18,7 +18,6 @@ import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.LogProtocol.DiskPosition;
 import labeljoin.log.protocol.LogProtocol.SyncReply;
 import labeljoin.log.protocol.LogProtocol.SyncRequest;
-import labeljoin.log.writer.GroupSelector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +55,7 @@ final class PeerExchange {
   /** The peers whose remembered position this process has compared with its disk. */
   private final Set<String> checkedPeerIds = new HashSet<>();
 
+  private List<Group> candidateGroups = List.of();
   private long diskGeneration;
   private long eventNumber;
   private long positionsSavedMillis;
@@ -102,13 +102,19 @@ final class PeerExchange {
     return new TreeMap<>(peerPositions);
   }
 
+  void setCandidateGroups(List<Group> groups) {
+    if (!groups.equals(candidateGroups)) {
+      candidateGroups = groups;
+      updatePeers();
+    }
+  }
+
   /** Derives the peers from the groups that this node holds or may write to. */
   void updatePeers() {
     String selfId = context.getSelf().id();
     Set<String> nodeIds = new TreeSet<>();
     storage.catalog().listHeldGroups().forEach(group -> nodeIds.addAll(group.getHolderIds()));
-    GroupSelector.listCandidates(storage.catalog().getGroups(), selfId)
-        .forEach(group -> nodeIds.addAll(group.nodeIds()));
+    candidateGroups.forEach(group -> nodeIds.addAll(group.nodeIds()));
     nodeIds.remove(selfId);
     peers.keySet().retainAll(nodeIds);
     peerPositions.keySet().retainAll(nodeIds);

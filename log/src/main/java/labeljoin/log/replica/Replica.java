@@ -111,6 +111,7 @@ public final class Replica implements ReplicaView {
           clusterState.subscribe(Sections.REPLICA_GROUPS, loop, this::adoptGroups);
           storage.wal().start();
           storage.scrubber().start(this::finishRecovery);
+          listener.onViewChange();
           exchange.sendDueRequests();
         });
   }
@@ -147,37 +148,42 @@ public final class Replica implements ReplicaView {
   }
 
   @Override
+  public void setCandidateGroups(List<Group> groups) {
+    exchange.setCandidateGroups(groups);
+  }
+
+  @Override
   public CompletableFuture<AppendReply> appendLocally(
       LogProtocol.AppendRequest request, StreamKind kind) {
     Chunk last = request.chunks().getLast();
     if (getGroups().isSealed(last.groupId())) {
-      return CompletableFuture.failedFuture(createSealedFailure(last));
+      return CompletableFuture.failedFuture(createSealedFailure(last.groupId()));
     }
     List<Chunk> missing = new ArrayList<>(request.chunks());
     missing.removeIf(storage.catalog()::holdsChunk);
     if (missing.isEmpty()) {
-      return CompletableFuture.completedFuture(acknowledgeChunk(last));
+      return CompletableFuture.completedFuture(acknowledgeStream(last.streamId(), last.groupId()));
     }
     CompletableFuture<Endpoint.Empty> durable = storage.wal().append(missing, kind.isBulk());
     if (context.hasPlantedBug(PlantedBug.REPLY_BEFORE_FSYNC)) {
       return CompletableFuture.completedFuture(new AppendReply(last.getEndOffset()));
     }
-    return durable.thenApply(_ -> acknowledgeChunk(last));
+    return durable.thenApply(_ -> acknowledgeStream(last.streamId(), last.groupId()));
   }
 
   /**
    * Checks the seal after the fsync, so that a sealed report includes all that was acknowledged.
    */
-  private AppendReply acknowledgeChunk(Chunk chunk) {
-    if (getGroups().isSealed(chunk.groupId())) {
-      throw createSealedFailure(chunk);
+  private AppendReply acknowledgeStream(String streamId, long groupId) {
+    if (getGroups().isSealed(groupId)) {
+      throw createSealedFailure(groupId);
     }
-    StreamIndex stream = storage.catalog().findStream(chunk.streamId());
+    StreamIndex stream = storage.catalog().findStream(streamId);
     return new AppendReply(stream == null ? 0 : stream.getPrefixLength());
   }
 
-  private static ServiceException createSealedFailure(Chunk chunk) {
-    return ServiceException.unavailable("log group " + chunk.groupId() + " is sealed");
+  private static ServiceException createSealedFailure(long groupId) {
+    return ServiceException.unavailable("log group " + groupId + " is sealed");
   }
 
   private void finishRecovery() {
@@ -191,6 +197,12 @@ public final class Replica implements ReplicaView {
       network.serve(
           kind.createAppendEndpoint(), loop, (_, request) -> appendLocally(request, kind));
     }
+    network.serve(
+        LogProtocol.READ_LENGTH,
+        loop,
+        (_, request) ->
+            CompletableFuture.completedFuture(
+                acknowledgeStream(request.streamId(), request.groupId())));
     network.serve(
         LogProtocol.SYNC,
         loop,
@@ -218,8 +230,8 @@ public final class Replica implements ReplicaView {
       storage.catalog().setGroups(groups);
       exchange.updatePeers();
       stateStore.save();
-      exchange.sendDueRequests();
       listener.onViewChange();
+      exchange.sendDueRequests();
     }
   }
 

@@ -3,55 +3,42 @@ package labeljoin.log.writer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.log.ReplicaGroups.State;
+import labeljoin.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the group for a writer's new streams.
  *
- * <p>A scorer that is in no open group (it is new, draining, or was replaced while it was down)
- * writes to another group as a guest. A member that loses its disk announces that to the other
- * members only, so a guest waits for all three acknowledgements.
+ * <p>A scorer that is in no open group (it is new, draining, or was replaced while it was down), or
+ * whose groups have no quorum, writes to another group as a guest. It watches only a few such
+ * groups at a time, and moves on to the next ones while none has a quorum. This needs no
+ * controller: barriers already cover every stream of a group, whoever writes it.
  */
-public final class GroupSelector {
+final class GroupSelector {
   private static final int MAX_GUEST_GROUPS = 2;
 
+  /** Peers count as down until their first reply, so a starting scorer waits this long for them. */
+  private static final long FALLBACK_DELAY_MILLIS = 300;
+
+  private static final long ROTATION_MILLIS = 1000;
+
   private final String selfId;
+  private final Clock clock;
   private final ReplicaView replica;
+  private final long firstFallbackMillis;
   private @Nullable Group selected;
+  private long nextRotationMillis;
+  private long firstGuestIndex;
 
-  GroupSelector(String selfId, ReplicaView replica) {
+  GroupSelector(String selfId, Clock clock, ReplicaView replica) {
     this.selfId = selfId;
+    this.clock = clock;
     this.replica = replica;
-  }
-
-  /** Returns the groups that {@code nodeId} may write to. */
-  public static List<Group> listCandidates(ReplicaGroups groups, String nodeId) {
-    List<Group> candidates = new ArrayList<>();
-    for (Group group : groups.groups()) {
-      if ((group.accepting() || group.state() == State.CLOSING)
-          && group.nodeIds().contains(nodeId)) {
-        candidates.add(group);
-      }
-    }
-    if (candidates.stream().noneMatch(Group::accepting)) {
-      List<Group> accepting = groups.groups().stream().filter(Group::accepting).toList();
-      for (int index = 0; index < Math.min(MAX_GUEST_GROUPS, accepting.size()); index++) {
-        candidates.add(
-            accepting.get(Math.floorMod(nodeId.hashCode() + (long) index, accepting.size())));
-      }
-    }
-    return candidates;
-  }
-
-  /**
-   * Returns how many acknowledgements commit a chunk that {@code writerId} appends to {@code
-   * group}.
-   */
-  static int getQuorumSize(Group group, String writerId) {
-    return group.nodeIds().contains(writerId) ? 2 : Math.max(2, group.nodeIds().size());
+    firstFallbackMillis = clock.getMonotonicMillis() + FALLBACK_DELAY_MILLIS;
+    nextRotationMillis = firstFallbackMillis + ROTATION_MILLIS;
+    firstGuestIndex = selfId.hashCode();
   }
 
   /** Returns the best group, or null if none has a quorum that accepts appends. */
@@ -61,19 +48,56 @@ public final class GroupSelector {
 
   /** Keeps the selected group unless another is strictly better. */
   void updateSelection() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (selected != null) {
+      nextRotationMillis = nowMillis + ROTATION_MILLIS;
+    } else if (nowMillis >= nextRotationMillis) {
+      nextRotationMillis = nowMillis + ROTATION_MILLIS;
+      firstGuestIndex += MAX_GUEST_GROUPS;
+    }
+    List<Group> candidates = listCandidates(nowMillis);
+    replica.setCandidateGroups(candidates);
     long previousId = selected == null ? -1 : selected.id();
     selected =
-        listCandidates(replica.getGroups(), selfId).stream()
-            .filter(group -> countSurplusReplicas(group) >= 0)
+        candidates.stream()
+            .filter(this::hasQuorum)
             .max(
                 Comparator.comparing(Group::accepting)
-                    .thenComparingLong(this::countSurplusReplicas)
+                    .thenComparing(this::isMember)
+                    .thenComparingLong(this::countAcceptingMembers)
                     .thenComparing(group -> group.id() == previousId))
             .orElse(null);
   }
 
-  private long countSurplusReplicas(Group group) {
-    return group.nodeIds().stream().filter(replica::isAccepting).count()
-        - getQuorumSize(group, selfId);
+  private List<Group> listCandidates(long nowMillis) {
+    List<Group> candidates = new ArrayList<>();
+    List<Group> guestGroups = new ArrayList<>();
+    for (Group group : replica.getGroups().groups()) {
+      if (isMember(group) && (group.accepting() || group.state() == State.CLOSING)) {
+        candidates.add(group);
+      } else if (group.accepting()) {
+        guestGroups.add(group);
+      }
+    }
+    if (candidates.stream().noneMatch(Group::accepting)
+        || (nowMillis >= firstFallbackMillis
+            && candidates.stream().noneMatch(group -> group.accepting() && hasQuorum(group)))) {
+      for (int index = 0; index < Math.min(MAX_GUEST_GROUPS, guestGroups.size()); index++) {
+        candidates.add(guestGroups.get(Math.floorMod(firstGuestIndex + index, guestGroups.size())));
+      }
+    }
+    return candidates;
+  }
+
+  private boolean isMember(Group group) {
+    return group.nodeIds().contains(selfId);
+  }
+
+  private boolean hasQuorum(Group group) {
+    return countAcceptingMembers(group) >= OutgoingStream.QUORUM_SIZE;
+  }
+
+  private long countAcceptingMembers(Group group) {
+    return group.nodeIds().stream().filter(replica::isAccepting).count();
   }
 }

@@ -14,6 +14,7 @@ import labeljoin.core.runtime.EventLoop;
 import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
 import labeljoin.log.protocol.LogProtocol.AppendRequest;
+import labeljoin.log.protocol.LogProtocol.LengthRequest;
 
 /**
  * Replicates one stream from its writer. Use it on the log's loop.
@@ -25,18 +26,25 @@ import labeljoin.log.protocol.LogProtocol.AppendRequest;
  * <p>Committed chunks stay in memory for a short time, to be sent again after a failed call. A
  * member that falls further behind has a gap: it repairs that from its peers, and the writer moves
  * to a new stream, which that member can acknowledge at once.
+ *
+ * <p>A member that loses its disk announces that to the other members only, so a <em>guest</em>
+ * could pair its acknowledgement from before the loss with a later one from a second member. A
+ * guest therefore commits what all members have acknowledged, or what two have confirmed in a
+ * second round. That round starts once both held the data, so if either loses it after confirming,
+ * its refill copies it from the other.
  */
 final class OutgoingStream {
   /** Sends a request to a member. The future completes on the log's loop. */
-  interface Transport {
-    CompletableFuture<AppendReply> sendRequest(String nodeId, AppendRequest request);
+  interface Transport<Q> {
+    CompletableFuture<AppendReply> sendRequest(String nodeId, Q request);
   }
 
   /** What the streams of one writer share. */
   record Environment(
       Clock clock,
       EventLoop loop,
-      Transport transport,
+      Transport<AppendRequest> transport,
+      Transport<LengthRequest> lengthTransport,
       BatchQueue queue,
       long requestBytes,
       long windowBytes,
@@ -74,6 +82,8 @@ final class OutgoingStream {
     }
   }
 
+  static final int QUORUM_SIZE = 2;
+
   /** A slow member gets fewer and larger requests, so its replies cause no burst of work either. */
   private static final int MAX_IN_FLIGHT_REQUESTS = 16;
 
@@ -81,7 +91,7 @@ final class OutgoingStream {
 
   private final String streamId;
   private final long groupId;
-  private final int quorumSize;
+  private final boolean guest;
   private final Environment environment;
   private final List<Link> links;
   private final TreeMap<Long, RetainedChunk> chunksByOffset = new TreeMap<>();
@@ -91,11 +101,16 @@ final class OutgoingStream {
   private long firstRetainedOffset;
   private long lastProgressMillis;
 
+  /** For a guest: the highest length whose confirmation is in flight or has succeeded. */
+  private long requestedLength;
+
+  private long confirmedLength;
+
   OutgoingStream(
-      String streamId, ReplicaGroups.Group group, int quorumSize, Environment environment) {
+      String streamId, ReplicaGroups.Group group, boolean guest, Environment environment) {
     this.streamId = streamId;
     this.groupId = group.id();
-    this.quorumSize = quorumSize;
+    this.guest = guest;
     this.environment = environment;
     this.links = group.nodeIds().stream().map(Link::new).toList();
   }
@@ -126,7 +141,7 @@ final class OutgoingStream {
         }
       }
     }
-    return links.size() - gapCount < quorumSize;
+    return links.size() - gapCount < QUORUM_SIZE;
   }
 
   void appendBatches(List<Batch> batches) {
@@ -161,6 +176,7 @@ final class OutgoingStream {
   }
 
   void retrySuspendedLinks() {
+    requestConfirmation();
     releaseChunks();
     for (Link link : links) {
       link.suspended = false;
@@ -251,8 +267,52 @@ final class OutgoingStream {
       link.suspended = true;
     }
     commitBatches();
+    requestConfirmation();
     releaseChunks();
     sendChunks(link);
+  }
+
+  /** Starts a guest's second round, if two members have acknowledged a new uncommitted length. */
+  private void requestConfirmation() {
+    if (!guest || uncommitted.isEmpty()) {
+      return;
+    }
+    long targetLength = getRankedLength(QUORUM_SIZE);
+    if (targetLength <= Math.max(requestedLength, getQuorumLength())) {
+      return;
+    }
+    requestedLength = targetLength;
+    List<CompletableFuture<Long>> lengths =
+        links.stream()
+            .filter(link -> link.acknowledgedLength >= targetLength)
+            .map(link -> readLength(link, targetLength))
+            .toList();
+    environment
+        .loop()
+        .onComplete(
+            lengths.getFirst().thenCombine(lengths.getLast(), Math::min),
+            shorterLength -> {
+              if (shorterLength >= targetLength) {
+                confirmedLength = Math.max(confirmedLength, targetLength);
+                commitBatches();
+              } else {
+                requestedLength = confirmedLength;
+              }
+            },
+            _ -> requestedLength = confirmedLength);
+  }
+
+  private CompletableFuture<Long> readLength(Link link, long acknowledgedLength) {
+    return environment
+        .lengthTransport()
+        .sendRequest(link.nodeId, new LengthRequest(streamId, groupId))
+        .thenApply(
+            reply -> {
+              if (reply.length() < acknowledgedLength) {
+                resetLink(link.nodeId);
+              }
+              return reply.length();
+            });
   }
 
   private void handleFailure(Link link, int generation) {
@@ -265,7 +325,7 @@ final class OutgoingStream {
   }
 
   private void commitBatches() {
-    long quorumLength = getRankedLength(quorumSize);
+    long quorumLength = getQuorumLength();
     if (quorumLength > committedLength) {
       committedLength = quorumLength;
       lastProgressMillis = environment.clock().getMonotonicMillis();
@@ -274,6 +334,12 @@ final class OutgoingStream {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().endOffset() <= quorumLength) {
       environment.queue().finishBatch(uncommitted.removeFirst().batch(), null);
     }
+  }
+
+  private long getQuorumLength() {
+    return guest
+        ? Math.max(confirmedLength, getRankedLength(links.size()))
+        : getRankedLength(QUORUM_SIZE);
   }
 
   /** Returns the length that at least {@code memberCount} members have acknowledged. */

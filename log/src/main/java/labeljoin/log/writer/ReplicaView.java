@@ -1,5 +1,6 @@
 package labeljoin.log.writer;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.log.protocol.LogProtocol;
@@ -22,6 +23,9 @@ public interface ReplicaView {
    * Returns whether a replica, this node's included, answers and has a working disk. It is a hint.
    */
   boolean isAccepting(String nodeId);
+
+  /** Sets the groups that the writer may use, so that {@link #isAccepting} covers their members. */
+  void setCandidateGroups(List<ReplicaGroups.Group> groups);
 
   /** Returns a future that completes on the log's loop once the chunks are fsynced on this node. */
   CompletableFuture<LogProtocol.AppendReply> appendLocally(

@@ -24,7 +24,7 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
   public ReplicatingWriter(
       NodeContext context, LogLimits limits, EventLoop loop, ReplicaView replica) {
     feedCount = context.getCluster().config().getFeedCount();
-    selector = new GroupSelector(context.getSelf().id(), replica);
+    selector = new GroupSelector(context.getSelf().id(), context.getClock(), replica);
     predictions =
         new StreamWriter(context, limits, StreamKind.PREDICTIONS, loop, replica, selector);
     labels = new StreamWriter(context, limits, StreamKind.LABELS, loop, replica, selector);

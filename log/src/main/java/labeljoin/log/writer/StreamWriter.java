@@ -9,8 +9,10 @@ import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.log.LogLimits;
+import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
 import labeljoin.log.protocol.LogProtocol.AppendRequest;
+import labeljoin.log.protocol.LogProtocol.LengthRequest;
 import labeljoin.log.protocol.StreamIds;
 import labeljoin.log.protocol.StreamKind;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ final class StreamWriter {
             context.getClock(),
             loop,
             this::sendRequest,
+            this::readLength,
             queue,
             requestBytes,
             windowBytes,
@@ -171,9 +174,8 @@ final class StreamWriter {
       String selfId = context.getSelf().id();
       String streamId =
           StreamIds.createId(selfId, kind, startWallMillis, streamIdRandom, nextSequence++);
-      current =
-          new OutgoingStream(
-              streamId, group, GroupSelector.getQuorumSize(group, selfId), environment);
+      boolean guest = !group.nodeIds().contains(selfId);
+      current = new OutgoingStream(streamId, group, guest, environment);
       streams.add(current);
     }
     return current;
@@ -183,5 +185,11 @@ final class StreamWriter {
     return nodeId.equals(context.getSelf().id())
         ? replica.appendLocally(request, kind)
         : context.getNetwork().call(nodeId, endpoint, request, callTimeoutMillis, loop);
+  }
+
+  private CompletableFuture<AppendReply> readLength(String nodeId, LengthRequest request) {
+    return context
+        .getNetwork()
+        .call(nodeId, LogProtocol.READ_LENGTH, request, callTimeoutMillis, loop);
   }
 }

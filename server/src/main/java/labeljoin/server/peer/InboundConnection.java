@@ -1,6 +1,5 @@
 package labeljoin.server.peer;
 
-import labeljoin.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,7 +116,8 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
     loop.executeOrDiscard(
         () ->
             loop.runHandler(
-                () -> service.handler().handle(sender, dequeue(content, weight, service.endpoint())),
+                () ->
+                    service.handler().handle(sender, dequeue(content, weight, service.endpoint())),
                 reply -> sendReply(service, callId, reply),
                 failure -> sendFailure(callId, failure)),
         content::release);

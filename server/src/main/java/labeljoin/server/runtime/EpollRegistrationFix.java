@@ -10,9 +10,9 @@ import io.netty.channel.epoll.EpollIoOps;
  * Keeps a socket in epoll while it waits for no event, as a half-closed one does between writes.
  *
  * <p>Netty 4.2.21 removes such a socket but still takes it for registered, so the next blocked
- * write fails with ENOENT. Here it stays, edge-triggered: epoll reports errors and hang-ups whatever
- * the mask, and would repeat them in a busy loop if it were level-triggered. {@code HttpReadTest}
- * shows whether a later Netty still needs this class.
+ * write fails with ENOENT. Here it stays, edge-triggered: epoll reports errors and hang-ups
+ * whatever the mask, and would repeat them in a busy loop if it were level-triggered. {@code
+ * HttpReadTest} shows whether a later Netty still needs this class.
  */
 final class EpollRegistrationFix extends ForwardingIoHandler {
   private record Registration(IoRegistration delegate) implements IoRegistration {

@@ -89,7 +89,9 @@ class PeerNetworkTest {
     assertThat(receivedLengths).isEqualTo(lengths);
   }
 
-  /** {@link labeljoin.server.BufferLeakCheck} fails if the request or the reply keeps its buffer. */
+  /**
+   * {@link labeljoin.server.BufferLeakCheck} fails if the request or the reply keeps its buffer.
+   */
   @Test
   void releasesTheMessagesOfALoopThatHasEnded() throws IOException {
     ThreadLoop endedLoop = new ThreadLoop("ended", false, failures::add);
