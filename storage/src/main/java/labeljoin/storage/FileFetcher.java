@@ -28,7 +28,7 @@ final class FileFetcher {
   private static final long REPAIR_BYTES_PER_SECOND = 64L << 20;
 
   /** Bounds the dirty data that a sync of the log, on the same disk, may have to wait for. */
-  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
   private static final int MAX_URGENT_COPY_COUNT = 4;
 

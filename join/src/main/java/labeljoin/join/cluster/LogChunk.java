@@ -2,6 +2,7 @@ package labeljoin.join.cluster;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.record.LogEntries;
 import labeljoin.join.store.HashRange;
@@ -16,22 +17,27 @@ final class LogChunk {
   private static final byte[] NO_ENTRIES = new byte[0];
 
   private final byte[] entries;
+  private final int byteCount;
   private final int[] offsets;
   private final char[] slots;
   private final int[] bucketStarts = new int[BUCKET_COUNT + 1];
   private final int[] indexesByBucket;
 
-  LogChunk(byte[] entries) {
-    this.entries = entries;
-    int[] entryOffsets = new int[entries.length / 128 + 2];
+  /** Refers to the array of {@code content}, without a copy. */
+  LogChunk(ByteReader content) {
+    entries = content.getArray();
+    byteCount = content.getRemaining();
+    int start = content.getPosition();
+    int end = start + byteCount;
+    int[] entryOffsets = new int[byteCount / 128 + 2];
     int entryCount = 0;
-    for (int offset = 0; offset < entries.length; offset += getCheckedLength(entries, offset)) {
+    for (int offset = start; offset < end; offset += getCheckedLength(entries, offset, end)) {
       if (entryCount + 1 == entryOffsets.length) {
         entryOffsets = Arrays.copyOf(entryOffsets, entryOffsets.length * 2);
       }
       entryOffsets[entryCount++] = offset;
     }
-    entryOffsets[entryCount] = entries.length;
+    entryOffsets[entryCount] = end;
     offsets = entryOffsets;
     slots = new char[entryCount];
     for (int index = 0; index < entryCount; index++) {
@@ -49,13 +55,13 @@ final class LogChunk {
   }
 
   int getByteCount() {
-    return entries.length;
+    return byteCount;
   }
 
   /** Returns the entries whose id hash is in {@code range}, in log order. */
   byte[] extractEntries(HashRange range) {
     BitSet selected = new BitSet(slots.length);
-    int byteCount = 0;
+    int outputBytes = 0;
     int endPosition = bucketStarts[((range.endSlot() - 1) >> BUCKET_SHIFT) + 1];
     for (int position = bucketStarts[range.startSlot() >> BUCKET_SHIFT];
         position < endPosition;
@@ -64,10 +70,10 @@ final class LogChunk {
       if (range.containsSlot(slots[index])
           && LogEntries.getKind(entries, offsets[index]) != LogEntries.PADDING) {
         selected.set(index);
-        byteCount += offsets[index + 1] - offsets[index];
+        outputBytes += offsets[index + 1] - offsets[index];
       }
     }
-    byte[] output = byteCount == 0 ? NO_ENTRIES : new byte[byteCount];
+    byte[] output = outputBytes == 0 ? NO_ENTRIES : new byte[outputBytes];
     int outputOffset = 0;
     for (int index = selected.nextSetBit(0); index >= 0; index = selected.nextSetBit(index + 1)) {
       int length = offsets[index + 1] - offsets[index];
@@ -77,8 +83,8 @@ final class LogChunk {
     return output;
   }
 
-  private static int getCheckedLength(byte[] entries, int offset) {
-    int remaining = entries.length - offset;
+  private static int getCheckedLength(byte[] entries, int offset, int end) {
+    int remaining = end - offset;
     int length =
         remaining < LogEntries.HEADER_BYTES ? 0 : LogEntries.getEntryLength(entries, offset);
     if (length < LogEntries.HEADER_BYTES || length > remaining) {

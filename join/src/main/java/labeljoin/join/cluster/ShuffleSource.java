@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.Role;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.join.store.HashRange;
 
 /**
  * Serves a scorer's log to partition owners, split by id hash. It keeps no state per owner, so live
@@ -76,26 +79,40 @@ public final class ShuffleSource {
             > 1;
   }
 
-  private CompletableFuture<LogChunk> readChunk(ShuffleProtocol.Read read) {
+  /** The thread that has read the entries splits them, while its cache holds them. */
+  private CompletableFuture<ShuffleProtocol.Part> readPart(
+      int readIndex, ShuffleProtocol.Read read, List<HashRange> ranges) {
+    Function<LogChunk, ShuffleProtocol.Part> splitChunk =
+        chunk ->
+            new ShuffleProtocol.Part(
+                readIndex,
+                read.offset() + chunk.getByteCount(),
+                ranges.stream().map(chunk::extractEntries).toList());
+    return sharedByOwners
+        ? readSharedChunk(read).thenApply(splitChunk)
+        : logReader.parse(
+            read.segment(), read.offset(), chunkBytes, splitChunk.compose(LogChunk::new));
+  }
+
+  private CompletableFuture<LogChunk> readSharedChunk(ShuffleProtocol.Read read) {
     CachedChunk cached = cache.get(read);
     if (cached != null && !cached.chunk().isCompletedExceptionally()) {
       return cached.chunk();
     }
     CompletableFuture<LogChunk> chunk = new CompletableFuture<>();
     loop.onComplete(
-        // The thread that has read the entries indexes them, while its cache holds them.
-        logReader.read(read.segment(), read.offset(), chunkBytes).thenApply(LogChunk::new),
+        logReader
+            .read(read.segment(), read.offset(), chunkBytes)
+            .thenApply(ByteReader::new)
+            .thenApply(LogChunk::new),
         chunk::complete,
         chunk::completeExceptionally);
-    if (sharedByOwners) {
-      long byteCount = Math.min(chunkBytes, read.segment().endOffset() - read.offset()) + 2048;
-      cachedBytes += cached == null ? byteCount : 0;
-      cache.putLast(
-          read,
-          new CachedChunk(
-              chunk, byteCount, context.getClock().getMonotonicMillis() + CACHE_MILLIS));
-      evictChunks();
-    }
+    long byteCount = Math.min(chunkBytes, read.segment().endOffset() - read.offset()) + 2048;
+    cachedBytes += cached == null ? byteCount : 0;
+    cache.putLast(
+        read,
+        new CachedChunk(chunk, byteCount, context.getClock().getMonotonicMillis() + CACHE_MILLIS));
+    evictChunks();
     return chunk;
   }
 
@@ -140,17 +157,12 @@ public final class ShuffleSource {
         return;
       }
       loop.onComplete(
-          readChunk(read),
-          chunk -> {
-            long nextOffset = read.offset() + chunk.getByteCount();
-            ShuffleProtocol.Part part =
-                new ShuffleProtocol.Part(
-                    readIndex,
-                    nextOffset,
-                    request.ranges().stream().map(chunk::extractEntries).toList());
+          readPart(readIndex, read, request.ranges()),
+          part -> {
+            long nextOffset = part.nextOffset();
             parts.add(part);
             replyBytes += part.getByteCount();
-            logBytes += chunk.getByteCount();
+            logBytes += nextOffset - read.offset();
             if (nextOffset < read.segment().endOffset()) {
               addPart(readIndex, new ShuffleProtocol.Read(read.segment(), nextOffset));
             } else {

@@ -19,6 +19,7 @@ import labeljoin.join.store.query.ActivityCursor;
 import labeljoin.join.store.query.ExampleChangeCursor;
 import labeljoin.join.store.query.ExampleCursor;
 import labeljoin.join.store.query.LabelEffectCursor;
+import labeljoin.join.store.query.TileExtents;
 import labeljoin.join.store.query.TrainingCursor;
 import labeljoin.join.store.query.UnmatchedLabelCursor;
 import labeljoin.join.store.state.CutApplier;
@@ -50,12 +51,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskPartitionStore implements PartitionStore {
   private final StoreState state;
+
+  /** Each training round starts in the blocks in which the last one ended. */
+  private final TileExtents trainingTiles;
+
   private final HistoryReader histories;
   private @Nullable Schema schema;
   private @Nullable CutApplier applier;
 
   DiskPartitionStore(StoreState state) {
     this.state = state;
+    trainingTiles = new TileExtents(state);
     histories = new HistoryReader(state);
     state.blocks.setFeatureTypes(state.options.config().initialSchema().getTypes());
   }
@@ -151,13 +157,13 @@ final class DiskPartitionStore implements PartitionStore {
   @Override
   public Cursor<TrainingChange> readTrainingChanges(TrainingQuery query) {
     checkCuts(query.afterCut(), query.cut());
-    return new TrainingCursor(state, query);
+    return new TrainingCursor(state, trainingTiles, query);
   }
 
   @Override
   public Cursor<JoinActivity> readActivity(long afterCut, long cut) {
     checkCuts(afterCut, cut);
-    return new ActivityCursor(state, afterCut, cut);
+    return new ActivityCursor(state, trainingTiles, afterCut, cut);
   }
 
   @Override

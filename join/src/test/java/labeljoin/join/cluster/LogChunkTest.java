@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.record.IdHasher;
@@ -47,7 +48,7 @@ class LogChunkTest {
         writer.writeBytes(body);
       }
     }
-    assertThat(new LogChunk(all.toByteArray()).extractEntries(range))
+    assertThat(new LogChunk(new ByteReader(all.toByteArray())).extractEntries(range))
         .isEqualTo(expected.toByteArray());
   }
 
@@ -58,7 +59,8 @@ class LogChunkTest {
         writer, new IdHasher(1), new LabelEvent("id", 0, 0, LabelValue.FRAUD, 0, 0));
     for (int length = 1; length < writer.getSize(); length++) {
       byte[] truncated = Arrays.copyOf(writer.getArray(), length);
-      assertThatThrownBy(() -> new LogChunk(truncated)).isInstanceOf(CorruptDataException.class);
+      assertThatThrownBy(() -> new LogChunk(new ByteReader(truncated)))
+          .isInstanceOf(CorruptDataException.class);
     }
   }
 }

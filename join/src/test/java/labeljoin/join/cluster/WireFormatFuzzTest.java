@@ -101,7 +101,7 @@ class WireFormatFuzzTest {
   }
 
   private void decodeEntries(byte[] input) {
-    byte[] entries = new LogChunk(input).extractEntries(HashRange.ALL);
+    byte[] entries = new LogChunk(new ByteReader(input)).extractEntries(HashRange.ALL);
     for (int offset = 0;
         offset < entries.length;
         offset += LogEntries.getEntryLength(entries, offset)) {

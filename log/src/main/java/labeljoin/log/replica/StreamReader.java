@@ -3,7 +3,9 @@ package labeljoin.log.replica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.Segment;
 import labeljoin.core.record.LogEntries;
@@ -51,12 +53,18 @@ final class StreamReader implements LogReader {
 
   @Override
   public CompletableFuture<byte[]> read(Segment segment, long offset, int maxBytes) {
+    return parse(segment, offset, maxBytes, entries -> entries.readBytes(entries.getRemaining()));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> parse(
+      Segment segment, long offset, int maxBytes, Function<ByteReader, T> parser) {
     if (offset < segment.startOffset() || offset >= segment.endOffset()) {
       return CompletableFuture.failedFuture(
           ServiceException.invalid("offset " + offset + " is outside " + segment));
     }
     Range remaining = new Range(offset, segment.endOffset());
-    return loop.submit(() -> readEntries(segment.streamId(), remaining, maxBytes))
+    return loop.submit(() -> readEntries(segment.streamId(), remaining, maxBytes, parser))
         .thenCompose(entries -> entries);
   }
 
@@ -69,15 +77,17 @@ final class StreamReader implements LogReader {
         () -> new FetchReply(walReader.readChunks(streamId, range.start(), range.end(), spans)));
   }
 
-  private CompletableFuture<byte[]> readEntries(String streamId, Range range, int maxBytes) {
+  private <T> CompletableFuture<T> readEntries(
+      String streamId, Range range, int maxBytes, Function<ByteReader, T> parser) {
     StreamIndex stream = catalog.findStream(streamId);
     Range readable = stream == null ? range : stream.findReadableRange(range);
     if (readable == null || readable.start() > range.start()) {
       long lostBytes = (readable == null ? range.end() : readable.start()) - range.start();
       int paddingBytes = Math.max(maxBytes, LogEntries.HEADER_BYTES);
       boolean leavesRoomForEntry = lostBytes - paddingBytes >= LogEntries.HEADER_BYTES;
-      return CompletableFuture.completedFuture(
-          LogEntries.createPadding(leavesRoomForEntry ? paddingBytes : (int) lostBytes));
+      byte[] padding =
+          LogEntries.createPadding(leavesRoomForEntry ? paddingBytes : (int) lostBytes);
+      return CompletableFuture.completedFuture(parser.apply(new ByteReader(padding)));
     }
     Range limited = limitRange(readable, maxBytes);
     List<WalReader.Span> listed = listSpans(streamId, limited);
@@ -86,7 +96,8 @@ final class StreamReader implements LogReader {
         listed.size() > 1 && Math.min(listed.getLast().endOffset(), readable.end()) > limited.end();
     List<WalReader.Span> spans = omitsLast ? listed.subList(0, listed.size() - 1) : listed;
     long endOffset = Math.min(readable.end(), spans.getLast().endOffset());
-    return submitRead(() -> walReader.readBytes(streamId, readable.start(), endOffset, spans));
+    return submitRead(
+        () -> parser.apply(walReader.readBytes(streamId, readable.start(), endOffset, spans)));
   }
 
   private static Range limitRange(Range range, int maxBytes) {

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
@@ -43,6 +45,7 @@ public final class WalReader {
   }
 
   private final Disk disk;
+  private final ByteWriter output = new ByteWriter(0);
   private byte[] buffer = new byte[0];
 
   public WalReader(Disk disk) {
@@ -63,10 +66,11 @@ public final class WalReader {
 
   /**
    * Returns the stream's bytes from {@code startOffset} to {@code endOffset}, which spans cover.
+   * They are valid until the next read.
    */
-  public byte[] readBytes(String streamId, long startOffset, long endOffset, List<Span> spans)
+  public ByteReader readBytes(String streamId, long startOffset, long endOffset, List<Span> spans)
       throws UnreadableSpanException {
-    byte[] bytes = new byte[Math.toIntExact(endOffset - startOffset)];
+    output.truncate(0);
     visitFrames(
         streamId,
         startOffset,
@@ -76,9 +80,9 @@ public final class WalReader {
           long from = Math.max(startOffset, frame.startOffset());
           long to = Math.min(endOffset, frame.startOffset() + frame.dataLength());
           int index = frame.dataIndex() + (int) (from - frame.startOffset());
-          System.arraycopy(buffer, index, bytes, (int) (from - startOffset), (int) (to - from));
+          output.writeBytes(buffer, index, (int) (to - from));
         });
-    return bytes;
+    return new ByteReader(output.getArray(), 0, output.getSize());
   }
 
   /** Passes each verified frame to {@code visitor}, while {@link #buffer} holds it. */

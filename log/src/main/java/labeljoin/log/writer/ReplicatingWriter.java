@@ -26,9 +26,17 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
     feedCount = context.getCluster().config().getFeedCount();
     selector = new GroupSelector(context.getSelf().id(), context.getClock(), replica);
     predictions =
-        new StreamWriter(context, limits, StreamKind.PREDICTIONS, loop, replica, selector);
-    labels = new StreamWriter(context, limits, StreamKind.LABELS, loop, replica, selector);
-    watermarks = new StreamWriter(context, limits, StreamKind.WATERMARKS, loop, replica, selector);
+        new StreamWriter(
+            context, limits, StreamKind.PREDICTIONS, loop, replica, selector, () -> false);
+    // Under load, labels wait for a commit of predictions anyway. Lingering lets the calls of
+    // several feeds share their messages, and those of their watermarks.
+
+    labels =
+        new StreamWriter(
+            context, limits, StreamKind.LABELS, loop, replica, selector, predictions::isActive);
+    watermarks =
+        new StreamWriter(
+            context, limits, StreamKind.WATERMARKS, loop, replica, selector, () -> false);
     streamWriters = List.of(predictions, labels, watermarks);
   }
 

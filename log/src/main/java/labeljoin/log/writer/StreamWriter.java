@@ -3,6 +3,7 @@ package labeljoin.log.writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import labeljoin.core.ServiceException;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Endpoint;
@@ -25,6 +26,7 @@ final class StreamWriter {
   /** How long a call waits for a group with a quorum, which covers a peer that is just starting. */
   private static final long MAX_QUEUED_MILLIS = 1000;
 
+  private static final long ACTIVE_MILLIS = 20;
   private static final long QUEUE_RETRY_MILLIS = 20;
   private static final long MAX_STALLED_MILLIS = 3000;
   private static final int BULK_WINDOW_CHUNKS = 4;
@@ -37,6 +39,11 @@ final class StreamWriter {
   private final ReplicaView replica;
   private final GroupSelector selector;
   private final BatchPacer pacer;
+
+  /** Whether a batch waits for one linger interval even if the writer is not busy. */
+  private final BooleanSupplier lingers;
+
+  private final long lingerMicros;
   private final BatchQueue queue;
   private final OutgoingStream.Environment environment;
   private final long startWallMillis;
@@ -47,6 +54,7 @@ final class StreamWriter {
 
   private @Nullable OutgoingStream current;
   private int nextSequence;
+  private long activeUntilMillis = Long.MIN_VALUE;
 
   StreamWriter(
       NodeContext context,
@@ -54,14 +62,17 @@ final class StreamWriter {
       StreamKind kind,
       EventLoop loop,
       ReplicaView replica,
-      GroupSelector selector) {
+      GroupSelector selector,
+      BooleanSupplier lingers) {
     this.context = context;
+    this.lingers = lingers;
     this.kind = kind;
     this.endpoint = kind.createAppendEndpoint();
     this.callTimeoutMillis = limits.callTimeoutMillis();
     this.loop = loop;
     this.replica = replica;
     this.selector = selector;
+    this.lingerMicros = limits.pacing().lingerMicros();
     this.pacer = new BatchPacer(context.getClock(), limits.pacing().lingerMicros());
     this.queue =
         new BatchQueue(context.getClock(), limits, () -> loop.execute(this::scheduleFlush));
@@ -87,6 +98,11 @@ final class StreamWriter {
     return data.length == 0
         ? CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE)
         : queue.addCall(data);
+  }
+
+  /** Returns whether it has sent a batch within {@link #ACTIVE_MILLIS}. */
+  boolean isActive() {
+    return context.getClock().getMonotonicMillis() < activeUntilMillis;
   }
 
   void resetLinks(String nodeId) {
@@ -132,6 +148,8 @@ final class StreamWriter {
   private void scheduleFlush() {
     if (pacer.isBusy()) {
       loop.scheduleMicros(pacer.getDelayMicros(), this::flushQueue);
+    } else if (lingers.getAsBoolean()) {
+      loop.scheduleMicros(lingerMicros, this::flushQueue);
     } else {
       loop.execute(this::flushQueue);
     }
@@ -155,6 +173,7 @@ final class StreamWriter {
     pacer.recordFlush(
         batches.stream().mapToLong(Batch::getCallCount).sum()
             - (stream.hasUncommittedBatches() ? 0 : 1));
+    activeUntilMillis = context.getClock().getMonotonicMillis() + ACTIVE_MILLIS;
     stream.appendBatches(batches);
     scheduleFlush();
   }

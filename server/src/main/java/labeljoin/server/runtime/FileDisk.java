@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
@@ -28,6 +30,7 @@ public final class FileDisk implements Disk {
     T run() throws IOException;
   }
 
+  private final SpaceReclaimer reclaimer;
   private final Path root;
   private final Consumer<Throwable> onSyncFailure;
 
@@ -36,6 +39,11 @@ public final class FileDisk implements Disk {
    * dirty pages.
    */
   public FileDisk(Path root, Consumer<Throwable> onSyncFailure) {
+    this(root, onSyncFailure, SpaceReclaimer.createExecutor());
+  }
+
+  FileDisk(Path root, Consumer<Throwable> onSyncFailure, Executor reclaimExecutor) {
+    this.reclaimer = new SpaceReclaimer(reclaimExecutor);
     this.root = root;
     this.onSyncFailure = onSyncFailure;
   }
@@ -45,8 +53,8 @@ public final class FileDisk implements Disk {
     createDirectory(Disk.getParent(path));
     // Unlinking, unlike truncating, leaves the old content to its readers.
     delete(path);
-    return openFile(
-        path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    runUnchecked(() -> Files.createFile(resolve(path)));
+    return open(path);
   }
 
   @Override
@@ -74,7 +82,11 @@ public final class FileDisk implements Disk {
 
   @Override
   public void delete(String path) {
-    runUnchecked(() -> Files.deleteIfExists(resolve(path)));
+    try {
+      reclaimer.deleteFile(resolve(path), () -> syncDirectory(Disk.getParent(path)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -117,7 +129,13 @@ public final class FileDisk implements Disk {
   }
 
   private DiskFile openFile(String path, OpenOption... options) {
-    return new OpenFile(path, runUnchecked(() -> FileChannel.open(resolve(path), options)));
+    Runnable unpin = runUnchecked(() -> reclaimer.pinFile(resolve(path)));
+    try {
+      return new OpenFile(path, FileChannel.open(resolve(path), options), unpin);
+    } catch (IOException e) {
+      unpin.run();
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static <T> T runUnchecked(Operation<T> operation) {
@@ -131,8 +149,11 @@ public final class FileDisk implements Disk {
   private final class OpenFile implements DiskFile {
     private final String path;
     private final FileChannel channel;
+    private final Runnable unpin;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
-    OpenFile(String path, FileChannel channel) {
+    OpenFile(String path, FileChannel channel, Runnable unpin) {
+      this.unpin = unpin;
       this.path = path;
       this.channel = channel;
     }
@@ -189,6 +210,9 @@ public final class FileDisk implements Disk {
 
     @Override
     public void close() {
+      if (!closed.getAndSet(true)) {
+        unpin.run();
+      }
       try {
         channel.close();
       } catch (IOException e) {

@@ -30,7 +30,7 @@ public final class PagedFile {
   private static final int WRITE_BUFFER_BYTES = 64 * PAGE_BYTES;
 
   /** Bounds the dirty data that a sync of the log may have to wait for. */
-  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
   private final Disk disk;
   private final String path;

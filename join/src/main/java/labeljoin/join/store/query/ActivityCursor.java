@@ -9,12 +9,13 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
+import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.state.Journal;
 import labeljoin.join.store.state.JournalEntry;
 import labeljoin.join.store.state.StoreState;
 
 /**
- * Counts what a range of cuts did. A block is read only if its extent does not settle its counts.
+ * Counts what a range of cuts did. A tile is read only if its extent does not settle its counts.
  */
 public final class ActivityCursor implements Cursor<JoinActivity> {
   private record Bucket(int feedIndex, long startTime) {}
@@ -25,6 +26,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   }
 
   private final StoreState state;
+  private final TileExtents tiles;
   private final CutRange range;
   private final Journal.Scan journal;
   private final RowScanner rows;
@@ -35,8 +37,9 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   private final long[] reportedFraudCounts;
   private long predictionCount;
 
-  public ActivityCursor(StoreState state, long afterCut, long cut) {
+  public ActivityCursor(StoreState state, TileExtents tiles, long afterCut, long cut) {
     this.state = state;
+    this.tiles = tiles;
     range = new CutRange(state, afterCut, cut);
     range.checkRowsAreKept(Long.MIN_VALUE, Long.MAX_VALUE);
     exampleCounts = new long[range.windowCount];
@@ -72,22 +75,42 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   }
 
   private void countBlock(BlockInfo block) {
-    Extent extent = block.extent();
+    if (!state.options.range().containsRange(block.range())) {
+      rows.planBlock(block);
+    } else if (!tryCountRows(block.extent(), block.rowCount())) {
+      countTiles(block);
+    }
+  }
+
+  private void countTiles(BlockInfo block) {
+    Extent[] extents = tiles.findExtents(block, range);
+    if (extents == null) {
+      rows.planBlock(block);
+      return;
+    }
+    for (int tile = 0; tile < extents.length; tile++) {
+      int remainingCount = block.rowCount() - tile * ColumnWriter.TILE_ROW_COUNT;
+      if (!tryCountRows(extents[tile], Math.min(remainingCount, ColumnWriter.TILE_ROW_COUNT))) {
+        rows.planTiles(block.id(), 1L << tile);
+      }
+    }
+  }
+
+  /** Counts the rows and returns true, if their extent settles their counts. */
+  private boolean tryCountRows(Extent extent, int rowCount) {
     boolean allArrived = extent.minCut() > range.afterCut && extent.maxCut() <= range.cut;
-    boolean settled =
-        state.options.range().containsRange(block.range())
-            && (allArrived || !mayHaveArrivals(extent));
+    boolean settled = allArrived || !mayHaveArrivals(extent);
     for (int window = 0; window < range.windowCount; window++) {
       settled &= range.emitsForAll(window, extent) || !range.mayEmitFor(window, extent);
     }
     if (!settled) {
-      rows.planBlock(block);
-      return;
+      return false;
     }
-    predictionCount += allArrived ? block.rowCount() : 0;
+    predictionCount += allArrived ? rowCount : 0;
     for (int window = 0; window < range.windowCount; window++) {
-      exampleCounts[window] += range.emitsForAll(window, extent) ? block.rowCount() : 0;
+      exampleCounts[window] += range.emitsForAll(window, extent) ? rowCount : 0;
     }
+    return true;
   }
 
   private int countRow(ScannedRow row) {

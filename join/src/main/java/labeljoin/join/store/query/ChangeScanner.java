@@ -4,7 +4,6 @@ import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.state.Journal;
 import labeljoin.join.store.state.JournalEntry;
 import labeljoin.join.store.state.StoreState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Visits each row that a range of cuts may have changed, once: the journal names the revised ones,
@@ -18,7 +17,7 @@ final class ChangeScanner {
   private final long toTime;
   private final Journal.Scan revisions;
   private final RowScanner rows;
-  private final @Nullable TileExtents tiles;
+  private final TileExtents tiles;
   private boolean planned;
   private long earliestPlannedTime = Long.MAX_VALUE;
 
@@ -29,7 +28,7 @@ final class ChangeScanner {
       boolean sampled,
       long fromTime,
       long toTime,
-      @Nullable TileExtents tiles) {
+      TileExtents tiles) {
     this.tiles = tiles;
     this.state = state;
     this.range = range;
@@ -74,8 +73,10 @@ final class ChangeScanner {
   }
 
   private void planBlock(BlockInfo block) {
+    // Of an unsampled block only the flagged rows are read, which is less than its extents.
+    boolean flaggedOnly = sampled && !block.isSampled();
     rows.planTiles(
-        block.id(), tiles == null ? RowScanner.ALL_TILES : tiles.selectTiles(block, range));
+        block.id(), flaggedOnly ? RowScanner.ALL_TILES : tiles.selectTiles(block, range));
     earliestPlannedTime = Math.min(earliestPlannedTime, block.extent().minTime());
   }
 

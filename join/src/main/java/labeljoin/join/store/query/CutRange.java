@@ -109,6 +109,16 @@ final class CutRange {
         && (rows.minCut() > afterCut || rows.minTime() > startFrontiers[window]);
   }
 
+  /** Returns true only if every row in {@code rows} gets an example of some window. */
+  boolean emitsForAll(Extent rows) {
+    for (int window = 0; window < windowCount; window++) {
+      if (emitsForAll(window, rows)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean wasLiveAtEmission(int window, long eventTime, long arrivalCut) {
     if (eventTime < liveAtStartTime) {
       return false;

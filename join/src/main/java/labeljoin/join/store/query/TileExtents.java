@@ -1,47 +1,44 @@
 package labeljoin.join.store.query;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Objects;
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
 import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.state.StoreState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the extent of each tile of recently planned blocks. At low rates hundreds of cuts emit
  * from one block, and a reader that goes cut by cut would otherwise scan all of it for each.
  */
-final class TileExtents {
+public final class TileExtents {
   private static final int MAX_BLOCK_COUNT = 64;
 
   /** Bounds the work of planning one cut. */
-  private static final int MAX_LOADS_PER_CUT = 16;
+  private static final int MAX_LOADS_PER_CUT = 32;
+
+  /** The extents of a block's first {@code rowCount} rows. An open block may gain more. */
+  private record Entry(int rowCount, Extent[] tiles) {
+    static final Entry EMPTY = new Entry(0, new Extent[0]);
+  }
 
   private final StoreState state;
-  private final Long2ObjectLinkedOpenHashMap<Extent[]> blocks =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Entry> blocks = new Long2ObjectLinkedOpenHashMap<>();
   private long lastCut;
   private int loadCount;
 
-  TileExtents(StoreState state) {
+  public TileExtents(StoreState state) {
     this.state = state;
   }
 
   /** Returns a mask of at least those tiles of {@code block} for which {@code range} emits. */
   long selectTiles(BlockInfo block, CutRange range) {
-    loadCount = range.cut == lastCut ? loadCount : 0;
-    lastCut = range.cut;
-    Extent[] tiles = blocks.getAndMoveToLast(block.id());
+    Extent[] tiles = range.emitsForAll(block.extent()) ? null : findExtents(block, range);
     if (tiles == null) {
-      if (loadCount++ >= MAX_LOADS_PER_CUT) {
-        return RowScanner.ALL_TILES;
-      }
-      tiles = readExtents(block);
-      if (blocks.size() == MAX_BLOCK_COUNT) {
-        blocks.removeFirst();
-      }
-      blocks.put(block.id(), tiles);
+      return RowScanner.ALL_TILES;
     }
     long mask = 0;
     for (int tile = 0; tile < tiles.length; tile++) {
@@ -50,11 +47,29 @@ final class TileExtents {
     return mask;
   }
 
-  /** Rows that an open block gains later are in cuts that the reader does not ask for. */
-  private Extent[] readExtents(BlockInfo info) {
+  /** Returns the extent of each tile, or null if planning {@code range} has read enough blocks. */
+  Extent @Nullable [] findExtents(BlockInfo block, CutRange range) {
+    loadCount = range.cut == lastCut ? loadCount : 0;
+    lastCut = range.cut;
+    Entry entry = Objects.requireNonNullElse(blocks.getAndMoveToLast(block.id()), Entry.EMPTY);
+    if (entry.rowCount != block.rowCount()) {
+      if (loadCount++ >= MAX_LOADS_PER_CUT) {
+        return null;
+      }
+      entry = readExtents(block, entry);
+      blocks.put(block.id(), entry);
+      if (blocks.size() > MAX_BLOCK_COUNT) {
+        blocks.removeFirst();
+      }
+    }
+    return entry.tiles;
+  }
+
+  private Entry readExtents(BlockInfo info, Entry known) {
     Block block = Objects.requireNonNull(state.blocks.findBlock(info.id()));
-    Extent[] tiles = new Extent[Math.ceilDiv(info.rowCount(), ColumnWriter.TILE_ROW_COUNT)];
-    for (int tile = 0; tile < tiles.length; tile++) {
+    Extent[] tiles =
+        Arrays.copyOf(known.tiles, Math.ceilDiv(info.rowCount(), ColumnWriter.TILE_ROW_COUNT));
+    for (int tile = known.rowCount / ColumnWriter.TILE_ROW_COUNT; tile < tiles.length; tile++) {
       int firstRow = tile * ColumnWriter.TILE_ROW_COUNT;
       int lastRow = Math.min(info.rowCount(), firstRow + ColumnWriter.TILE_ROW_COUNT) - 1;
       long minTime = Long.MAX_VALUE;
@@ -67,6 +82,6 @@ final class TileExtents {
       tiles[tile] =
           new Extent(minTime, maxTime, block.getArrivalCut(firstRow), block.getArrivalCut(lastRow));
     }
-    return tiles;
+    return new Entry(info.rowCount(), tiles);
   }
 }
