@@ -1,5 +1,6 @@
 package labeljoin.node.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,7 @@ public final class StatusService {
    * @param stale whether the controller did not answer, so that all but {@code cut} is this node's
    *     cached view
    * @param mayBeBehind whether some scorer may have returned a later cut, or {@code cut} is null
+   * @param waitReasons those of {@code health}, and the watermarks that hold back a frontier
    */
   public record Status(
       @Nullable CutSummary cut,
@@ -45,6 +47,7 @@ public final class StatusService {
       JoinProgress join,
       TrainingProgress training,
       Health health,
+      List<String> waitReasons,
       Membership membership,
       Schema schema) {}
 
@@ -206,6 +209,11 @@ public final class StatusService {
   }
 
   private Status buildStatus(@Nullable CutSummary cut, boolean stale, boolean mayBeBehind) {
+    Health health = Objects.requireNonNullElse(state.get(Sections.HEALTH), NO_HEALTH_REPORT);
+    List<String> waitReasons = new ArrayList<>(health.waitReasons());
+    if (cut != null) {
+      waitReasons.addAll(WatermarkWaits.listReasons(context.getCluster().config(), cut));
+    }
     return new Status(
         cut,
         stale,
@@ -214,7 +222,8 @@ public final class StatusService {
         models.getNewest().number(),
         getJoinProgress(),
         Objects.requireNonNullElse(state.get(Sections.TRAINING_PROGRESS), NO_TRAINING_PROGRESS),
-        Objects.requireNonNullElse(state.get(Sections.HEALTH), NO_HEALTH_REPORT),
+        health,
+        waitReasons,
         state.getMembership(),
         state.getSchema());
   }

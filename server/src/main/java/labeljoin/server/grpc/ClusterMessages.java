@@ -57,7 +57,7 @@ public final class ClusterMessages {
             .setPendingCount(status.join().predictionCount())
             .setJoinDiskBytes(status.join().diskBytes())
             .addAllTrainingWarnings(status.training().warnings())
-            .addAllWaitReasons(status.health().waitReasons());
+            .addAllWaitReasons(status.waitReasons());
     Optional.ofNullable(status.cut()).ifPresent(cut -> message.setCut(toCut(api.getConfig(), cut)));
     Optional.ofNullable(status.training().trainerNodeId()).ifPresent(message::setTrainerNode);
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);

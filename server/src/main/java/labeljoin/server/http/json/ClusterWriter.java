@@ -101,7 +101,7 @@ public final class ClusterWriter {
     json.writeNumberField("pending_count", status.join().predictionCount());
     json.writeNumberField("join_disk_bytes", status.join().diskBytes());
     json.writeNumberField("checkpointed_cut", status.join().checkpointedCut());
-    JsonOutput.writeStrings(json, "wait_reasons", status.health().waitReasons());
+    JsonOutput.writeStrings(json, "wait_reasons", status.waitReasons());
     writeTraining(json, status.training());
     json.writeNumberField("retention_ms", config.retentionMillis());
     json.writeNumberField("dedupe_window_ms", config.dedupeWindowMillis());
