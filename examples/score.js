@@ -7,14 +7,16 @@ const { promisify } = require("node:util");
 const grpc = require("@grpc/grpc-js");
 const protoLoader = require("@grpc/proto-loader");
 
-const PROTO = path.join(__dirname, "../client/src/main/proto/labeljoin/v1/labeljoin.proto");
+// The first directory exists in a release archive, and the second in a checkout.
+const PROTO_DIRECTORIES = ["../proto", "../client/src/main/proto"].map((name) => path.join(__dirname, name));
 
 function encodeStrings(values) {
   return { data: Buffer.from(values.join("")), lengths: values.map((value) => Buffer.byteLength(value)) };
 }
 
 async function main(address) {
-  const definition = protoLoader.loadSync(PROTO, { keepCase: true, longs: Number, enums: String, defaults: true });
+  const options = { includeDirs: PROTO_DIRECTORIES, keepCase: true, longs: Number, enums: String, defaults: true };
+  const definition = protoLoader.loadSync("labeljoin/v1/labeljoin.proto", options);
   const { Labeljoin } = grpc.loadPackageDefinition(definition).labeljoin.v1;
   const client = new Labeljoin(address, grpc.credentials.createInsecure());
   const callUnary = (method, request) => promisify(client[method]).call(client, request);
@@ -49,4 +51,8 @@ async function main(address) {
   client.close();
 }
 
+if (process.argv.length !== 3) {
+  console.error("usage: node score.js HOST:GRPC_PORT");
+  process.exit(2);
+}
 main(process.argv[2]);

@@ -2,6 +2,7 @@ package labeljoin.cli;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,7 +51,16 @@ public final class ConnectionOptions {
         throw new UsageException("--url must look like http://127.0.0.1:7400, not " + url);
       }
     }
-    String token = tokenFile == null ? null : Files.readString(tokenFile).strip();
-    return new Endpoints(urls, token, authorityFile);
+    return new Endpoints(urls, tokenFile == null ? null : readToken(tokenFile), authorityFile);
+  }
+
+  /** The error omits the file's content, which may be another secret. */
+  private static String readToken(Path file) throws IOException {
+    String token = Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+    if (!token.matches("\\p{Graph}+")) {
+      throw new UsageException(
+          "--token-file " + file + " must hold one token, as tokens/read.token does");
+    }
+    return token;
   }
 }

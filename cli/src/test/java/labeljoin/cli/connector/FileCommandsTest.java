@@ -116,6 +116,8 @@ class FileCommandsTest {
             () -> exportExamples(directory.resolve("examples.parquet"), "--window", "2d"))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("window");
+    assertThatThrownBy(() -> exportExamples(directory.resolve("new/x.parquet"), "--window", "1d"))
+        .hasMessageEndingWith("x.parquet must be a file in an existing directory");
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -33,6 +33,17 @@ class OperatorCommandsTest {
           .containsPattern("Nodes up +3 of 3")
           .containsPattern("issuer +0 +none");
 
+      String certificate = cluster.getDirectory().getAuthorityCertificate().toString();
+      assertThatThrownBy(
+              () ->
+                  CommandRunner.runCommand(
+                      List.of(
+                          "status",
+                          "--url=" + cluster.getScorerUrls().getFirst(),
+                          "--token-file=" + certificate)))
+          .hasMessageContaining("must hold one token")
+          .hasMessageNotContaining("BEGIN");
+
       runCommand("features", "add", "card age/days", "int64");
       runCommand("features", "retire", "card age/days");
       assertThat(runCommand("features", "list")).containsPattern("card age/days +int64 +retired");

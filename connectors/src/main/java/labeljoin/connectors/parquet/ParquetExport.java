@@ -12,7 +12,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.FeatureColumn;
@@ -35,9 +34,11 @@ public final class ParquetExport {
   /** Replaces {@code output}. A stream that fails part-way is read again from its start. */
   public static Result export(LabeljoinClient client, ExamplesRequest request, Path output)
       throws IOException {
-    Path temporary =
-        Files.createTempFile(
-            Objects.requireNonNull(output.toAbsolutePath().getParent()), ".export", ".tmp");
+    Path directory = output.toAbsolutePath().getParent();
+    if (directory == null || !Files.isDirectory(directory) || Files.isDirectory(output)) {
+      throw new ConnectorException(output + " must be a file in an existing directory");
+    }
+    Path temporary = Files.createTempFile(directory, ".export", ".tmp");
     try {
       Result result = writeWithRetries(client, request, temporary);
       try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
