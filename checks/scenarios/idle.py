@@ -30,7 +30,7 @@ def run_idle_faults(session: Session) -> None:
     client.flush()
     cluster.stop()
     cluster.start()
-    # Scenarios 3 and 11: the same inputs after the windows have closed.
+    # The same inputs after the windows have closed.
     write_payment(session, "wiped-0", start)
     changes = session.verify_history().snapshot.changes
     session.expect_equal("one revision per payment and window", len(changes), 4 * len(cluster.nodes))

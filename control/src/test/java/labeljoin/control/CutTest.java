@@ -69,7 +69,6 @@ class CutTest {
     checkChain(cluster, "n2");
   }
 
-  /** Scenario 12, for cuts. */
   @Test
   void summariesStayReadableForTheRetentionAndThenTheirFilesAreDeleted() {
     ControlCluster cluster = new ControlCluster(3, 3);

@@ -19,7 +19,6 @@ class FrontierTest {
   private final ControlCluster cluster = new ControlCluster(4, 3);
   private final Simulator simulator = cluster.simulator;
 
-  /** Scenario 2. */
   @Test
   void aSilentFeedHoldsOnlyTheWindowsThatItCountsForAcrossARestart() {
     long watermark = simulator.getEventTime() - HOUR_MILLIS;
@@ -39,7 +38,6 @@ class FrontierTest {
             Times.NONE);
   }
 
-  /** Scenario 3. */
   @Test
   void noWatermarkOrTimeMovesBackAfterAPowerLossWithSlowClocks() {
     Arrays.fill(cluster.log.watermarks, simulator.getEventTime());
@@ -55,7 +53,6 @@ class FrontierTest {
     assertThat(after.time()).isGreaterThanOrEqualTo(before.time());
   }
 
-  /** Scenario 6. */
   @Test
   void aFastClockClosesNoWindowEarlyEvenOnTheController() {
     String fastId = cluster.findControllerId();

@@ -22,7 +22,6 @@ class CollectorTest {
         .anyMatch(group -> group.id() == groupId && group.state() == state);
   }
 
-  /** Scenario 25. */
   @Test
   void advancesCutsAndWatermarksWithoutWaitingForHungReplica() {
     LogCluster cluster = LogCluster.startHealthy(1, "a1", "b1", "c1");
@@ -41,7 +40,7 @@ class CollectorTest {
     assertThat(cluster.getController().takeLongestRoundMillis()).isLessThan(20);
   }
 
-  /** Scenario 25, with a source that answers everything except fetches. */
+  /** With a source that answers everything except fetches. */
   @Test
   void catchesUpFromOtherPeerWhenFetchesHang() {
     LogCluster cluster = LogCluster.startHealthy(2, "a1", "b1", "c1");
@@ -139,7 +138,6 @@ class CollectorTest {
     assertThat(cluster.getMetric("c1", "log_streams")).isLessThan(12);
   }
 
-  /** Scenario 4. */
   @Test
   void replacesScorerThatIsGoneForGoodAndNamesItUntilThen() {
     LogCluster cluster = LogCluster.startHealthy(7, "a1", "b1", "c1");
@@ -170,7 +168,7 @@ class CollectorTest {
         "group 0 is deleted", () -> !hasState(cluster, 0, State.RETIRED), 10_000);
   }
 
-  /** Scenario 24: c1 misses the retirement of its group, and a1 forgets it. */
+  /** c1 misses the retirement of its group, and a1 forgets it. */
   @Test
   void coversWhatStaleWriterGetsAcknowledgedInRetiredGroup() {
     LogCluster cluster = LogCluster.startHealthy(8, "a1", "b1", "c1", "c2");

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DiskLossTest {
   enum Loss {
     WHOLE_DISK,
-    /** Scenario 23. */
     LOG_DIRECTORY,
     STATE_FILE,
     FIRST_FILE,
@@ -27,7 +26,7 @@ class DiskLossTest {
     OLDER_DISK
   }
 
-  /** Scenario 22: only a1, the writer, and b1 hold a call; b1 loses data while a1 is paused. */
+  /** Only a1, the writer, and b1 hold a call; b1 loses data while a1 is paused. */
   @ParameterizedTest
   @EnumSource
   void doesNotBelieveReplicaThatLostDataWhileWriterIsPaused(Loss loss) {

@@ -53,7 +53,7 @@ final class LogCluster {
   boolean checkpointsPaused;
   private final TreeMap<String, NodeSpec> members = new TreeMap<>();
   private final Map<String, Scorer> scorers = new HashMap<>();
-  private final Map<String, Long> lastHeardMillis = new HashMap<>();
+  private final Map<String, Long> lastHeartbeatMillis = new HashMap<>();
   private final Map<String, Long> startCounts = new HashMap<>();
   private final Map<String, Long> heardStartCounts = new HashMap<>();
   private FakeController controller;
@@ -265,11 +265,12 @@ final class LogCluster {
 
   private Membership.Member describeMember(NodeSpec node) {
     if (isConnected(node.id())) {
-      lastHeardMillis.put(node.id(), simulator.getNowMillis());
+      lastHeartbeatMillis.put(node.id(), simulator.getNowMillis());
       heardStartCounts.put(node.id(), startCounts.get(node.id()));
     }
     boolean up =
-        simulator.getNowMillis() - lastHeardMillis.getOrDefault(node.id(), 0L) < DOWN_AFTER_MILLIS;
+        simulator.getNowMillis() - lastHeartbeatMillis.getOrDefault(node.id(), 0L)
+            < DOWN_AFTER_MILLIS;
     return new Membership.Member(
         node, up, drainingIds.contains(node.id()), heardStartCounts.getOrDefault(node.id(), 0L));
   }

@@ -98,7 +98,6 @@ class WriterTest {
     cluster.flush();
   }
 
-  /** Scenario 17. */
   @Test
   void repliesThroughOtherZonesWhileOwnDiskIsStalledOrFull() {
     LogCluster cluster = LogCluster.startHealthy(4, "a1", "b1", "c1");

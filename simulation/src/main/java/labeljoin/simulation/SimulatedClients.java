@@ -59,7 +59,7 @@ public final class SimulatedClients {
       }
     }
     feeds.forEach(Feed::poll);
-    pay();
+    sendPayment();
     observe();
   }
 
@@ -82,7 +82,7 @@ public final class SimulatedClients {
         2 * SimulatedCluster.CALL_TIMEOUT_MILLIS);
   }
 
-  private void pay() {
+  private void sendPayment() {
     if (!paying) {
       return;
     }
@@ -96,7 +96,8 @@ public final class SimulatedClients {
       simulator.scheduleMillis(delayMillis + random.nextInt(5), () -> sendScore(request, 1));
     }
     simulator.scheduleMillis(
-        random.nextInt(4) == 0 ? 0 : random.nextInt(2 * MEAN_PAYMENT_GAP_MILLIS), this::pay);
+        random.nextInt(4) == 0 ? 0 : random.nextInt(2 * MEAN_PAYMENT_GAP_MILLIS),
+        this::sendPayment);
   }
 
   private ScoreRequest createRequest() {

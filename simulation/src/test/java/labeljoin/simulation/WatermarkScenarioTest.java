@@ -54,7 +54,6 @@ class WatermarkScenarioTest {
   private final ScoreRequest payment =
       new ScoreRequest("payment", simulator.getEventTime(), "merchant", Map.of("amount", 1f), 0);
 
-  /** Scenario 2. */
   @Test
   void noFrontierPassesASourceThatStaysSilentAfterARestart() {
     scorePayment();
@@ -72,7 +71,6 @@ class WatermarkScenarioTest {
     assertThat(readExamples()).isEmpty();
   }
 
-  /** Scenario 3. */
   @Test
   void inputsThatAreSentAgainAfterAPowerLossChangeNothing() {
     LabelBatch batch =
@@ -97,7 +95,7 @@ class WatermarkScenarioTest {
     assertThat(cluster.flush().watermarks()).isEqualTo(before.watermarks());
   }
 
-  /** Scenario 6. Every node has the fast clock in turn, so the controller has it once. */
+  /** Every node has the fast clock in turn, so the controller has it once. */
   @Test
   void aFastClockAndALabelFromNextYearCloseNoWindowEarly() {
     scorePayment();

@@ -49,10 +49,10 @@ final class SimulatedFile {
   void dropUnsyncedWrites(RandomGenerator random) {
     boolean dropsAll = random.nextBoolean();
     for (Mutation mutation : unsynced) {
-      int fate = dropsAll ? 0 : random.nextInt(3);
-      if (fate == 1) {
+      int writeOutcome = dropsAll ? 0 : random.nextInt(3);
+      if (writeOutcome == 1) {
         apply(mutation, durable);
-      } else if (fate == 2 && mutation.bytes != null) {
+      } else if (writeOutcome == 2 && mutation.bytes != null) {
         tear(mutation.position, mutation.bytes, random);
       }
     }

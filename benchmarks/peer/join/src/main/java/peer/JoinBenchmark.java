@@ -40,7 +40,7 @@ public final class JoinBenchmark {
     mode = options.get("mode", "windows");
     pending = options.getInt("pending", 2_000_000);
     parallelism = options.getInt("parallelism", 8);
-    config = configuration(data);
+    config = createConfiguration(data);
   }
 
   public static void main(String[] args) {
@@ -54,7 +54,7 @@ public final class JoinBenchmark {
     Runtime.getRuntime().halt(status); // run.sh removes the data directory
   }
 
-  private Configuration configuration(Path data) {
+  private Configuration createConfiguration(Path data) {
     Map<String, String> c = new HashMap<>();
     for (String key :
         List.of(
@@ -115,13 +115,13 @@ public final class JoinBenchmark {
     measure("fill", () -> Probe.position >= filled);
     int seconds = options.getInt("seconds", 20);
     for (int i = 0; i < options.getInt("repeats", 1); i++) {
-      measure("flat-out", after(seconds));
+      measure("flat-out", createTimeCondition(seconds));
     }
     int pacedSeconds = options.getInt("pacedSeconds", 0);
     if (pacedSeconds > 0) {
       Probe.limitRate(TARGET_RATE);
       awaitCheckpoint();
-      measure("at-40k/s", after(pacedSeconds));
+      measure("at-40k/s", createTimeCondition(pacedSeconds));
       Probe.limitRate(0);
     }
     if (options.getInt("restore", 0) == 1) {
@@ -143,9 +143,9 @@ public final class JoinBenchmark {
     long start = System.currentTimeMillis();
     long predictions = -Probe.position;
     long examples = -Probe.EXAMPLES.sum();
-    long cpuNanos = -cpuNanos();
+    long cpuNanos = -readCpuNanos();
     await(done);
-    cpuNanos += cpuNanos();
+    cpuNanos += readCpuNanos();
     predictions += Probe.position;
     examples += Probe.EXAMPLES.sum();
     double seconds = (System.currentTimeMillis() - start) / 1e3;
@@ -162,7 +162,7 @@ public final class JoinBenchmark {
         Files.readString(Path.of("/proc/loadavg")).split(" ")[0]);
 
     List<AbstractCheckpointStats> completed =
-        checkpoints().getHistory().getCheckpoints().stream()
+        readCheckpointStats().getHistory().getCheckpoints().stream()
             .filter(c -> c.getStatus().isCompleted() && c.getLatestAckTimestamp() >= start)
             .toList();
     if (!completed.isEmpty() && !phase.equals("fill")) {
@@ -186,22 +186,22 @@ public final class JoinBenchmark {
     Probe.RESUMED.clear();
     Probe.FAIL_ONCE.set(true);
     await(() -> !Probe.FAIL_ONCE.get());
-    timeUntilResumed("task failure, local recovery", System.nanoTime());
+    measureResumption("task failure, local recovery", System.nanoTime());
   }
 
   /** A new job has no local state, so it copies every file from checkpoint storage. */
   private void restoreWithoutLocalState() throws Exception {
     cluster.cancelJob(job).get();
     cluster.requestJobResult(job).get();
-    var latest = checkpoints().getHistory().getLatestCompletedCheckpoint();
+    var latest = readCheckpointStats().getHistory().getLatestCompletedCheckpoint();
     Probe.RESUMED.clear();
     long start = System.nanoTime();
     submit(
         SavepointRestoreSettings.forPath(latest.getExternalPath(), false, RecoveryClaimMode.CLAIM));
-    timeUntilResumed("full copy of " + latest.getStateSize() / 1_000_000 + " MB", start);
+    measureResumption("full copy of " + latest.getStateSize() / 1_000_000 + " MB", start);
   }
 
-  private void timeUntilResumed(String kind, long start) throws Exception {
+  private void measureResumption(String kind, long start) throws Exception {
     await(() -> Probe.RESUMED.size() == parallelism);
     System.out.printf(
         "    restore (%s): %.2f s until every subtask emits again%n",
@@ -209,20 +209,20 @@ public final class JoinBenchmark {
   }
 
   private void awaitCheckpoint() throws Exception {
-    long before = checkpoints().getCounts().getNumberOfCompletedCheckpoints();
+    long before = readCheckpointStats().getCounts().getNumberOfCompletedCheckpoints();
     await(
         () -> {
           Thread.sleep(200);
-          return checkpoints().getCounts().getNumberOfCompletedCheckpoints() > before;
+          return readCheckpointStats().getCounts().getNumberOfCompletedCheckpoints() > before;
         });
   }
 
-  private CheckpointStatsSnapshot checkpoints() throws Exception {
+  private CheckpointStatsSnapshot readCheckpointStats() throws Exception {
     return cluster.getArchivedExecutionGraph(job).get().getCheckpointStatsSnapshot();
   }
 
   private void await(Callable<Boolean> condition) throws Exception {
-    Callable<Boolean> expired = after(options.getInt("timeout", 400));
+    Callable<Boolean> expired = createTimeCondition(options.getInt("timeout", 400));
     while (!condition.call()) {
       if (expired.call()) {
         throw new TimeoutException("gave up at prediction " + Probe.position);
@@ -231,7 +231,7 @@ public final class JoinBenchmark {
     }
   }
 
-  private static Callable<Boolean> after(int seconds) {
+  private static Callable<Boolean> createTimeCondition(int seconds) {
     long deadline = System.nanoTime() + seconds * 1_000_000_000L;
     return () -> System.nanoTime() >= deadline;
   }
@@ -241,7 +241,7 @@ public final class JoinBenchmark {
     return checkpoints.stream().mapToLong(field).summaryStatistics();
   }
 
-  private static long cpuNanos() {
+  private static long readCpuNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 }

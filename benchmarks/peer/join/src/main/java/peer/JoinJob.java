@@ -38,7 +38,7 @@ final class JoinJob {
             .uid("sequence")
             .assignTimestampsAndWatermarks(
                 WatermarkStrategy.<Long>forMonotonousTimestamps()
-                    .withTimestampAssigner((sequence, previous) -> scenario.time(sequence)))
+                    .withTimestampAssigner((sequence, previous) -> scenario.getEventTime(sequence)))
             .process(new Generator(scenario))
             .setParallelism(1)
             .uid("generator");
@@ -82,8 +82,8 @@ final class JoinJob {
       if (sequence % 128 == 0) {
         Probe.advanceTo(sequence);
       }
-      out.collect(Prediction.generate(sequence, scenario.time(sequence)));
-      scenario.labelsAt(sequence, label -> context.output(LABELS, label));
+      out.collect(Prediction.generate(sequence, scenario.getEventTime(sequence)));
+      scenario.emitLabels(sequence, label -> context.output(LABELS, label));
     }
   }
 
@@ -118,9 +118,9 @@ final class JoinJob {
           if (example.label() != Scenario.NO_LABEL) {
             Probe.LABELLED.increment();
           }
-          long time = Events.eventTime(example.body());
+          long time = Events.readEventTime(example.body());
           if (scenario != null
-              && example.label() != scenario.expectedLabel(time, example.window())) {
+              && example.label() != scenario.getExpectedLabel(time, example.window())) {
             Probe.WRONG.increment();
           }
         }

@@ -11,20 +11,23 @@ import peer.Events.Label;
  * stream replays exactly after a failure and the sink can check every example.
  */
 final class Scenario implements Serializable {
-  static final long[] WINDOWS = {minutes(60), days(1), days(7), days(30), days(60)};
+  static final long[] WINDOWS = {
+    minutesToMillis(60), daysToMillis(1), daysToMillis(7), daysToMillis(30), daysToMillis(60)
+  };
   static final byte NO_LABEL = 0;
   static final byte FRAUD = 1;
   static final byte GENUINE = 2;
 
   /** Label delays. Labels of the first class are delivered ahead of their prediction. */
   private static final long[] DELAYS = {
-    minutes(1), minutes(5), minutes(40), minutes(240), minutes(1000),
-    days(2), days(5), days(12), days(25), days(45)
+    minutesToMillis(1), minutesToMillis(5), minutesToMillis(40), minutesToMillis(240),
+        minutesToMillis(1000),
+    daysToMillis(2), daysToMillis(5), daysToMillis(12), daysToMillis(25), daysToMillis(45)
   };
 
-  private static final long EARLY_BY = minutes(10);
-  private static final long DUPLICATE_AFTER = minutes(30);
-  private static final long CORRECTION_AFTER = days(10);
+  private static final long EARLY_BY = minutesToMillis(10);
+  private static final long DUPLICATE_AFTER = minutesToMillis(30);
+  private static final long CORRECTION_AFTER = daysToMillis(10);
 
   // Each prediction draws one of 100,000 tickets. 300 go to each delay class, 3% in all; of each
   // 300, the first 15 are delivered twice and the next 15 are later corrected.
@@ -38,12 +41,12 @@ final class Scenario implements Serializable {
     step = WINDOWS[WINDOWS.length - 1] / pending;
   }
 
-  long time(long sequence) {
+  long getEventTime(long sequence) {
     return sequence * step;
   }
 
   /** Passes on the labels that are delivered together with the given prediction. */
-  void labelsAt(long now, Consumer<Label> out) {
+  void emitLabels(long now, Consumer<Label> out) {
     for (int c = 0; c < DELAYS.length; c++) {
       long delay = DELAYS[c];
       long delivery = c == 0 ? -EARLY_BY : delay;
@@ -55,8 +58,8 @@ final class Scenario implements Serializable {
     }
   }
 
-  byte expectedLabel(long predictionTime, int window) {
-    int ticket = ticket(predictionTime / step);
+  byte getExpectedLabel(long predictionTime, int window) {
+    int ticket = drawLabelClass(predictionTime / step);
     int c = ticket / PER_CLASS;
     if (c >= DELAYS.length || DELAYS[c] > WINDOWS[window]) {
       return NO_LABEL;
@@ -68,24 +71,24 @@ final class Scenario implements Serializable {
   private void offer(
       long now, long delivery, int first, int count, long delay, byte value, Consumer<Label> out) {
     long sequence = now - delivery / step;
-    int ticket = ticket(sequence);
+    int ticket = drawLabelClass(sequence);
     if (ticket >= first && ticket < first + count) {
-      out.accept(new Label(Events.key(sequence), time(sequence) + delay, value));
+      out.accept(new Label(Events.key(sequence), getEventTime(sequence) + delay, value));
     }
   }
 
-  private int ticket(long sequence) {
+  private int drawLabelClass(long sequence) {
     if (sequence < EARLY_BY / step) {
       return TICKETS - 1; // unlabelled: an early label would precede the start of the stream
     }
     return (int) ((Predictions.hash(sequence ^ 0x5DEECE66D00000L) >>> 1) % TICKETS);
   }
 
-  private static long minutes(long n) {
+  private static long minutesToMillis(long n) {
     return Duration.ofMinutes(n).toMillis();
   }
 
-  private static long days(long n) {
+  private static long daysToMillis(long n) {
     return Duration.ofDays(n).toMillis();
   }
 }

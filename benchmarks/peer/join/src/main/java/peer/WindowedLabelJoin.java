@@ -35,19 +35,19 @@ final class WindowedLabelJoin
   public void processElement1(Prediction prediction, Context context, Collector<Example> out)
       throws Exception {
     byte[] entry = read();
-    if (entry.length > bodyOffset(entry)) {
+    if (entry.length > getBodyOffset(entry)) {
       return; // a redelivered prediction
     }
     byte[] body = prediction.body();
     state.update(ByteBuffer.allocate(entry.length + body.length).put(entry).put(body).array());
-    context.timerService().registerEventTimeTimer(Events.eventTime(body) + Scenario.WINDOWS[0]);
+    context.timerService().registerEventTimeTimer(Events.readEventTime(body) + Scenario.WINDOWS[0]);
   }
 
   @Override
   public void processElement2(Label label, Context context, Collector<Example> out)
       throws Exception {
     byte[] entry = read();
-    for (int at = 1; at < bodyOffset(entry); at += LABEL_BYTES) {
+    for (int at = 1; at < getBodyOffset(entry); at += LABEL_BYTES) {
       if (ByteBuffer.wrap(entry).getLong(at) == label.time()) {
         return; // a redelivered label
       }
@@ -65,10 +65,11 @@ final class WindowedLabelJoin
   public void onTimer(long windowEnd, OnTimerContext context, Collector<Example> out)
       throws Exception {
     byte[] entry = read();
-    byte[] body = Arrays.copyOfRange(entry, bodyOffset(entry), entry.length);
-    long time = Events.eventTime(body);
+    byte[] body = Arrays.copyOfRange(entry, getBodyOffset(entry), entry.length);
+    long time = Events.readEventTime(body);
     int window = Arrays.binarySearch(Scenario.WINDOWS, windowEnd - time);
-    out.collect(new Example(context.getCurrentKey(), window, latestLabel(entry, windowEnd), body));
+    out.collect(
+        new Example(context.getCurrentKey(), window, findLatestLabel(entry, windowEnd), body));
     if (window + 1 < Scenario.WINDOWS.length) {
       context.timerService().registerEventTimeTimer(time + Scenario.WINDOWS[window + 1]);
     } else {
@@ -81,14 +82,14 @@ final class WindowedLabelJoin
     return entry == null ? EMPTY : entry;
   }
 
-  private static int bodyOffset(byte[] entry) {
+  private static int getBodyOffset(byte[] entry) {
     return 1 + entry[0] * LABEL_BYTES;
   }
 
-  private static byte latestLabel(byte[] entry, long windowEnd) {
+  private static byte findLatestLabel(byte[] entry, long windowEnd) {
     byte value = Scenario.NO_LABEL;
     long latest = Long.MIN_VALUE;
-    for (int at = 1; at < bodyOffset(entry); at += LABEL_BYTES) {
+    for (int at = 1; at < getBodyOffset(entry); at += LABEL_BYTES) {
       long time = ByteBuffer.wrap(entry).getLong(at);
       if (time <= windowEnd && time > latest) {
         latest = time;

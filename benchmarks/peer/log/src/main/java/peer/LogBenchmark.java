@@ -119,7 +119,7 @@ public final class LogBenchmark {
       }
       byte[] value = Predictions.record(i, intended / 1_000_000);
       if (generateOnly) {
-        latencyMicros[index] = value.length > 0 ? microsSince(intended) : 0;
+        latencyMicros[index] = value.length > 0 ? getMicrosSince(intended) : 0;
         continue;
       }
       // A 16-byte slice of the request id spreads records evenly without storing the id twice.
@@ -128,7 +128,7 @@ public final class LogBenchmark {
           new ProducerRecord<>(topic, key, value),
           (metadata, error) -> {
             if (error == null) {
-              latencyMicros[index] = microsSince(intended);
+              latencyMicros[index] = getMicrosSince(intended);
             } else {
               errors.incrementAndGet();
             }
@@ -179,12 +179,12 @@ public final class LogBenchmark {
         sorted[n - 1] / 1e3,
         late,
         errors.get(),
-        brokerCpu.perRecord(n),
-        producerCpu.perRecord(n),
+        brokerCpu.formatPerRecord(n),
+        producerCpu.formatPerRecord(n),
         Files.readString(Path.of("/proc/loadavg")).split(" ")[0]);
   }
 
-  private static int microsSince(long nanos) {
+  private static int getMicrosSince(long nanos) {
     return (int) ((System.nanoTime() - nanos) / 1000);
   }
 

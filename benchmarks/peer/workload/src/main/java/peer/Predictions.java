@@ -17,8 +17,10 @@ public final class Predictions {
   private static final int MERCHANTS = 12_000_000;
   private static final double HOT_MERCHANT_SHARE = 0.15;
   private static final byte[][][] CATEGORIES = {
-    vocabulary(60, 2), vocabulary(40, 3), vocabulary(300, 4), vocabulary(6, 8),
-    vocabulary(8, 9), vocabulary(5, 9), vocabulary(200, 9), vocabulary(4000, 10)
+    createVocabulary(60, 2), createVocabulary(40, 3), createVocabulary(300, 4),
+        createVocabulary(6, 8),
+    createVocabulary(8, 9), createVocabulary(5, 9), createVocabulary(200, 9),
+        createVocabulary(4000, 10)
   };
 
   private Predictions() {}
@@ -33,7 +35,7 @@ public final class Predictions {
     SplittableRandom random = new SplittableRandom(hash(~sequence));
     ByteBuffer out = ByteBuffer.allocate(272);
     out.put(requestId(sequence).toString().getBytes(StandardCharsets.US_ASCII));
-    out.putLong(random.nextDouble() < HOT_MERCHANT_SHARE ? 0 : 1 + zipf(random, MERCHANTS - 1));
+    out.putLong(random.nextDouble() < HOT_MERCHANT_SHARE ? 0 : 1 + drawZipf(random, MERCHANTS - 1));
     out.putLong(eventTime);
     out.putInt((int) (sequence / 1_000_000));
     out.putFloat(random.nextFloat() * random.nextFloat());
@@ -51,7 +53,7 @@ public final class Predictions {
       out.putFloat(random.nextFloat());
     }
     for (byte[][] words : CATEGORIES) {
-      byte[] word = words[zipf(random, words.length)];
+      byte[] word = words[drawZipf(random, words.length)];
       out.put((byte) word.length).put(word);
     }
     return Arrays.copyOf(out.array(), out.position());
@@ -66,11 +68,11 @@ public final class Predictions {
   }
 
   /** A rank in [0, n), from the continuous approximation of Zipf with exponent 1. */
-  private static int zipf(SplittableRandom random, int n) {
+  private static int drawZipf(SplittableRandom random, int n) {
     return Math.min(n, (int) Math.exp(random.nextDouble() * Math.log(n + 1))) - 1;
   }
 
-  private static byte[][] vocabulary(int size, int meanLength) {
+  private static byte[][] createVocabulary(int size, int meanLength) {
     SplittableRandom random = new SplittableRandom(size);
     byte[][] words = new byte[size][];
     for (int i = 0; i < size; i++) {

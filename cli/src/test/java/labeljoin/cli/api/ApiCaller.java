@@ -28,7 +28,7 @@ import labeljoin.cli.cluster.ClusterDirectory;
 import labeljoin.cli.cluster.LocalCluster;
 
 /**
- * Calls a cluster as the contract tells a caller to: on any scorer, and again after a 503.
+ * Calls a cluster as docs/api.md tells a caller to: on any scorer, and again after a 503.
  * Thread-safe.
  */
 public final class ApiCaller {

@@ -23,7 +23,7 @@ import labeljoin.cli.TestCluster;
 import org.junit.jupiter.api.Test;
 
 /**
- * Valid requests at the limits of the contract, through scoring, the join and training on three
+ * Valid requests at the limits of the API, through scoring, the join and training on three
  * processes with 512 MiB of heap each. Closing a cluster fails the test if a node has stopped.
  */
 class ExtremeValuesTest {

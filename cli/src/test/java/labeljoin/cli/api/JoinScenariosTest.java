@@ -80,7 +80,7 @@ class JoinScenariosTest {
     for (String id : List.of("day-59", "minute-1", "twin-fraud", "twin-legit")) {
       api.score(id, start, FEATURES);
     }
-    api.sendLabels("chargeback", List.of(createLabel("day-59", afterDays(59), "fraud", 0)));
+    api.sendLabels("chargeback", List.of(createLabel("day-59", getTimeAfterDays(59), "fraud", 0)));
     api.sendLabels(
         "customer",
         List.of(
@@ -95,7 +95,8 @@ class JoinScenariosTest {
       List<Map<String, Object>> labels = new ArrayList<>();
       for (int offset = -1; offset <= 1; offset++) {
         api.score(batching + offset, start, FEATURES);
-        labels.add(createLabel(batching + offset, afterDays(1).plusMillis(offset), "fraud", 0));
+        labels.add(
+            createLabel(batching + offset, getTimeAfterDays(1).plusMillis(offset), "fraud", 0));
       }
       switch (batching) {
         case "single" ->
@@ -104,7 +105,13 @@ class JoinScenariosTest {
         default ->
             api.post(
                 "/v1/labels",
-                Map.of("source", "issuer", "labels", labels, "watermark", afterDays(2).toString()));
+                Map.of(
+                    "source",
+                    "issuer",
+                    "labels",
+                    labels,
+                    "watermark",
+                    getTimeAfterDays(2).toString()));
       }
     }
   }
@@ -118,14 +125,15 @@ class JoinScenariosTest {
                 () -> api.score(id, start, FEATURES),
                 () ->
                     api.sendLabels(
-                        "chargeback", List.of(createLabel(id, afterDays(5), "fraud", 0))),
+                        "chargeback", List.of(createLabel(id, getTimeAfterDays(5), "fraud", 0))),
                 () ->
                     api.sendLabels(
-                        "chargeback", List.of(createLabel(id, afterDays(40), "fraud", 1))),
+                        "chargeback", List.of(createLabel(id, getTimeAfterDays(40), "fraud", 1))),
                 () ->
                     api.sendLabels(
                         "chargeback",
-                        List.of(createLabel(id, afterDays(40).plusMillis(500), "legit", 1)))));
+                        List.of(
+                            createLabel(id, getTimeAfterDays(40).plusMillis(500), "legit", 1)))));
     for (int code = ordering; !steps.isEmpty(); code /= steps.size() + 1) {
       Runnable step = steps.remove(code % steps.size());
       step.run();
@@ -243,7 +251,7 @@ class JoinScenariosTest {
     List<Map<String, Object>> file = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       api.score("file-" + index, start, FEATURES);
-      file.add(createLabel("file-" + index, afterDays(2), "fraud", 0));
+      file.add(createLabel("file-" + index, getTimeAfterDays(2), "fraud", 0));
     }
     api.sendLabels("issuer", file.subList(2, 40));
     api.flush();
@@ -292,7 +300,7 @@ class JoinScenariosTest {
             "request_id",
             "retried",
             "event_time",
-            afterDays(1).toString(),
+            getTimeAfterDays(1).toString(),
             "merchant_id",
             "m",
             "attempt",
@@ -305,7 +313,7 @@ class JoinScenariosTest {
     assertThat(history.get("examples").findValuesAsText("amount")).hasSize(5).containsOnly("7.0");
     assertThat(history.get("examples").findValuesAsText("event_time"))
         .containsOnly(start.toString());
-    api.score("retried", afterDays(1).plusMillis(1), FEATURES);
+    api.score("retried", getTimeAfterDays(1).plusMillis(1), FEATURES);
     api.flush();
     assertThat(api.get("/v1/predictions/retried").get("examples")).hasSize(10);
   }
@@ -346,7 +354,7 @@ class JoinScenariosTest {
     cluster.get().startAll();
   }
 
-  private Instant afterDays(int dayCount) {
+  private Instant getTimeAfterDays(int dayCount) {
     return start.plus(Duration.ofDays(dayCount));
   }
 

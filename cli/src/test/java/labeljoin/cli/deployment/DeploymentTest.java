@@ -349,7 +349,7 @@ class DeploymentTest {
         modes.put(path, Files.getPosixFilePermissions(path));
       }
       return true;
-    } catch (IOException | UncheckedIOException vanished) {
+    } catch (IOException | UncheckedIOException deleted) {
       return false;
     }
   }

@@ -6,7 +6,10 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.storage.Archive;
 
-/** Chooses the frontiers of each cut (API rule 8). An instance lives for one term, on its loop. */
+/**
+ * Chooses the frontiers of each cut (rule 8 of docs/semantics.md). An instance lives for one term,
+ * on its loop.
+ */
 public interface FrontierPlanner {
   /** The frontiers of a cut and their completeness, by window index, as in {@link CutSummary}. */
   record Plan(long[] frontiers, double[] completeness) {}

@@ -180,7 +180,7 @@ public final class Election {
         || (silenceMillis >= TAKEOVER_MILLIS && supporterCount > (peerIds.size() + 1) / 2);
   }
 
-  private void runCampaign(BooleanSupplier stillJustified) {
+  private void runCampaign(BooleanSupplier isStillNeeded) {
     if (campaigning) {
       return;
     }
@@ -197,7 +197,7 @@ public final class Election {
             // Another coordinator was elected; it gets the full time to answer a ping.
             noteOtherHolder(stored.epoch());
             campaigning = false;
-          } else if (stillJustified.getAsBoolean()) {
+          } else if (isStillNeeded.getAsBoolean()) {
             claimEpoch(stored, entry == null ? MetadataStore.ABSENT_VERSION : entry.version());
           } else {
             campaigning = false;

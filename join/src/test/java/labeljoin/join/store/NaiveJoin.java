@@ -25,9 +25,9 @@ import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 
 /**
- * The contract's rules, computed the slow way: after every cut it recomputes every example from all
- * the events. It shares no logic with the store. Results are strings, so that they compare by
- * value.
+ * The rules of docs/semantics.md, computed the slow way: after every cut it recomputes every
+ * example from all the events. It shares no logic with the store. Results are strings, so that they
+ * compare by value.
  */
 final class NaiveJoin {
   private record Logged(long cut, long eventTime, int attempt, byte[] bytes) {}

@@ -113,7 +113,7 @@ final class VersionPublisher {
     if (publication != null
         && !publication.committing
         && !isThrottled()
-        && findStagingObstacle(publication) == null) {
+        && findStagingWaitReason(publication) == null) {
       publication.committing = true;
       commit(publication, ModelSchedule.LEAD_MILLIS);
     }
@@ -125,7 +125,7 @@ final class VersionPublisher {
             || pending.committing
             || getMonotonicMillis() - pending.startMillis < SLOW_STAGING_MILLIS
         ? null
-        : findStagingObstacle(pending);
+        : findStagingWaitReason(pending);
   }
 
   private void validate(Candidate candidate) {
@@ -151,7 +151,7 @@ final class VersionPublisher {
                 + ledger.getScheduleLength() / UNTHROTTLED_VERSION_COUNT;
   }
 
-  private @Nullable String findStagingObstacle(Publication publication) {
+  private @Nullable String findStagingWaitReason(Publication publication) {
     ReplicaGroups groups = term.get(Sections.REPLICA_GROUPS);
     Set<String> upNodeIds =
         Objects.requireNonNull(term.get(Sections.MEMBERSHIP)).members().stream()

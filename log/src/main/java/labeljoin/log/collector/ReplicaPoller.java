@@ -144,17 +144,19 @@ public final class ReplicaPoller {
       if (!result.isDone()
           && (pendingCount == 0
               || (graceEnded
-                  && (isHopeless() || isSufficient.test(new Replies(scorers, replies)))))) {
+                  && (areOnlyDownNodesPending()
+                      || isSufficient.test(new Replies(scorers, replies)))))) {
         finish();
       }
     }
 
     /** Returns whether only nodes that are down, and did not answer their last poll, are left. */
-    private boolean isHopeless() {
-      return pendingUpCount == 0 && scorers.keySet().stream().noneMatch(this::answeredEarlierPoll);
+    private boolean areOnlyDownNodesPending() {
+      return pendingUpCount == 0
+          && scorers.keySet().stream().noneMatch(this::hasAnsweredEarlierPoll);
     }
 
-    private boolean answeredEarlierPoll(String nodeId) {
+    private boolean hasAnsweredEarlierPoll(String nodeId) {
       Outcome outcome = outcomes.get(nodeId);
       return outcome != null && outcome.pollNumber() < number && outcome.reply() != null;
     }

@@ -40,7 +40,7 @@ final class Batch {
     return batch;
   }
 
-  boolean hasRoomFor(byte[] entries, int chunkBytes) {
+  boolean hasCapacityFor(byte[] entries, int chunkBytes) {
     return !split && byteCount + entries.length <= chunkBytes;
   }
 

@@ -52,7 +52,7 @@ final class BatchQueue {
         batches.add(batch);
       } else {
         batch = batches.peekLast();
-        if (batch == null || !batch.hasRoomFor(entries, chunkBytes)) {
+        if (batch == null || !batch.hasCapacityFor(entries, chunkBytes)) {
           batch = new Batch(clock.getMonotonicMillis());
           batches.add(batch);
         }

@@ -132,12 +132,13 @@ final class GatedQuorumPeer extends QuorumPeer {
       }
       for (Vote vote; (vote = election.lookForLeader()) != null; ) {
         setCurrentVote(vote);
-        String objection = gate.findObjection(coordinators.get((int) vote.getId() - 1).id());
-        if (objection == null) {
+        String refusalReason =
+            gate.findRefusalReason(coordinators.get((int) vote.getId() - 1).id());
+        if (refusalReason == null) {
           return vote;
         }
         setPeerState(ServerState.LOOKING);
-        listener.onWaiting(objection);
+        listener.onWaiting(refusalReason);
         Thread.sleep(REFUSAL_DELAY_MILLIS);
       }
       return null;

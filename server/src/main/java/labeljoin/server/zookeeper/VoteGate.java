@@ -76,7 +76,7 @@ final class VoteGate {
   }
 
   /** Returns why this server must not accept {@code leaderId} as leader, or null if it may. */
-  @Nullable String findObjection(String leaderId) throws InterruptedException {
+  @Nullable String findRefusalReason(String leaderId) throws InterruptedException {
     ServerStatus leader = callNodes(List.of(leaderId), STATUS).get(leaderId);
     if (leader != null && leader.serving()) {
       return null;

@@ -84,7 +84,6 @@ class ZooKeeperServiceTest {
         .hasEntrySatisfying("a", entry -> assertThat(entry.version()).isOne());
   }
 
-  /** Scenario 26. */
   @Test
   void formsNoQuorumFromAnOlderDiskAndAStaleServer() throws Exception {
     ensemble.stopServers(2, 1);

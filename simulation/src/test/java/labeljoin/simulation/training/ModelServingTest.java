@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ModelServingTest {
   private static final long TIMEOUT_MILLIS = TrainingFixture.TIMEOUT_MILLIS;
 
-  /** Scenarios 15 and 18. */
   @Test
   void everyRecordScoresTheSameAgainAfterTheModelAndTheMerchantTablesChanged() {
     TrainingFixture fixture = new TrainingFixture(1, 3);

@@ -82,7 +82,6 @@ class TrainingTest {
     assertThatThrownBy(() -> fixture.assertExactCounts(newest)).isInstanceOf(AssertionError.class);
   }
 
-  /** Scenario 20. */
   @Test
   void publishesOnlyAfterAnExampleOrAFrontierChangesAndCountsTheCurrentLabel() {
     TrainingFixture fixture = new TrainingFixture(4, 3);

@@ -117,12 +117,12 @@ public final class RunSet<R extends Run> {
     return expireRuns(threshold, run -> true);
   }
 
-  /** Like {@link #expireRuns(long)}; a run is dropped if and only if {@code consent} accepts it. */
-  public long expireRuns(long threshold, Predicate<R> consent) {
+  /** Like {@link #expireRuns(long)}; a run is dropped if and only if {@code canDrop} accepts it. */
+  public long expireRuns(long threshold, Predicate<R> canDrop) {
     long droppedHorizon = Long.MIN_VALUE;
     for (int index = runs.size() - 1; index >= 0; index--) {
       R run = runs.get(index);
-      if (run.getHeader().horizon() < threshold && !isMerging(run) && consent.test(run)) {
+      if (run.getHeader().horizon() < threshold && !isMerging(run) && canDrop.test(run)) {
         droppedHorizon = Math.max(droppedHorizon, run.getHeader().horizon());
         removeRun(run);
       }
