@@ -60,6 +60,7 @@ public final class ClusterCommand {
                 + directory
                 + " was created with; omit --config, or use a new --data-dir");
       }
+      cluster.refreshCommands();
       if (nodeCount != null && nodeCount > cluster.getNodes().size()) {
         cluster.grow(nodeCount);
       }

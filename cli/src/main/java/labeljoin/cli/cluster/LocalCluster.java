@@ -6,15 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +28,7 @@ import labeljoin.server.identity.NodeIdentity;
  * processes outlive this object.
  *
  * <pre>
- * cluster.json   data/NODE/   logs/NODE.log   and the files of {@link ClusterDirectory}
+ * cluster.json   java.options   data/NODE/   logs/NODE.log   and the files of {@link ClusterDirectory}
  * </pre>
  */
 public final class LocalCluster {
@@ -40,7 +37,6 @@ public final class LocalCluster {
   private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration STOP_GRACE = Duration.ofSeconds(3);
   private static final long POLL_MILLIS = 50;
-  private static final String NODE_PROPERTY = "-Dlabeljoin.node=";
 
   /**
    * How to create a cluster.
@@ -59,8 +55,15 @@ public final class LocalCluster {
   private final ClusterDirectory directory;
   private final Map<String, LocalNode> nodes = new LinkedHashMap<>();
 
+  /** The user's JVM options for every node. */
+  private List<String> javaOptions;
+
   private LocalCluster(Path path) throws IOException {
     directory = new ClusterDirectory(path.toRealPath());
+    javaOptions =
+        Files.exists(getOptionsFile())
+            ? Files.readAllLines(getOptionsFile())
+            : readEnvironmentOptions();
     if (Files.exists(getDescriptionFile())) {
       JsonFiles.read(getDescriptionFile(), Description.class)
           .nodes()
@@ -82,7 +85,7 @@ public final class LocalCluster {
       // A description names absolute paths, so a directory that was moved or copied needs new ones.
       LocalNode node = cluster.nodes.get(identity.self().id());
       if (node == null || !Path.of(node.dataDir()).startsWith(cluster.directory.path())) {
-        cluster.describe(identity.self(), identities.size(), identity.usesTls(), List.of());
+        cluster.describe(identity.self(), identities.size(), identity.usesTls());
       }
     }
     return cluster;
@@ -101,8 +104,9 @@ public final class LocalCluster {
     Ports.checkFree(specs);
     new ClusterDirectory(path).create(settings.configYaml, specs, settings.useTls);
     LocalCluster cluster = new LocalCluster(path);
-    specs.forEach(
-        spec -> cluster.describe(spec, specs.size(), settings.useTls, settings.javaOptions));
+    cluster.setJavaOptions(
+        Stream.concat(readEnvironmentOptions().stream(), settings.javaOptions.stream()).toList());
+    specs.forEach(spec -> cluster.describe(spec, specs.size(), settings.useTls));
     try {
       cluster.startAll();
     } catch (IOException | RuntimeException e) {
@@ -138,7 +142,20 @@ public final class LocalCluster {
             .toList();
     Ports.checkFree(added);
     directory.addNodes(added);
-    added.forEach(spec -> describe(spec, nodeCount, first.usesTls(), List.of()));
+    added.forEach(spec -> describe(spec, nodeCount, first.usesTls()));
+  }
+
+  /**
+   * Builds each node's command again, so that its next start uses this installation. Options in
+   * {@code LABELJOIN_JAVA_OPTIONS} replace the stored ones.
+   */
+  public synchronized void refreshCommands() throws IOException {
+    if (!readEnvironmentOptions().isEmpty()) {
+      setJavaOptions(readEnvironmentOptions());
+    }
+    List<NodeIdentity> identities = directory.readIdentities();
+    identities.forEach(
+        identity -> describe(identity.self(), identities.size(), identity.usesTls()));
   }
 
   public ClusterDirectory getDirectory() {
@@ -240,7 +257,7 @@ public final class LocalCluster {
 
   /** Sends SIGKILL, and waits until the process has gone. */
   public void kill(String nodeId) throws InterruptedException {
-    terminate(findProcess(nodeId).stream().toList(), Duration.ZERO);
+    NodeProcesses.terminate(findProcess(nodeId).stream().toList(), Duration.ZERO);
   }
 
   /**
@@ -248,20 +265,18 @@ public final class LocalCluster {
    * gone.
    */
   public void stop(String nodeId) throws InterruptedException {
-    terminate(findProcess(nodeId).stream().toList(), STOP_GRACE);
+    NodeProcesses.terminate(findProcess(nodeId).stream().toList(), STOP_GRACE);
   }
 
   public void stop() throws InterruptedException {
-    terminate(findProcesses().values(), STOP_GRACE);
+    NodeProcesses.terminate(findProcesses().values(), STOP_GRACE);
   }
 
   /** Sends SIGSTOP or SIGCONT. */
   public void setPaused(String nodeId, boolean paused) throws IOException, InterruptedException {
     Optional<ProcessHandle> process = findProcess(nodeId);
     if (process.isPresent()) {
-      new ProcessBuilder("sh", "-c", "kill " + (paused ? "-STOP " : "-CONT ") + process.get().pid())
-          .start()
-          .waitFor();
+      NodeProcesses.setPaused(process.get(), paused);
     }
   }
 
@@ -280,14 +295,13 @@ public final class LocalCluster {
     }
   }
 
-  private synchronized void describe(
-      NodeSpec spec, int nodeCount, boolean useTls, List<String> javaOptions) {
+  private synchronized void describe(NodeSpec spec, int nodeCount, boolean useTls) {
     Path dataDirectory = directory.path().resolve("data").resolve(spec.id());
     Path identityDirectory = directory.getIdentityDirectory(spec.id()).path();
     List<String> command =
         new ArrayList<>(
             NodeCommandLine.create(spec, nodeCount, identityDirectory, dataDirectory, javaOptions));
-    command.add(1, NODE_PROPERTY + identityDirectory);
+    command.add(1, NodeProcesses.createMarker(identityDirectory));
     nodes.put(
         spec.id(),
         new LocalNode(
@@ -319,6 +333,22 @@ public final class LocalCluster {
     JsonFiles.write(getDescriptionFile(), new Description(1, getNodes()));
   }
 
+  private static List<String> readEnvironmentOptions() {
+    return Pattern.compile("\\s+")
+        .splitAsStream(System.getenv().getOrDefault("LABELJOIN_JAVA_OPTIONS", ""))
+        .filter(option -> !option.isEmpty())
+        .toList();
+  }
+
+  private void setJavaOptions(List<String> options) throws IOException {
+    Files.write(getOptionsFile(), options);
+    javaOptions = options;
+  }
+
+  private Path getOptionsFile() {
+    return directory.path().resolve("java.options");
+  }
+
   private Path getDescriptionFile() {
     return directory.path().resolve("cluster.json");
   }
@@ -335,43 +365,7 @@ public final class LocalCluster {
     return process.pid();
   }
 
-  /** The JDK shows only the first 4 KiB of a process's command, so a marker leads the arguments. */
   private Map<String, ProcessHandle> findProcesses() {
-    Pattern marker =
-        Pattern.compile(
-            Pattern.quote("java " + NODE_PROPERTY + directory.getIdentitiesPath() + "/")
-                + "(\\S+)");
-    Map<String, ProcessHandle> processes = new HashMap<>();
-    ProcessHandle.allProcesses()
-        .forEach(
-            process -> {
-              Matcher matcher = marker.matcher(process.info().commandLine().orElse(""));
-              if (matcher.find() && process.info().command().orElse("").endsWith("java")) {
-                processes.put(matcher.group(1), process);
-              }
-            });
-    return processes;
-  }
-
-  private static void terminate(Collection<ProcessHandle> processes, Duration grace)
-      throws InterruptedException {
-    Instant deadline = Instant.now().plus(grace);
-    processes.forEach(grace.isZero() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
-    while (processes.stream().anyMatch(LocalCluster::hasThreads)) {
-      if (Instant.now().isAfter(deadline)) {
-        processes.forEach(ProcessHandle::destroyForcibly);
-      }
-      Thread.sleep(POLL_MILLIS / 5);
-    }
-  }
-
-  /**
-   * A process that has exited stays alive as a zombie until its parent, which may be another
-   * program, reaps it.
-   */
-  private static boolean hasThreads(ProcessHandle process) {
-    String[] threads = Path.of("/proc", Long.toString(process.pid()), "task").toFile().list();
-    return process.isAlive()
-        && (threads == null || threads.length > 1 || process.info().command().isPresent());
+    return NodeProcesses.find(directory.getIdentitiesPath());
   }
 }

@@ -40,11 +40,6 @@ final class NodeCommandLine {
                 .toAbsolutePath()
                 .normalize());
     command.addAll(createSizeOptions(node, nodeCount));
-    String userOptions = System.getenv().getOrDefault("LABELJOIN_JAVA_OPTIONS", "");
-    Pattern.compile("\\s+")
-        .splitAsStream(userOptions)
-        .filter(option -> !option.isEmpty())
-        .forEach(command::add);
     command.addAll(javaOptions);
     command.addAll(
         List.of(

@@ -61,7 +61,12 @@ class ClusterCommandTest {
             nodes.get(1).command());
     new ApiCaller(List.of(nodes.get(1).httpUrl()), cluster.getDirectory(), "").get("/readyz");
     cluster.kill("n3");
+    Path description = root.resolve(DATA_DIRECTORY).resolve("cluster.json");
+    Files.writeString(
+        description,
+        Files.readString(description).replace("node.options", "removed-installation/node.options"));
     startCluster().assertSuccess();
+    assertThat(openCluster().getNode("n3").command()).isEqualTo(nodes.get(2).command());
     assertThat(openCluster().getNodes())
         .extracting(LocalNode::pid)
         .startsWith(nodes.get(0).pid(), restarted.pid())
