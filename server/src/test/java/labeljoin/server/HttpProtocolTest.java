@@ -87,6 +87,41 @@ class HttpProtocolTest {
   }
 
   @Test
+  void checksAHeadThatDiffersFromTheConnectionsLastOne() throws IOException {
+    String request = RawConnection.formatScore("a");
+    try (RawConnection connection = new RawConnection(scorer)) {
+      for (String id : List.of("a", "b".repeat(128), "c")) {
+        assertThat(
+                connection
+                    .write(RawConnection.formatScore(id))
+                    .readResponse()
+                    .getJson()
+                    .get("request_id")
+                    .asText())
+            .isEqualTo(id);
+      }
+      connection
+          .write(request.replace("\r\n\r\n", "\r\nOrigin: http://other.example\r\n\r\n"))
+          .readResponse()
+          .assertError(403, "Origin");
+      connection
+          .write(request.replace("/v1/score", "/v1/scorf"))
+          .readResponse()
+          .assertError(404, "/v1/scorf");
+      for (int split = 1; split < request.length(); split++) {
+        connection.write(request + request.substring(0, split));
+        assertThat(connection.readResponse().status()).isEqualTo(200);
+        assertThat(connection.write(request.substring(split)).readResponse().status())
+            .isEqualTo(200);
+      }
+      connection
+          .write(request.replaceFirst("(?i)(content-length: )", "$1+"))
+          .readResponse()
+          .assertError(400, "HTTP");
+    }
+  }
+
+  @Test
   void readsAChunkedBodyAfterContinue() throws IOException {
     String body = FakeScorer.createBody("a", Instant.now().toString(), "");
     try (RawConnection connection = new RawConnection(scorer)) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,6 +80,31 @@ class JsonFuzzTest {
         {"request_id":"é1","event_time":"2024-02-29T23:59:59.9999+01:30","merchant_id":"m","attempt":214748364,\
         "features":{"amount":3.4028234e38,"ratio":-4.9e-324,"count":922337203685477580,"online":true,"country":"a\\nb"}}""";
     checkBodies(body, this::checkScoreRequest);
+  }
+
+  /** This body takes the parser's fast path. */
+  @Test
+  void readsAPlainScoreRequest() {
+    String body =
+        """
+        {"request_id": "a1","event_time":"2024-02-29T23:59:59.999Z","merchant_id":"m","attempt":214748364,\
+        "features":{"amount":-120.25,"ratio":0.12345678901234,"count":-92233720368547758,"online":false,"country":"ab"}}""";
+    checkBodies(body, this::checkScoreRequest);
+  }
+
+  @Test
+  void roundsShortDecimalsOnce() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < INPUT_COUNT; index++) {
+      // Decimals near the midpoint of two float32s are those that a double could round wrongly.
+      float value = (float) Math.pow(10, random.nextDouble(-3, 12));
+      BigDecimal midpoint = new BigDecimal(value + (double) Math.ulp(value) / 2);
+      String number = midpoint.round(new MathContext(random.nextInt(6, 18))).toPlainString();
+      String body =
+          FakeScorer.createBody(
+              "a", "2024-01-01T00:00:00Z", "\"amount\":" + number + ",\"ratio\":-" + number);
+      checkScoreRequest(body.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   @Test

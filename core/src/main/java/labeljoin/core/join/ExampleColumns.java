@@ -69,14 +69,17 @@ public final class ExampleColumns {
 
     /** Returns the size of each column's values, or 0 for strings. */
     int[] getWidths() {
-      return IntStream.concat(
-              Arrays.stream(Field.values()).mapToInt(field -> field.width),
-              IntStream.concat(
-                  IntStream.range(0, getDerivedCount()).map(_ -> Float.BYTES),
-                  featureTypes.stream()
-                      .limit(getFeatureCount())
-                      .mapToInt(FeatureType::getValueBytes)))
-          .toArray();
+      int[] widths = new int[FIELD_COUNT + getDerivedCount() + getFeatureCount()];
+      int index = 0;
+      for (Field field : Field.values()) {
+        widths[index++] = field.width;
+      }
+      Arrays.fill(widths, index, index + getDerivedCount(), Float.BYTES);
+      index += getDerivedCount();
+      for (int feature = 0; feature < getFeatureCount(); feature++) {
+        widths[index++] = featureTypes.get(feature).getValueBytes();
+      }
+      return widths;
     }
   }
 

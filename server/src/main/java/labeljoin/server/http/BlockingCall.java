@@ -66,8 +66,7 @@ final class BlockingCall {
     try {
       ChannelFuture written =
           channel.writeAndFlush(
-              Unpooled.wrappedBuffer(
-                  ReplyEncoder.encodeHead(exchange, 200, reply.contentType(), headers)));
+              ReplyEncoder.encodeHead(exchange, 200, reply.contentType(), headers));
       if (exchange.headOnly) {
         return;
       }

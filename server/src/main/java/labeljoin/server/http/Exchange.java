@@ -32,6 +32,13 @@ final class Exchange {
     keepAlive = request != null && HttpUtil.isKeepAlive(request);
   }
 
+  /** Returns an exchange of HTTP/1.1 that keeps its connection. */
+  static Exchange createPersistent(Router.Decision decision) {
+    Exchange exchange = new Exchange(null, decision);
+    exchange.keepAlive = true;
+    return exchange;
+  }
+
   /** Returns whether a route's handler serves it, with the connection to itself. */
   boolean isExclusive() {
     return decision instanceof Router.Accepted accepted && accepted.route().handler() != null;

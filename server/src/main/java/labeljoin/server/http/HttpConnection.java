@@ -1,5 +1,6 @@
 package labeljoin.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import labeljoin.core.format.ByteWriter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +65,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.limits = limits;
     this.workers = workers;
     this.scoreHandler = scoreHandler;
-    reader = new RequestReader(router, limits, this::addRequest);
+    reader = new RequestReader(router, limits, this);
   }
 
   RequestReader getReader() {
@@ -123,9 +125,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  private void addRequest(Exchange exchange) {
+  void addRequest(Exchange exchange) {
     waiting.add(exchange);
     startRequests();
+  }
+
+  /** Adds a score whose small body is the next {@code length} bytes of {@code input}. */
+  void addScore(Router.Accepted decision, ByteBuf input, int length) {
+    Exchange exchange = Exchange.createPersistent(decision);
+    if (waiting.isEmpty() && canStart(exchange)) {
+      started.add(exchange);
+      exchange.reply = Objects.requireNonNull(scoreHandler).submit(this, exchange, input, length);
+      return;
+    }
+    exchange.body = new ByteWriter(length);
+    exchange.body.reserve(length);
+    input.readBytes(exchange.body.getArray(), 0, length);
+    addRequest(exchange);
   }
 
   /** Sets the reply of a started exchange, and writes the replies that are now in order. */
@@ -138,10 +154,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean written = false;
     do {
       startRequests();
-      while (!started.isEmpty() && started.element().reply != null) {
-        writeReply(started.remove());
-        written = true;
-      }
+      written |= writeReplies();
     } while (canStartRequest());
     boolean idle = started.isEmpty() && waiting.isEmpty();
     if (idle && reader.takeContinueExpected()) {
@@ -150,10 +163,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (idle && inputClosed) {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else if (written && idle) {
-      channel.flush();
+
     } else if (written && !flushScheduled) {
-      // The current task may complete more replies of this pipeline; they share one system call.
+      // The current task may complete more replies. Those of this pipeline share one system call,
+      // and consecutive calls for many connections find the kernel's code in the caches.
       flushScheduled = true;
       channel.eventLoop().execute(flushTask);
     }
@@ -169,10 +182,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canStartRequest() {
-    return !waiting.isEmpty()
-        && !exclusiveCallRunning
+    return !waiting.isEmpty() && canStart(waiting.element());
+  }
+
+  private boolean canStart(Exchange exchange) {
+    return !exclusiveCallRunning
         && channel.isWritable()
-        && started.size() < (waiting.element().isExclusive() ? 1 : MAX_PIPELINE_DEPTH);
+        && started.size() < (exchange.isExclusive() ? 1 : MAX_PIPELINE_DEPTH);
   }
 
   private void startRequests() {
@@ -212,11 +228,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     advance();
   }
 
-  private void writeReply(Exchange exchange) {
-    channel.write(
-        ReplyEncoder.encodeComplete(
-            channel.alloc(), exchange, Objects.requireNonNull(exchange.reply)));
-    finishReply(exchange);
+  /** Writes the replies that are in order, in few buffers, and returns whether there were any. */
+  private boolean writeReplies() {
+    boolean written = false;
+    while (hasReply()) {
+      ByteBuf output = channel.alloc().ioBuffer();
+      Exchange exchange;
+      do {
+        exchange = started.remove();
+        output =
+            ReplyEncoder.appendComplete(output, exchange, Objects.requireNonNull(exchange.reply));
+      } while (exchange.keepAlive
+          && output.readableBytes() < ReplyEncoder.MAX_COPIED_BYTES
+          && hasReply());
+      channel.write(output);
+      finishReply(exchange);
+      written = true;
+    }
+    return written;
+  }
+
+  private boolean hasReply() {
+    return !started.isEmpty() && started.element().reply != null;
   }
 
   private void finishReply(Exchange exchange) {

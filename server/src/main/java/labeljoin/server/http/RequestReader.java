@@ -10,7 +10,6 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
-import java.util.function.Consumer;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
@@ -24,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class RequestReader extends HttpRequestDecoder {
   private final Router router;
   private final HttpLimits limits;
-  private final Consumer<Exchange> onRequest;
+  private final HttpConnection connection;
+  private @Nullable KnownHead knownHead;
 
   private @Nullable Exchange current;
   private boolean insideRequest;
   private long requestStartNanos;
   private boolean discarding;
 
-  RequestReader(Router router, HttpLimits limits, Consumer<Exchange> onRequest) {
+  RequestReader(Router router, HttpLimits limits, HttpConnection connection) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(8192)
@@ -39,7 +39,7 @@ final class RequestReader extends HttpRequestDecoder {
             .setMaxChunkSize(64 << 10));
     this.router = router;
     this.limits = limits;
-    this.onRequest = onRequest;
+    this.connection = connection;
   }
 
   /** Consumes the decoded parts itself, so no message reaches the next handler. */
@@ -50,7 +50,12 @@ final class RequestReader extends HttpRequestDecoder {
       input.skipBytes(input.readableBytes());
       return;
     }
-    if (!insideRequest) {
+    boolean startsRequest = !insideRequest;
+    int start = input.readerIndex();
+    if (startsRequest && knownHead != null && readKnownScores(knownHead, input)) {
+      return;
+    }
+    if (startsRequest) {
       insideRequest = true;
       requestStartNanos = System.nanoTime();
     }
@@ -59,6 +64,9 @@ final class RequestReader extends HttpRequestDecoder {
       Object part = parts.get(index);
       if (part instanceof HttpRequest head && !discarding) {
         readHead(head);
+        if (startsRequest) {
+          rememberHead(head, input, start);
+        }
       }
       if (part instanceof HttpContent content) {
         readContent(content);
@@ -80,6 +88,30 @@ final class RequestReader extends HttpRequestDecoder {
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
     context.fireChannelReadComplete();
+  }
+
+  /** Reads the whole requests at the start of {@code input} that have {@code head}, if any. */
+  private boolean readKnownScores(KnownHead head, ByteBuf input) {
+    int start = input.readerIndex();
+    for (int length; !discarding && (length = head.readHead(input)) != KnownHead.NO_MATCH; ) {
+      connection.addScore(head.decision, input, length);
+    }
+    return input.readerIndex() > start;
+  }
+
+  /** Netty's decoder has consumed exactly {@code head}, from {@code start}, if a body follows. */
+  private void rememberHead(HttpRequest head, ByteBuf input, int start) {
+    Exchange exchange = current;
+    if (exchange != null
+        && exchange.decision instanceof Router.Accepted accepted
+        && !exchange.isExclusive()
+        && exchange.keepAlive
+        && !exchange.http10
+        && !exchange.continueExpected
+        && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)
+        && HttpUtil.getContentLength(head, 0L) > 0) {
+      knownHead = KnownHead.create(input, start, input.readerIndex(), accepted);
+    }
   }
 
   private void readHead(HttpRequest head) {
@@ -135,7 +167,7 @@ final class RequestReader extends HttpRequestDecoder {
     current = null;
     insideRequest = false;
     discarding = !exchange.keepAlive;
-    onRequest.accept(exchange);
+    connection.addRequest(exchange);
   }
 
   /** Returns true, once, if the request in progress waits for a 100. */

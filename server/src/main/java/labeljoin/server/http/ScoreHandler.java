@@ -1,5 +1,6 @@
 package labeljoin.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Arrays;
 import labeljoin.core.ServiceException;
@@ -22,6 +23,7 @@ final class ScoreHandler {
 
   private final ScoringLane lane;
   private final RecordParser parser = new RecordParser();
+  private final ByteWriter sharedBody = new ByteWriter(0);
 
   ScoreHandler(ScoringLane lane) {
     this.lane = lane;
@@ -29,12 +31,37 @@ final class ScoreHandler {
 
   /** Returns a refusal, or null if the connection will be given the reply later. */
   Reply.@Nullable Complete submit(HttpConnection connection, Exchange exchange) {
+    Reply.Complete refusal = checkAdmission();
+    return refusal == null ? submitBody(connection, exchange, exchange.body) : refusal;
+  }
+
+  /** Does the same for a body that is the next {@code length} bytes of {@code input}. */
+  Reply.@Nullable Complete submit(
+      HttpConnection connection, Exchange exchange, ByteBuf input, int length) {
+    Reply.Complete refusal = checkAdmission();
+    if (refusal != null) {
+      input.skipBytes(length);
+      return refusal;
+    }
+    sharedBody.truncate(0);
+    sharedBody.reserve(length);
+    input.readBytes(sharedBody.getArray(), 0, length);
+    return submitBody(connection, exchange, sharedBody);
+  }
+
+  private Reply.@Nullable Complete checkAdmission() {
     try {
-      if (!lane.tryAdmit()) {
-        return OVERLOAD_REPLY;
-      }
+      return lane.tryAdmit() ? null : OVERLOAD_REPLY;
+    } catch (ServiceException refusal) {
+      return Reply.createError(refusal);
+    }
+  }
+
+  private Reply.@Nullable Complete submitBody(
+      HttpConnection connection, Exchange exchange, ByteWriter body) {
+    try {
       FeatureIndex features = lane.refreshFeatures();
-      PredictionRecord record = parser.parseRequest(exchange.body, features, lane.resetRecord());
+      PredictionRecord record = parser.parseRequest(body, features, lane.resetRecord());
       byte[] requestId = Arrays.copyOf(record.requestId, record.requestIdLength);
       lane.submit(record, new PendingScore(connection, exchange, requestId), 0);
       return null;

@@ -27,6 +27,12 @@ public final class JsonValues {
 
   private JsonValues() {}
 
+  static byte[] encodeString(String value) {
+    ByteWriter output = new ByteWriter(value.length() + 2);
+    writeString(output, value);
+    return output.toByteArray();
+  }
+
   /** Returns {@code "name":}. */
   public static byte[] encodeName(String name) {
     ByteWriter output = new ByteWriter(name.length() + 3);

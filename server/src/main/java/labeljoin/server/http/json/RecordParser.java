@@ -10,6 +10,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.node.api.FeatureIndex;
 import labeljoin.node.api.RequestRules;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the bodies of the two scoring calls into a {@link PredictionRecord}. Not thread-safe. */
 public final class RecordParser {
@@ -20,10 +21,19 @@ public final class RecordParser {
 
   private final byte[] stringBuffer = new byte[Schema.MAX_STRING_BYTES];
   private final BitSet seenFeatures = new BitSet();
+  private @Nullable PlainScoreParser plainParser;
 
   /** Reads the body of {@code /v1/score} into an empty record, without the retired features. */
   public PredictionRecord parseRequest(
       ByteWriter body, FeatureIndex features, PredictionRecord record) {
+    if (plainParser == null || !plainParser.features.equals(features)) {
+      plainParser = new PlainScoreParser(features);
+    }
+    if (plainParser.tryParse(body, record)) {
+      return record;
+    }
+    record.clearFeatures();
+    record.attempt = 0;
     return JsonInput.readBody(body, input -> readRequest(input, features, record));
   }
 

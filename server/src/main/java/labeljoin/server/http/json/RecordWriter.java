@@ -36,10 +36,12 @@ public final class RecordWriter {
     derivedNames =
         DerivedFeatures.NAMES.stream().map(JsonValues::encodeName).toArray(byte[][]::new);
     windowNames =
-        config.windows().stream().map(window -> encodeString(window.name())).toArray(byte[][]::new);
+        config.windows().stream()
+            .map(window -> JsonValues.encodeString(window.name()))
+            .toArray(byte[][]::new);
     sourceNames =
         config.labelSources().stream()
-            .map(source -> encodeString(source.name()))
+            .map(source -> JsonValues.encodeString(source.name()))
             .toArray(byte[][]::new);
   }
 
@@ -154,11 +156,5 @@ public final class RecordWriter {
               record.getStringOffset(index),
               record.getStringLength(index));
     }
-  }
-
-  private static byte[] encodeString(String value) {
-    ByteWriter output = new ByteWriter(value.length() + 2);
-    writeString(output, value);
-    return output.toByteArray();
   }
 }

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Starts three nodes on the given cores and, as soon as they are ready, loads them with HttpLoad.
+# Starts three nodes on the given cores and, as soon as they are ready, loads them with PlainLoad.
 # With a fault, only the two surviving nodes get requests. Build the benchmarks module first.
-# usage: plain-http.sh NODE_CORES CLIENT_CORES none|kill|pause RATE:SECONDS...
+# usage: plain-load.sh http|grpc NODE_CORES CLIENT_CORES none|kill|pause RATE:SECONDS...
 set -euo pipefail
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
-node_cores=$1 client_cores=$2 fault=$3
-shift 3
+protocol=$1 node_cores=$2 client_cores=$3 fault=$4
+shift 4
 port=${BASE_PORT:-7400}
 directory=$(mktemp -d)
 trap '"$root/bin/labeljoin" cluster stop --data-dir "$directory/cluster" >/dev/null; rm -rf "$directory"' EXIT
@@ -30,7 +30,7 @@ mapfile -t pids < <(grep -o '"pid" *: *[0-9]*' "$directory/cluster/cluster.json"
 urls=http://127.0.0.1:$port,http://127.0.0.1:$((port + 20))
 [[ $fault != none ]] || urls+=,http://127.0.0.1:$((port + 10))
 inject_fault "${pids[1]}" &
-taskset -c "$client_cores" "$("$root/bin/find-jdk")/bin/java" -XX:+UseSerialGC -Xmn1g -XX:+UseTransparentHugePages \
-  -cp "$root/benchmarks/target/lib/*" labeljoin.benchmarks.HttpLoad "$directory/config.yaml" "$urls" "$@"
+taskset -c "$client_cores" "$("$root/bin/find-jdk")/bin/java" -XX:+UseSerialGC -Xmn1g -XX:+UseTransparentHugePages --enable-native-access=ALL-UNNAMED \
+  -cp "$root/benchmarks/target/lib/*" labeljoin.benchmarks.PlainLoad "$protocol" "$directory/config.yaml" "$urls" "$@"
 echo "resident memory of n1: $(($(ps -o rss= -p "${pids[0]}") / 1024)) MiB"
 wait
