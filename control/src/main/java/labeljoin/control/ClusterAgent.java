@@ -42,15 +42,16 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's link to the controller.
  *
- * <p>A heartbeat is also a long poll: the controller replies when a section changes, or after
- * {@link AgentProtocol#HOLD_MILLIS}, and the agent sends the next one at once. One message pair
- * thus serves failure detection and publication, and a slow node skips values instead of queueing
- * them. When a heartbeat fails, the agent searches: it calls every coordinator until one replies as
- * controller, and meanwhile fetches durable sections from its peers.
+ * <p>A heartbeat is also a long poll: the controller replies when an urgent section changes, or
+ * within {@link AgentProtocol#HOLD_MILLIS}, and the agent sends the next one at once. One message
+ * pair thus serves failure detection and publication, and a slow node skips values instead of
+ * queueing them. When a heartbeat fails, the agent searches: it calls every coordinator until one
+ * replies as controller, and meanwhile fetches durable sections from its peers.
  */
 public final class ClusterAgent implements ClusterState {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
   private static final long POLL_TIMEOUT_MILLIS = AgentProtocol.HOLD_MILLIS + 600;
+  private static final long LONG_POLL_TIMEOUT_MILLIS = AgentProtocol.LONG_HOLD_MILLIS + 500;
   private static final long SEARCH_TIMEOUT_MILLIS = 2000;
   private static final long SEARCH_INTERVAL_MILLIS = 200;
   private static final long OUTAGE_SEARCH_INTERVAL_MILLIS = 1000;
@@ -184,7 +185,10 @@ public final class ClusterAgent implements ClusterState {
     long attempt = ++attemptNumber;
     searching = false;
     loop.onComplete(
-        sendHeartbeat(controllerId, true, POLL_TIMEOUT_MILLIS),
+        sendHeartbeat(
+            controllerId,
+            true,
+            getMembership().isLarge() ? LONG_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS),
         update -> handleReply(controllerId, update, attempt),
         failure -> {
           if (attempt == attemptNumber) {
@@ -229,7 +233,8 @@ public final class ClusterAgent implements ClusterState {
             health.getSum(),
             healthComplete,
             version,
-            hold);
+            hold,
+            getMembership().isLarge());
     return context
         .getNetwork()
         .call(nodeId, AgentProtocol.HEARTBEAT, heartbeat, timeoutMillis, loop);

@@ -105,6 +105,11 @@ public final class CutClient implements Cuts {
     if (!cached.isEmpty()) {
       return CompletableFuture.completedFuture(cached);
     }
+    CutService.EncodedCut newest = state.get(CutService.NEWEST_ENCODED_CUT);
+    if (newest != null && newest.number() == firstCut) {
+      return CompletableFuture.completedFuture(
+          cacheCuts(List.of(CutFiles.decodeCut(newest.content()))));
+    }
     return requestCuts(new ReadRequest(firstCut, maxCount, false))
         .thenCompose(reply -> resolveCuts(firstCut, reply))
         .thenApply(cuts -> cuts.stream().limit(maxCount).toList());

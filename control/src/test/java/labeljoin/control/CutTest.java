@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import labeljoin.core.ErrorCode;
+import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.Segment;
@@ -29,8 +30,20 @@ class CutTest {
     assertThat(countCuts(cluster, 10_000)).isBetween(9L, 11L);
 
     cluster.startTraffic();
+    // The fake log does not wake the controller, so the next idle round finds its data.
+    cluster.simulator.runForMillis(1000);
 
     assertThat(countCuts(cluster, 10_000)).isBetween(39L, 41L);
+  }
+
+  @Test
+  void aScorerThatFlushesHearsOfTheJoinAtOnce() {
+    ControlCluster cluster = new ControlCluster(1, 30);
+    CutClient cuts = cluster.getNode(cluster.getNodeIds(Role.SCORER).getFirst()).cuts();
+    for (int count = 0; count < 5; count++) {
+      cluster.log.length += 5;
+      assertThat(cluster.simulator.await(cuts.flush(1000), 50).number()).isGreaterThan(count);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.cluster.Health;
@@ -157,15 +158,32 @@ class MembershipTest {
   }
 
   @Test
-  void anIdleNodeAmongThreeHundredSendsAFewRequestsASecond() {
+  void anIdleNodeAmongThreeHundredSendsUnderTwoRequestsASecond() {
     ControlCluster large = new ControlCluster(3, 300);
+    large.simulator.runForMillis(6000);
     Map<String, Long> counts = large.simulator.getNetwork().getRequestCounts();
     long startCount = counts.values().stream().mapToLong(Long::longValue).sum();
 
-    large.simulator.runForMillis(5000);
+    large.simulator.runForMillis(6000);
 
     assertThat(counts.values().stream().mapToLong(Long::longValue).sum() - startCount)
-        .isBetween(3 * 300 * 5L, 6 * 300 * 5L);
+        .isBetween(300 * 6L, 2 * 300 * 6L);
+  }
+
+  @Test
+  void aLargeClusterMarksOnlyASilentNodeDownAndWithinTheSameTime() {
+    ControlCluster large = new ControlCluster(4, 30);
+    large.simulator.runForMillis(5000);
+    large.simulator.getMachine("n30").kill();
+
+    Supplier<List<String>> listDownIds =
+        () ->
+            large.getNode("n1").agent().getMembership().members().stream()
+                .filter(member -> !member.up())
+                .map(member -> member.spec().id())
+                .toList();
+    large.simulator.waitUntil("a node is down", () -> !listDownIds.get().isEmpty(), 1600);
+    assertThat(listDownIds.get()).containsExactly("n30");
   }
 
   private AgentProtocol.Probe probeNode(String nodeId) {

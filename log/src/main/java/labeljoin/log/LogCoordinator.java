@@ -1,5 +1,6 @@
 package labeljoin.log;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +110,7 @@ public final class LogCoordinator implements LogCollector {
       // The round's health lets a draining node be removed, so it must follow from committed
       // groups.
       return writeGroups(planned)
-          .thenCompose(_ -> pollScorers(this::hasEveryQuorum))
+          .thenCompose(_ -> pollScorers(createQuorumCheck()))
           .thenApply(replies -> createProposal(round, cutNumber, replies));
     }
 
@@ -141,9 +142,16 @@ public final class LogCoordinator implements LogCollector {
           nodeId -> new PollRequest(offsetsByNode.getOrDefault(nodeId, List.of())), isSufficient);
     }
 
-    private boolean hasEveryQuorum(Replies replies) {
-      return groups.groups().stream()
-          .allMatch(group -> !group.state().needsBarrier() || replies.hasQuorum(group));
+    /** One poll's replies only accumulate, so a group that has a quorum is not checked again. */
+    private Predicate<Replies> createQuorumCheck() {
+      ArrayDeque<Group> pending = new ArrayDeque<>(groups.groups());
+      pending.removeIf(group -> !group.state().needsBarrier());
+      return replies -> {
+        while (!pending.isEmpty() && replies.hasQuorum(pending.getFirst())) {
+          pending.removeFirst();
+        }
+        return pending.isEmpty();
+      };
     }
 
     private Proposal createProposal(long round, long cutNumber, Replies roundReplies) {

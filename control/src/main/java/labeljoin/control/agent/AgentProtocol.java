@@ -14,6 +14,9 @@ public final class AgentProtocol {
   /** How long the controller holds a heartbeat's reply while no section changes. */
   public static final long HOLD_MILLIS = 300;
 
+  /** The same in a large cluster, where heartbeats are most of the controller's work. */
+  public static final long LONG_HOLD_MILLIS = 2 * HOLD_MILLIS;
+
   /** Orders the publications of all terms. */
   public record Version(long epoch, long sequence) {
     public static final Version NONE = new Version(0, 0);
@@ -34,6 +37,7 @@ public final class AgentProtocol {
    * @param healthComplete whether every component of the node has reported since its start
    * @param version the newest publication that the node has applied
    * @param hold whether the reply should wait for a change
+   * @param longHold whether it may wait for {@link #LONG_HOLD_MILLIS}
    */
   public record Heartbeat(
       NodeSpec spec,
@@ -44,7 +48,8 @@ public final class AgentProtocol {
       Health health,
       boolean healthComplete,
       Version version,
-      boolean hold) {}
+      boolean hold,
+      boolean longHold) {}
 
   /**
    * Sections that the caller lacks.

@@ -13,6 +13,7 @@ import labeljoin.control.completeness.FrontierPlanner;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * cut if the log grew or a watermark or frontier moved, and otherwise once in a few intervals,
  * since expiry is judged by a cut's time. When the join is far behind, cuts slow down but do not
  * stop: one cut that held a whole outage would have to be joined in one piece.
+ *
+ * <p>After some rounds without a change, a healthy cluster is <b>idle</b>: only the rounds of its
+ * idle cuts run, until a scorer reports new data, a flush arrives or a member's state changes.
  */
 public final class CutLoop {
   private static final String HEALTH_COMPONENT = "control.cuts";
@@ -38,6 +42,9 @@ public final class CutLoop {
   private static final long MAX_INTERVAL_MILLIS = 1000;
   private static final long INTERVAL_MILLIS_PER_MEMBER = 2;
   private static final long IDLE_INTERVAL_COUNT = 4;
+  private static final long IDLE_CUT_MILLIS_PER_MEMBER = 20;
+  private static final long MAX_IDLE_CUT_MILLIS = 10_000;
+  private static final int UNCHANGED_ROUNDS_BEFORE_IDLE = 8;
   private static final long FAR_BEHIND_CUT_COUNT = 32;
   private static final int MAX_FLUSH_COUNT = 4096;
 
@@ -69,6 +76,7 @@ public final class CutLoop {
   private long round;
   private long roundStartMillis;
   private long lastCutMillis;
+  private int unchangedRoundCount;
 
   /** Null before the start and while a round runs. */
   private EventLoop.@Nullable Timer nextRoundTimer;
@@ -87,7 +95,10 @@ public final class CutLoop {
 
   /** Starts the rounds. The collector must have started. */
   public void start() {
-    lastCutMillis = clock.getMonotonicMillis() - IDLE_INTERVAL_COUNT * MAX_INTERVAL_MILLIS;
+    lastCutMillis = clock.getMonotonicMillis() - MAX_IDLE_CUT_MILLIS;
+    term.publish(Sections.CUTS_IDLE, false);
+    term.subscribe(Sections.MEMBERSHIP, _ -> wakeUp());
+    term.subscribe(Sections.HEALTH, _ -> rescheduleRound());
     runRound();
   }
 
@@ -98,11 +109,21 @@ public final class CutLoop {
     }
     Flush flush = new Flush(round + 1, clock.getMonotonicMillis());
     flushes.add(flush);
+    wakeUp();
+    return flush.result;
+  }
+
+  /** Ends or postpones the idle state. */
+  void wakeUp() {
+    unchangedRoundCount = 0;
+    rescheduleRound();
+  }
+
+  private void rescheduleRound() {
     if (nextRoundTimer != null) {
       nextRoundTimer.cancel();
       scheduleRound();
     }
-    return flush.result;
   }
 
   private void runRound() {
@@ -137,6 +158,9 @@ public final class CutLoop {
             || !Arrays.equals(clamp.reported(), store.getWatermarkClamp().reported())
             || !Arrays.equals(watermarks, previous.watermarks())
             || (!Arrays.equals(plan.frontiers(), previous.frontiers()) && !isJoinFarBehind());
+    boolean hasWrites = !proposal.puts().isEmpty() || !proposal.deletes().isEmpty();
+    unchangedRoundCount =
+        changed || hasWrites ? 0 : Math.min(unchangedRoundCount + 1, UNCHANGED_ROUNDS_BEFORE_IDLE);
     CompletableFuture<?> commit;
     if (changed || !dueFlushes.isEmpty() || isIdleCutDue()) {
       lastCutMillis = roundStartMillis;
@@ -145,7 +169,7 @@ public final class CutLoop {
               previous.number() + 1, time, plan.frontiers(), plan.completeness(), watermarks);
       commit =
           store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));
-    } else if (!proposal.puts().isEmpty() || !proposal.deletes().isEmpty()) {
+    } else if (hasWrites) {
       commit = term.write(proposal.puts(), proposal.deletes());
     } else {
       commit = CompletableFuture.completedFuture(null);
@@ -207,6 +231,12 @@ public final class CutLoop {
   private void scheduleRound() {
     long nowMillis = clock.getMonotonicMillis();
     long spacingMillis = getIntervalMillis();
+    boolean idle = isIdle();
+    term.publish(Sections.CUTS_IDLE, idle);
+    if (idle) {
+      spacingMillis =
+          Math.max(spacingMillis, lastCutMillis + getIdleCutMillis() - roundStartMillis);
+    }
     if (!flushes.isEmpty() && !isJoinFarBehind() && !store.isFull()) {
       // Rounds back off while a flush stays uncovered, as it does without enough replicas.
       spacingMillis =
@@ -222,14 +252,34 @@ public final class CutLoop {
     if (isJoinFarBehind()) {
       return MAX_INTERVAL_MILLIS;
     }
-    int memberCount = Objects.requireNonNull(term.get(Sections.MEMBERSHIP)).members().size();
     return Math.clamp(
-        memberCount * INTERVAL_MILLIS_PER_MEMBER, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+        getMembers().size() * INTERVAL_MILLIS_PER_MEMBER, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+  }
+
+  private long getIdleCutMillis() {
+    return Math.clamp(
+        getMembers().size() * IDLE_CUT_MILLIS_PER_MEMBER,
+        IDLE_INTERVAL_COUNT * MIN_INTERVAL_MILLIS,
+        MAX_IDLE_CUT_MILLIS);
+  }
+
+  private List<Membership.Member> getMembers() {
+    return Objects.requireNonNull(term.get(Sections.MEMBERSHIP)).members();
+  }
+
+  private boolean isIdle() {
+    Health health = term.get(Sections.HEALTH);
+    return unchangedRoundCount == UNCHANGED_ROUNDS_BEFORE_IDLE
+        && flushes.isEmpty()
+        && !isJoinFarBehind()
+        && !store.isFull()
+        && health != null
+        && health.underReplicatedCount() == 0
+        && getMembers().stream().noneMatch(Membership.Member::draining);
   }
 
   private boolean isIdleCutDue() {
-    return roundStartMillis - lastCutMillis >= IDLE_INTERVAL_COUNT * getIntervalMillis()
-        && !isJoinFarBehind();
+    return roundStartMillis - lastCutMillis >= getIdleCutMillis() && !isJoinFarBehind();
   }
 
   private boolean isJoinFarBehind() {

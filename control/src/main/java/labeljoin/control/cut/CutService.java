@@ -3,11 +3,15 @@ package labeljoin.control.cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import labeljoin.control.term.Term;
 import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.Section;
 import labeljoin.core.cluster.Sections;
+import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.Lane;
@@ -36,11 +40,17 @@ public final class CutService {
   public static final Endpoint<Empty, CutSummary> FLUSH =
       new Endpoint<>("cut.flush", 1, Empty.class, CutSummary.class, Lane.CONTROL);
 
-  private final ControllerTerm term;
+  /** The newest cut with its segments, which spares each joiner a call of {@link #READ_CUTS}. */
+  public record EncodedCut(long number, byte[] content) {}
+
+  public static final Section<EncodedCut> NEWEST_ENCODED_CUT =
+      new Section<>("newest-encoded-cut", EncodedCut.class, false).withReceiverRoles(Role.JOINER);
+
+  private final Term term;
   private final CutStore store;
   private final CutLoop cutLoop;
 
-  public CutService(ControllerTerm term, CutStore store, CutLoop cutLoop) {
+  public CutService(Term term, CutStore store, CutLoop cutLoop) {
     this.term = term;
     this.store = store;
     this.cutLoop = cutLoop;
@@ -48,8 +58,25 @@ public final class CutService {
 
   public void serveEndpoints() {
     term.serve(READ_CUTS, (sender, request) -> handleRead(request));
-    term.serve(READ_JOINED_CUT, (sender, request) -> readJoinedCut());
-    term.serve(FLUSH, (sender, request) -> cutLoop.flush());
+    serveForWaitingCaller(READ_JOINED_CUT, this::readJoinedCut);
+    serveForWaitingCaller(FLUSH, cutLoop::flush);
+    term.serve(
+        LogCollector.WAKE_UP,
+        (_, _) -> {
+          cutLoop.wakeUp();
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
+  }
+
+  /** The sender goes on to wait for {@link Sections#JOIN_PROGRESS} to reach the reply's cut. */
+  private <R> void serveForWaitingCaller(
+      Endpoint<Empty, R> endpoint, Supplier<CompletableFuture<R>> handler) {
+    term.serve(
+        endpoint,
+        (senderId, _) -> {
+          term.getPublisher().expediteNode(senderId);
+          return handler.get();
+        });
   }
 
   private CompletableFuture<ReadReply> handleRead(ReadRequest request) {

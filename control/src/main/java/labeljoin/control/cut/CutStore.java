@@ -105,6 +105,9 @@ public final class CutStore {
               watermarkClamp = clamp;
               setNewestCut(cut);
               term.publish(Sections.NEWEST_CUT, summary);
+              term.publish(
+                  CutService.NEWEST_ENCODED_CUT,
+                  new CutService.EncodedCut(summary.number(), encoded));
             });
   }
 

@@ -2,6 +2,8 @@ package labeljoin.control.term;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,24 +19,36 @@ import labeljoin.control.agent.AgentProtocol.Update;
 import labeljoin.control.agent.AgentProtocol.Version;
 import labeljoin.core.cluster.Section;
 import labeljoin.core.cluster.Sections;
+import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
 import labeljoin.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
-/** Holds a term's sections, and the nodes' heartbeats until there is a change to reply with. */
+/**
+ * Holds a term's sections, and the nodes' heartbeats until there is an urgent change to reply with.
+ *
+ * <p>Heartbeats without one are answered together, on a common tick. A message that wakes the
+ * controller's threads by itself costs several times as much as one in a batch.
+ */
 public final class SectionPublisher {
   /** A push to this many nodes is followed by a pause of 1 ms, in which changes coalesce. */
   private static final int NODES_PER_PAUSE_MILLISECOND = 10;
 
-  private record Publication(Object value, SectionValue encoded) {}
+  private static final long TICK_MILLIS = AgentProtocol.HOLD_MILLIS / 2;
+  private static final long EXPEDITED_MILLIS = 10_000;
 
-  private record Poll(Version version, CompletableFuture<Update> reply, EventLoop.Timer timer) {}
+  private record Publication(Section<?> section, Object value, SectionValue encoded) {}
+
+  private record Poll(Heartbeat heartbeat, CompletableFuture<Update> reply, long dueTick) {}
 
   private final EventLoop loop;
   private final LongSupplier metadataPosition;
   private final Map<String, Publication> publications = new TreeMap<>();
   private final Map<String, List<Consumer<Object>>> listeners = new HashMap<>();
   private final Map<String, Poll> polls = new LinkedHashMap<>();
+  private final Map<Role, Version> urgentVersions = new EnumMap<>(Role.class);
+  private final Map<String, Long> expeditedUntilTicks = new HashMap<>();
+  private long tickCount;
   private Version version;
   private boolean pushScheduled;
 
@@ -42,6 +56,7 @@ public final class SectionPublisher {
     this.loop = loop;
     this.metadataPosition = metadataPosition;
     version = new Version(epoch, 0);
+    loop.repeatMillis(TICK_MILLIS, this::answerDuePolls);
   }
 
   /** Returns the version of the newest publication. */
@@ -53,17 +68,24 @@ public final class SectionPublisher {
   public CompletableFuture<Update> awaitUpdate(String nodeId, Heartbeat heartbeat) {
     if (!heartbeat.hold()) {
       // A searching agent shows a health value of its own, which this reply replaces.
-      return CompletableFuture.completedFuture(createUpdate(heartbeat.version(), true));
+      return CompletableFuture.completedFuture(createUpdate(heartbeat, true));
     }
     answerPoll(nodeId);
-    if (version.isAfter(heartbeat.version()) && !pushScheduled) {
-      return CompletableFuture.completedFuture(createUpdate(heartbeat.version(), false));
+    if (!pushScheduled && lacksUrgentChange(nodeId, heartbeat)) {
+      return CompletableFuture.completedFuture(createUpdate(heartbeat, false));
     }
     CompletableFuture<Update> reply = new CompletableFuture<>();
-    EventLoop.Timer timer =
-        loop.scheduleMillis(AgentProtocol.HOLD_MILLIS, () -> answerPoll(nodeId));
-    polls.put(nodeId, new Poll(heartbeat.version(), reply, timer));
+    long holdMillis =
+        heartbeat.longHold() ? AgentProtocol.LONG_HOLD_MILLIS : AgentProtocol.HOLD_MILLIS;
+    polls.put(nodeId, new Poll(heartbeat, reply, tickCount + holdMillis / TICK_MILLIS));
     return reply;
+  }
+
+  /** Makes every change urgent for a node, for some seconds, since a caller waits there. */
+  public void expediteNode(String nodeId) {
+    if (expeditedUntilTicks.put(nodeId, tickCount + EXPEDITED_MILLIS / TICK_MILLIS) == null) {
+      schedulePush();
+    }
   }
 
   <T> void publish(Section<T> section, T value) {
@@ -76,14 +98,12 @@ public final class SectionPublisher {
     publications.put(
         section.name(),
         new Publication(
-            value, new SectionValue(section.name(), version, section.durable(), content)));
+            section, value, new SectionValue(section.name(), version, section.durable(), content)));
+    section.urgentRoles().forEach(role -> urgentVersions.put(role, version));
     for (Consumer<Object> listener : listeners.getOrDefault(section.name(), List.of())) {
       loop.execute(() -> listener.accept(value));
     }
-    if (!pushScheduled) {
-      pushScheduled = true;
-      loop.execute(this::pushChanges);
-    }
+    schedulePush();
   }
 
   <T> @Nullable T get(Section<T> section) {
@@ -101,10 +121,40 @@ public final class SectionPublisher {
     }
   }
 
+  private void schedulePush() {
+    if (!pushScheduled) {
+      pushScheduled = true;
+      loop.execute(this::pushChanges);
+    }
+  }
+
+  private boolean lacksUrgentChange(String nodeId, Heartbeat heartbeat) {
+    if (expeditedUntilTicks.containsKey(nodeId)) {
+      return version.isAfter(heartbeat.version());
+    }
+    for (Role role : heartbeat.spec().roles()) {
+      if (urgentVersions.getOrDefault(role, Version.NONE).isAfter(heartbeat.version())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void answerDuePolls() {
+    tickCount++;
+    expeditedUntilTicks.values().removeIf(lastTick -> lastTick < tickCount);
+
+    polls.entrySet().stream()
+        .filter(entry -> entry.getValue().dueTick() <= tickCount)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::answerPoll);
+  }
+
   private void pushChanges() {
     List<String> staleNodeIds =
         polls.entrySet().stream()
-            .filter(entry -> version.isAfter(entry.getValue().version()))
+            .filter(entry -> lacksUrgentChange(entry.getKey(), entry.getValue().heartbeat()))
             .map(Map.Entry::getKey)
             .toList();
     staleNodeIds.forEach(this::answerPoll);
@@ -118,17 +168,20 @@ public final class SectionPublisher {
   private void answerPoll(String nodeId) {
     Poll poll = polls.remove(nodeId);
     if (poll != null) {
-      poll.timer().cancel();
-      poll.reply().complete(createUpdate(poll.version(), false));
+      poll.reply().complete(createUpdate(poll.heartbeat(), false));
     }
   }
 
-  private Update createUpdate(Version known, boolean includeHealth) {
+  private Update createUpdate(Heartbeat heartbeat, boolean includeHealth) {
     List<SectionValue> values = new ArrayList<>();
     for (Publication publication : publications.values()) {
       SectionValue value = publication.encoded();
-      if (value.version().isAfter(known)
-          || (includeHealth && value.name().equals(Sections.HEALTH.name()))) {
+      boolean lacking =
+          value.version().isAfter(heartbeat.version())
+              || (includeHealth && value.name().equals(Sections.HEALTH.name()));
+      if (lacking
+          && !Collections.disjoint(
+              publication.section().receiverRoles(), heartbeat.spec().roles())) {
         values.add(value);
       }
     }

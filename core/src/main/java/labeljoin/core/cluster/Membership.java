@@ -7,6 +7,8 @@ import labeljoin.core.config.Role;
 
 /** The cluster's nodes, sorted by id. A removed node is not listed. */
 public record Membership(List<Member> members) {
+  private static final int LARGE_MEMBER_COUNT = 24;
+
   /**
    * A node as the controller sees it.
    *
@@ -16,6 +18,11 @@ public record Membership(List<Member> members) {
    * @param incarnation changes whenever the process restarts
    */
   public record Member(NodeSpec spec, boolean up, boolean draining, long incarnation) {}
+
+  /** Returns whether the controller's cost per node matters more than a fraction of a second. */
+  public boolean isLarge() {
+    return members.size() >= LARGE_MEMBER_COUNT;
+  }
 
   public List<Member> getMembers(Role role) {
     return members.stream().filter(member -> member.spec().hasRole(role)).toList();

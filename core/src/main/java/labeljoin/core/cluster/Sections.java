@@ -1,7 +1,9 @@
 package labeljoin.core.cluster;
 
+import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.log.LogCollector;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.Schema;
@@ -22,7 +24,15 @@ public final class Sections {
 
   /** The newest committed cut. Published by {@code control}. */
   public static final Section<CutSummary> NEWEST_CUT =
-      new Section<>("newest-cut", CutSummary.class, false);
+      new Section<>("newest-cut", CutSummary.class, false)
+          .withUrgentRoles(Role.JOINER, Role.TRAINER);
+
+  /**
+   * Whether the controller polls the log so rarely that a scorer with new data must call {@link
+   * LogCollector#WAKE_UP}. Published by {@code control}.
+   */
+  public static final Section<Boolean> CUTS_IDLE =
+      new Section<>("cuts-idle", Boolean.class, false).withReceiverRoles(Role.SCORER);
 
   /** Published by {@code log}. */
   public static final Section<ReplicaGroups> REPLICA_GROUPS =
@@ -30,11 +40,11 @@ public final class Sections {
 
   /** Published by {@code join}. */
   public static final Section<JoinProgress> JOIN_PROGRESS =
-      new Section<>("join-progress", JoinProgress.class, false);
+      new Section<>("join-progress", JoinProgress.class, false).withUrgentRoles(Role.TRAINER);
 
   /** Published by {@code learning}. */
   public static final Section<TrainingProgress> TRAINING_PROGRESS =
-      new Section<>("training-progress", TrainingProgress.class, false);
+      new Section<>("training-progress", TrainingProgress.class, false).withUrgentRoles();
 
   /**
    * The sum of the health reports of nodes and controller modules. Published by {@code control}.

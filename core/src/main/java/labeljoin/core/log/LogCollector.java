@@ -6,12 +6,18 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.config.Times;
+import labeljoin.core.runtime.Endpoint;
 
 /**
  * The log's part of the controller: it manages replica groups, runs barriers and proposes the
  * content of each cut.
  */
 public interface LogCollector extends ControllerModule {
+  /** Tells an idle controller that the log has grown. */
+  Endpoint<Endpoint.Empty, Endpoint.Empty> WAKE_UP =
+      new Endpoint<>(
+          "cut.wake-up", 1, Endpoint.Empty.class, Endpoint.Empty.class, Endpoint.Lane.CONTROL);
+
   /**
    * The content of the next cut.
    *

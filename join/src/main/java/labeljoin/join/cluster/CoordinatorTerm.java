@@ -2,6 +2,7 @@ package labeljoin.join.cluster;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class CoordinatorTerm {
 
   private static final long CHECK_PERIOD_MILLIS = 250;
   private static final long PLAN_PERIOD_MILLIS = 1000;
+  private static final long LARGE_HEALTH_PERIOD_MILLIS = 1000;
   private static final Logger LOGGER = LoggerFactory.getLogger(JoinCoordinator.class);
 
   private final ControllerTerm term;
@@ -41,10 +43,12 @@ final class CoordinatorTerm {
   private final PartitionRules rules;
   private final ProgressPublisher progress;
   private final NavigableMap<Integer, PartitionState> partitionsByStartSlot = new TreeMap<>();
+  private final Map<String, List<PartitionState>> partitionsByNode = new HashMap<>();
   private final Map<String, Integer> ownedSlotCounts = new HashMap<>();
   private final LongConsumer ownerChangeCount;
 
   private long nextPlanMillis = Long.MIN_VALUE;
+  private long nextHealthMillis = Long.MIN_VALUE;
 
   CoordinatorTerm(ControllerTerm term) {
     this.term = term;
@@ -85,11 +89,7 @@ final class CoordinatorTerm {
   }
 
   private void startServing(List<PartitionRecord> records) {
-    records.forEach(
-        record ->
-            partitionsByStartSlot.put(
-                record.range().startSlot(),
-                new PartitionState(record, clock.getMonotonicMillis())));
+    records.forEach(record -> putPartition(new PartitionState(record, clock.getMonotonicMillis())));
     term.serve(
         JoinerProtocol.REPORT,
         (nodeId, report) ->
@@ -98,15 +98,33 @@ final class CoordinatorTerm {
                 : term.confirmLeadership().thenApply(_ -> handleReport(nodeId, report)));
     publishTable();
     progress.publishCommitted();
-    term.subscribe(Sections.MEMBERSHIP, _ -> checkPartitions());
+    term.subscribe(
+        Sections.MEMBERSHIP,
+        _ -> {
+          nextHealthMillis = Long.MIN_VALUE;
+          checkPartitions();
+        });
     term.getLoop().repeatMillis(CHECK_PERIOD_MILLIS, this::checkPartitions);
   }
 
+  private void putPartition(PartitionState partition) {
+    PartitionState replaced =
+        partitionsByStartSlot.put(partition.record.range().startSlot(), partition);
+    if (replaced != null) {
+      replaced.record.listNodeIds().forEach(nodeId -> getAssigned(nodeId).remove(replaced));
+    }
+    for (String nodeId : partition.record.listNodeIds()) {
+      getAssigned(nodeId).add(partition);
+      getAssigned(nodeId).sort(Comparator.comparingInt(other -> other.record.range().startSlot()));
+    }
+  }
+
+  private List<PartitionState> getAssigned(String nodeId) {
+    return partitionsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+  }
+
   private JoinerProtocol.Instructions handleReport(String nodeId, JoinerProtocol.Report report) {
-    List<PartitionState> assigned =
-        partitionsByStartSlot.values().stream()
-            .filter(partition -> partition.record.hasNode(nodeId))
-            .toList();
+    List<PartitionState> assigned = getAssigned(nodeId);
     if (joiners.addReport(nodeId, report, term.getEpoch())) {
       boolean current =
           report.controllerEpoch() == term.getEpoch()
@@ -120,8 +138,11 @@ final class CoordinatorTerm {
           partition.proposed.update(nodeId, held, incomplete);
         }
       }
-      applyRules(assigned);
-      progress.update();
+      // A large cluster leaves the rules to the next check, which commits many changes together.
+      if (!isClusterLarge()) {
+        applyRules(assigned);
+      }
+      progress.updateIfJoined();
     }
     return new JoinerProtocol.Instructions(
         term.getEpoch(),
@@ -150,7 +171,15 @@ final class CoordinatorTerm {
     joiners.update();
     planPlacement();
     applyRules(partitionsByStartSlot.values());
-    term.reportHealth("join", JoinHealth.compute(partitionsByStartSlot.values(), joiners));
+    if (clock.getMonotonicMillis() >= nextHealthMillis) {
+      nextHealthMillis =
+          clock.getMonotonicMillis() + (isClusterLarge() ? LARGE_HEALTH_PERIOD_MILLIS : 0);
+      term.reportHealth("join", JoinHealth.compute(partitionsByStartSlot.values(), joiners));
+    }
+  }
+
+  private boolean isClusterLarge() {
+    return Objects.requireNonNull(term.get(Sections.MEMBERSHIP)).isLarge();
   }
 
   private void applyRules(Collection<PartitionState> partitions) {
@@ -216,9 +245,7 @@ final class CoordinatorTerm {
                               findPartition(record)
                                   .createSuccessor(record, clock.getMonotonicMillis()))
                       .toList();
-              successors.forEach(
-                  partition ->
-                      partitionsByStartSlot.put(partition.record.range().startSlot(), partition));
+              successors.forEach(this::putPartition);
               if (routesChanged) {
                 publishTable();
               }

@@ -38,6 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class Joiner {
   private static final long REPORT_TIMEOUT_MILLIS = 1000;
   private static final long REPORT_RETRY_MILLIS = 100;
+
+  /** In a large cluster, a check sends no report if the last one is younger than this. */
+  private static final long MIN_PERIODIC_REPORT_MILLIS = 700;
+
   private static final long REOPEN_DELAY_MILLIS = 1000;
   private static final Logger LOGGER = LoggerFactory.getLogger(Joiner.class);
 
@@ -57,6 +61,7 @@ public final class Joiner {
       new JoinerProtocol.Instructions(0, 0, List.of());
   private long reportSequence;
   private long reportedCut = -1;
+  private long lastReportMillis;
   private boolean reportInFlight;
   private boolean reportOutdated;
   private long reopenMillis = Long.MIN_VALUE;
@@ -89,18 +94,33 @@ public final class Joiner {
     new QueryServer(joiner.partitions).start(context.getNetwork(), joiner.loop);
     state.subscribe(Sections.NEWEST_CUT, joiner.loop, _ -> joiner.feed.advance());
     state.subscribe(PartitionTable.SECTION, joiner.loop, _ -> joiner.sendReport());
+    state.subscribe(Sections.MEMBERSHIP, joiner.loop, _ -> joiner.sendReport());
     joiner.loop.execute(joiner::sendReport);
-    joiner.loop.repeatMillis(JoinerMonitor.CHECK_PERIOD_MILLIS, joiner::checkAndReport);
+    joiner.loop.execute(joiner::scheduleCheck);
     joiner.scheduleFileCollection();
     return joiner;
   }
 
+  /** Checks follow the wall clock, so that the controller receives the reports in batches. */
+  private void scheduleCheck() {
+    long periodMillis = JoinerMonitor.CHECK_PERIOD_MILLIS;
+    long phaseMillis =
+        Math.floorMod(context.getClock().getWallMillis() + periodMillis / 2, periodMillis);
+    loop.scheduleMillis(periodMillis * 3 / 2 - phaseMillis, this::checkAndReport);
+  }
+
   private void checkAndReport() {
+    scheduleCheck();
     partitions.closeRetiredStores();
     CutSummary newest = state.get(Sections.NEWEST_CUT);
     monitor.checkProgress(partitions.listRunners(), newest == null ? 0 : newest.number());
     updatePartitions();
-    sendReport();
+    if (!state.getMembership().isLarge()
+        || monitor.findProblem() != null
+        || context.getClock().getMonotonicMillis() - lastReportMillis
+            >= MIN_PERIODIC_REPORT_MILLIS) {
+      sendReport();
+    }
   }
 
   private void handleCopyStatusChange() {
@@ -117,6 +137,7 @@ public final class Joiner {
     reportOutdated = false;
     reportInFlight = true;
     reportedCut = partitions.getAppliedCut();
+    lastReportMillis = context.getClock().getMonotonicMillis();
     List<JoinerProtocol.OwnerReport> owned =
         partitions.listRunners().stream()
             .map(PartitionRunner::getReport)

@@ -2,6 +2,7 @@ package labeljoin.join.cluster;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.NodeContext;
@@ -22,7 +23,13 @@ final class JoinerMonitor {
   private final long failureMemoryMillis;
   private final long minUsableBytes;
   private Map<HashRange, Observation> observations = Map.of();
-  private @Nullable String stallReason;
+
+  /**
+   * Each stalled runner's own progress count. A runner stays here after its partition has moved,
+   * until its loop runs again: otherwise a node with a hung disk would be given the partition back.
+   */
+  private final Map<PartitionRunner, Long> stalledRunners = new LinkedHashMap<>();
+
   private @Nullable String failureReason;
   private long failureMillis;
   private long usableBytes = Long.MAX_VALUE;
@@ -45,7 +52,12 @@ final class JoinerMonitor {
   /** Counts checks, not time, so that a pause of this process is not taken for a stall. */
   void checkProgress(Collection<PartitionRunner> runners, long newestCut) {
     Map<HashRange, Observation> current = new HashMap<>();
-    stallReason = null;
+    stalledRunners
+        .entrySet()
+        .removeIf(
+            stalled ->
+                runners.contains(stalled.getKey())
+                    || stalled.getKey().getProgressCount() != stalled.getValue());
     for (PartitionRunner runner : runners) {
       JoinerProtocol.OwnerReport report = runner.getReport();
       Observation previous = observations.get(runner.getRange());
@@ -62,8 +74,7 @@ final class JoinerMonitor {
               : 0;
       current.put(runner.getRange(), new Observation(progressCount, stalledCount));
       if (stalledCount >= MAX_STALLED_CHECK_COUNT) {
-        stallReason =
-            "partition " + PartitionTable.formatRange(runner.getRange()) + " makes no progress";
+        stalledRunners.put(runner, runner.getProgressCount());
       }
     }
     observations = current;
@@ -73,8 +84,14 @@ final class JoinerMonitor {
     if (usableBytes < minUsableBytes) {
       return "its disk is full";
     }
-    return failureReason != null && clock.getMonotonicMillis() - failureMillis < failureMemoryMillis
-        ? failureReason
-        : stallReason;
+    if (failureReason != null && clock.getMonotonicMillis() - failureMillis < failureMemoryMillis) {
+      return failureReason;
+    }
+    return stalledRunners.keySet().stream()
+        .findFirst()
+        .map(
+            runner ->
+                "partition " + PartitionTable.formatRange(runner.getRange()) + " makes no progress")
+        .orElse(null);
   }
 }

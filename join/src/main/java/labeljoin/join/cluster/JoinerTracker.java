@@ -2,9 +2,11 @@ package labeljoin.join.cluster;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import labeljoin.core.cluster.Membership;
@@ -32,6 +34,10 @@ final class JoinerTracker {
   private final Map<String, Contact> contacts = new TreeMap<>();
   private final Map<String, Long> availableSinceMillis = new HashMap<>();
   private final Map<String, Long> lastUpMillis = new HashMap<>();
+
+  /** By zone: when a joiner last appeared that was new, or had been down for long. */
+  private final Map<String, Long> lastArrivalMillis = new HashMap<>();
+
   private long listeningSinceMillis;
   private long lastUpdateMillis;
   private long lastSessionId;
@@ -88,6 +94,9 @@ final class JoinerTracker {
         availableSinceMillis.remove(nodeId);
       }
       if (isResponsive(nodeId) || !lastUpMillis.containsKey(nodeId)) {
+        if (!lastUpMillis.containsKey(nodeId) || isDownForLong(nodeId)) {
+          lastArrivalMillis.put(member.spec().zone(), nowMillis);
+        }
         lastUpMillis.put(nodeId, nowMillis);
       }
     }
@@ -155,17 +164,43 @@ final class JoinerTracker {
     return reports;
   }
 
+  /**
+   * Returns the joiners for the planner. Those of a zone that is down, or is still returning, are
+   * retained: otherwise the first to return would be given the replicas of all the others.
+   */
   List<PartitionPlanner.Node> listNodes() {
-    long nowMillis = clock.getMonotonicMillis();
-    return membership.get().getMembers(Role.JOINER).stream()
+    List<Membership.Member> joiners = membership.get().getMembers(Role.JOINER);
+    long settledBeforeMillis = clock.getMonotonicMillis() - replacementMillis / 2;
+    Set<String> settledZones = new HashSet<>();
+    for (Membership.Member joiner : joiners) {
+      String zone = joiner.spec().zone();
+      if (!joiner.draining()
+          && isResponsive(joiner.spec().id())
+          && lastArrivalMillis.getOrDefault(zone, Long.MIN_VALUE) <= settledBeforeMillis) {
+        settledZones.add(zone);
+      }
+    }
+    return joiners.stream()
         .map(
-            member ->
+            joiner ->
                 new PartitionPlanner.Node(
-                    member.spec().id(),
-                    member.spec().zone(),
-                    !member.draining()
-                        && nowMillis - lastUpMillis.getOrDefault(member.spec().id(), nowMillis)
-                            < replacementMillis))
+                    joiner.spec().id(),
+                    joiner.spec().zone(),
+                    chooseState(joiner, settledZones.contains(joiner.spec().zone()))))
         .toList();
+  }
+
+  private PartitionPlanner.State chooseState(Membership.Member joiner, boolean zoneSettled) {
+    if (joiner.draining()) {
+      return PartitionPlanner.State.INELIGIBLE;
+    } else if (!isDownForLong(joiner.spec().id())) {
+      return PartitionPlanner.State.ELIGIBLE;
+    }
+    return zoneSettled ? PartitionPlanner.State.INELIGIBLE : PartitionPlanner.State.RETAINED;
+  }
+
+  private boolean isDownForLong(String nodeId) {
+    long nowMillis = clock.getMonotonicMillis();
+    return nowMillis - lastUpMillis.getOrDefault(nodeId, nowMillis) >= replacementMillis;
   }
 }

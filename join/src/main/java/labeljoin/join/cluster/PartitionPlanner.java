@@ -30,12 +30,25 @@ final class PartitionPlanner {
   /** Keeps one plan's records within one metadata commit. */
   private static final int MAX_CHANGE_COUNT = 128;
 
-  /**
-   * A joiner.
-   *
-   * @param eligible false if it is draining or has been down for long
-   */
-  record Node(String id, String zone, boolean eligible) {}
+  /** What a joiner may be given. */
+  enum State {
+    ELIGIBLE,
+
+    /**
+     * Down for long, with a zone that is down or returning. It keeps its share, and gets no more.
+     */
+    RETAINED,
+
+    /** Draining, or down for long. Its share goes to others. */
+    INELIGIBLE
+  }
+
+  /** A joiner. */
+  record Node(String id, String zone, State state) {
+    boolean isEligible() {
+      return state == State.ELIGIBLE;
+    }
+  }
 
   private final List<PartitionRecord> records;
   private final Map<String, Node> nodesById = new LinkedHashMap<>();
@@ -45,7 +58,7 @@ final class PartitionPlanner {
   private PartitionPlanner(List<PartitionRecord> records, List<Node> nodes) {
     this.records = new ArrayList<>(records);
     nodes.forEach(node -> nodesById.put(node.id(), node));
-    eligibleNodes = nodes.stream().filter(Node::eligible).toList();
+    eligibleNodes = nodes.stream().filter(Node::isEligible).toList();
   }
 
   /**
@@ -74,18 +87,85 @@ final class PartitionPlanner {
     PartitionPlanner planner = new PartitionPlanner(records, nodes);
     if (!planner.eligibleNodes.isEmpty()) {
       planner.repairReplicas(MAX_CHANGE_COUNT);
-      while (planner.canRebalance() && (planner.balanceOwners() || planner.balanceReplicas())) {
+      while (planner.changeCount < MAX_CHANGE_COUNT && planner.improveBalance()) {
         planner.changeCount++;
       }
     }
     return planner.records;
   }
 
+  /** Makes one change, and prefers those that need no further copy. */
+  private boolean improveBalance() {
+    return restoreFormerReplica()
+        || moveOwnerToReplica()
+        || (canStartCopy() && (balanceOwners() || balanceReplicas()));
+  }
+
+  /** Cancels an unfinished replacement of a joiner that has returned, if that narrows the gap. */
+  private boolean restoreFormerReplica() {
+    List<PartitionRecord> moving =
+        records.stream()
+            .filter(record -> record.formerReplicaIds().stream().anyMatch(this::isEligible))
+            .toList();
+    Map<String, Integer> loads =
+        moving.isEmpty() ? Map.of() : computeLoads(PartitionRecord::replicaIds);
+    for (PartitionRecord record : moving) {
+      for (String formerId : record.formerReplicaIds()) {
+        for (String replicaId : record.replicaIds()) {
+          if (getZone(replicaId).equals(getZone(formerId))
+              && !replicaId.equals(record.preferredOwnerId())
+              && isNarrowing(record, computeGap(loads, replicaId, formerId))) {
+            replaceRecord(record, List.of(addReplica(record, formerId)));
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Gives a partition to another of its replicas: the move that narrows the widest gap. */
+  private boolean moveOwnerToReplica() {
+    Map<String, Integer> loads = computeOwnerLoads();
+    if (!Imbalance.of(loads).needsMove()) {
+      return false;
+    }
+    PartitionRecord bestRecord = null;
+    String bestOwnerId = "";
+    int widestGap = 0;
+    for (PartitionRecord record : records) {
+      for (String replicaId : record.replicaIds()) {
+        int gap = computeGap(loads, record.preferredOwnerId(), replicaId);
+        if (gap > widestGap && isNarrowing(record, gap)) {
+          bestRecord = record;
+          bestOwnerId = replicaId;
+          widestGap = gap;
+        }
+      }
+    }
+    if (bestRecord != null) {
+      replaceRecord(bestRecord, List.of(bestRecord.withPreferredOwner(bestOwnerId)));
+    }
+    return bestRecord != null;
+  }
+
+  /** Returns the difference of two nodes' loads, or 0 unless both are eligible. */
+  private static int computeGap(Map<String, Integer> loads, String sourceId, String targetId) {
+    Integer sourceLoad = loads.get(sourceId);
+    Integer targetLoad = loads.get(targetId);
+    return sourceLoad == null || targetLoad == null ? 0 : sourceLoad - targetLoad;
+  }
+
+  /** Returns whether moving {@code record} narrows a gap by more than rounded ranges explain. */
+  private static boolean isNarrowing(PartitionRecord record, int gap) {
+    return record.range().getSlotCount() < gap * 0.9;
+  }
+
   /** Limits the partitions that are being copied at once. */
-  private boolean canRebalance() {
+  private boolean canStartCopy() {
     long movingCount =
         records.stream().filter(record -> !record.formerReplicaIds().isEmpty()).count();
-    return changeCount < MAX_CHANGE_COUNT && movingCount < Math.max(4, eligibleNodes.size() / 2);
+    return movingCount < Math.max(4, eligibleNodes.size() / 2);
   }
 
   private void repairReplicas(int maxChangeCount) {
@@ -97,7 +177,7 @@ final class PartitionPlanner {
       repaired =
           repaired.withFormerReplicas(
               repaired.formerReplicaIds().stream().filter(nodesById::containsKey).toList());
-      if (!isEligible(record.preferredOwnerId())
+      if (!keepsShare(record.preferredOwnerId())
           || !repaired.replicaIds().contains(record.preferredOwnerId())) {
         String ownerId =
             repaired.replicaIds().stream()
@@ -113,17 +193,17 @@ final class PartitionPlanner {
   }
 
   /**
-   * Keeps the eligible replicas, adds nodes of other zones, and keeps an ineligible one only for
-   * lack of those.
+   * Keeps the eligible and retained replicas, adds nodes of other zones, and keeps an ineligible
+   * one only for lack of those.
    */
   private List<String> chooseReplicas(
       PartitionRecord record, Map<String, Integer> loads, int partitionIndex) {
     if (record.replicaIds().size() == REPLICA_COUNT
-        && record.replicaIds().stream().allMatch(this::isEligible)) {
+        && record.replicaIds().stream().allMatch(this::keepsShare)) {
       return record.replicaIds();
     }
     List<String> chosen =
-        new ArrayList<>(record.replicaIds().stream().filter(this::isEligible).toList());
+        new ArrayList<>(record.replicaIds().stream().filter(this::keepsShare).toList());
     // The rotation breaks ties differently for each partition, so a failed owner's load spreads
     // over several nodes.
     List<Node> candidates = new ArrayList<>(eligibleNodes);
@@ -153,7 +233,7 @@ final class PartitionPlanner {
   private boolean balanceOwners() {
     Map<String, Integer> loads = computeOwnerLoads();
     Imbalance imbalance = Imbalance.of(loads);
-    if (!imbalance.overloaded() && !imbalance.underloaded()) {
+    if (!imbalance.needsMove()) {
       return false;
     }
     List<PartitionRecord> owned =
@@ -193,7 +273,7 @@ final class PartitionPlanner {
                           record.replicaIds().contains(imbalance.busiestId())
                               && !record.preferredOwnerId().equals(imbalance.busiestId()))
                   .toList());
-      if ((imbalance.overloaded() || imbalance.underloaded()) && movable.isPresent()) {
+      if (imbalance.needsMove() && movable.isPresent()) {
         replaceRecord(movable.get(), List.of(addReplica(movable.get(), imbalance.idlestId())));
         return true;
       }
@@ -239,15 +319,19 @@ final class PartitionPlanner {
 
   private boolean isEligible(String nodeId) {
     Node node = nodesById.get(nodeId);
-    return node != null && node.eligible();
+    return node != null && node.isEligible();
+  }
+
+  private boolean keepsShare(String nodeId) {
+    Node node = nodesById.get(nodeId);
+    return node != null && node.state() != State.INELIGIBLE;
   }
 
   private String getZone(String nodeId) {
     return Objects.requireNonNull(nodesById.get(nodeId)).zone();
   }
 
-  private record Imbalance(
-      String busiestId, String idlestId, int gap, boolean overloaded, boolean underloaded) {
+  private record Imbalance(String busiestId, String idlestId, int gap, boolean needsMove) {
     static Imbalance of(Map<String, Integer> loads) {
       List<Map.Entry<String, Integer>> sorted =
           loads.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
@@ -259,17 +343,13 @@ final class PartitionPlanner {
           sorted.getLast().getKey(),
           sorted.getFirst().getKey(),
           highest - lowest,
-          highest > MAX_LOAD_RATIO * Math.min(mean, median),
-          lowest < MIN_LOAD_RATIO * mean);
+          highest > MAX_LOAD_RATIO * Math.min(mean, median) || lowest < MIN_LOAD_RATIO * mean);
     }
 
-    /**
-     * Returns the partition whose move narrows the gap most, ignoring gains that come from rounded
-     * ranges.
-     */
+    /** Returns the partition whose move narrows the gap most. */
     Optional<PartitionRecord> choosePartition(List<PartitionRecord> candidates) {
       return candidates.stream()
-          .filter(record -> record.range().getSlotCount() < gap * 0.9)
+          .filter(record -> isNarrowing(record, gap))
           .min(
               Comparator.comparingInt(
                       (PartitionRecord record) ->

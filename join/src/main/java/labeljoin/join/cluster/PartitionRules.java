@@ -114,6 +114,10 @@ final class PartitionRules {
         holdingIds.size() == replicaIds.size()
             || holdingIds.stream()
                 .anyMatch(id -> joiners.getZone(id).equals(joiners.getZone(formerId)));
-    return formerId.equals(partition.record.ownerId()) || holdingIds.size() < 2 || !replaced;
+    // A cancelled replacement has no complete copy, and must stop fetching one.
+    boolean lacking = partition.committed.lackingIds.contains(formerId);
+    return formerId.equals(partition.record.ownerId())
+        || holdingIds.size() < 2
+        || !(replaced || lacking);
   }
 }

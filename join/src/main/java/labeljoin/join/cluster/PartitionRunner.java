@@ -57,6 +57,7 @@ final class PartitionRunner implements CutFeed.Sink {
   private final CheckpointPolicy policy;
   private final ScanCursors scanCursors;
   private final LongConsumer checkpointCount;
+  private final LongConsumer appliedByteCount;
   private final ArrayDeque<Long> heldLabelCounts = new ArrayDeque<>();
   private final AtomicLong finishedTaskCount = new AtomicLong();
   private volatile JoinerProtocol.@Nullable OwnerReport report;
@@ -96,6 +97,12 @@ final class PartitionRunner implements CutFeed.Sink {
             Math.max(4 << 20, context.getMemoryBytes() / 128));
     policy = new CheckpointPolicy(context);
     scanCursors = new ScanCursors(context, random, this);
+    appliedByteCount =
+        context
+            .getMetrics()
+            .addCounter(
+                "join_applied_bytes_total",
+                "Bytes of log entries applied by this node's partitions.");
     checkpointCount =
         context
             .getMetrics()
@@ -125,6 +132,7 @@ final class PartitionRunner implements CutFeed.Sink {
     retired = true;
     loop.execute(
         () -> {
+          finishedTaskCount.incrementAndGet();
           scanCursors.removeIdleCursors();
           if (scanCursors.isEmpty()) {
             closeStore();
@@ -179,6 +187,7 @@ final class PartitionRunner implements CutFeed.Sink {
         openStore -> {
           openStore.applyEntries(entries, 0, entries.length);
           policy.addAppliedBytes(entries.length);
+          appliedByteCount.accept(entries.length);
         },
         onApplied);
   }

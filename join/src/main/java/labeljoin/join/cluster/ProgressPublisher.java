@@ -43,6 +43,17 @@ final class ProgressPublisher {
     term.publish(Sections.JOIN_PROGRESS, committed);
   }
 
+  /** Does the same as {@link #update} after a report, and usually stops at the first partitions. */
+  void updateIfJoined() {
+    for (PartitionState partition : partitions) {
+      if (partition.ownerReport == null
+          || partition.ownerReport.appliedCut() <= committed.joinedCut()) {
+        return;
+      }
+    }
+    update();
+  }
+
   /** Writes the progress if one of its cuts has changed. */
   void update() {
     if (writing) {

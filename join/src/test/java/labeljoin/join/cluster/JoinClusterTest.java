@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -210,6 +211,28 @@ class JoinClusterTest {
   }
 
   @Test
+  void leavesAHungDiskUntilItAnswers() {
+    joiner.getDisk().setSyncMicros(60_000_000);
+    simulator.waitUntil(
+        "the joiner owns nothing", () -> cluster.countOwnedPartitions(joiner.getId()) == 0, 25_000);
+    joiner.getDisk().setSyncMicros(100);
+    for (int second = 0; second < 25; second++) {
+      simulator.runForMillis(1000);
+      assertThat(cluster.countOwnedPartitions(joiner.getId())).isZero();
+    }
+    assertThat(cluster.control.get(Sections.JOIN_PROGRESS).checkpointedCut())
+        .isGreaterThan(cluster.getJoinedCut() - 40);
+    cluster.makingCuts = false;
+    simulator.waitUntil(
+        "the joiner is healthy",
+        () -> cluster.control.health.waitReasons().isEmpty(),
+        10 * JoinFixture.TIMEOUT_MILLIS);
+    cluster.makingCuts = true;
+    cluster.waitUntilSettled();
+    assertThat(cluster.countOwnedPartitions(joiner.getId())).isEqualTo(4);
+  }
+
+  @Test
   void joinsWithOneZoneButMovesNoCheckpoint() {
     joinerIds.subList(1, 3).forEach(id -> simulator.getMachine(id).kill());
     simulator.runForMillis(4000);
@@ -254,6 +277,34 @@ class JoinClusterTest {
     simulator.runForMillis(10_000);
     cluster.waitUntilSettled();
     assertThat(cluster.listRecords()).noneMatch(record -> record.hasNode(joiner.getId()));
+  }
+
+  @Test
+  void aZoneThatReturnsLateAndEmptyGetsBackExactlyItsShare() {
+    JoinFixture large = new JoinFixture(1, 27);
+    large.waitUntilSettled();
+    List<SimulatedMachine> zone =
+        large.listNodeIds(Role.JOINER).stream()
+            .map(large.simulator::getMachine)
+            .filter(machine -> machine.getSpec().zone().equals("a"))
+            .toList();
+    Supplier<List<List<Object>>> getPlacement =
+        () ->
+            large.listRecords().stream()
+                .map(record -> List.of(record.preferredOwnerId(), record.replicaIds()))
+                .toList();
+    List<List<Object>> expected = getPlacement.get();
+    zone.forEach(SimulatedMachine::kill);
+    large.simulator.runForMillis(14_000);
+    for (SimulatedMachine machine : zone) {
+      machine.getDisk().wipe("");
+      large.startNode(machine.getId());
+      large.simulator.runForMillis(3000);
+      assertThat(getPlacement.get()).isEqualTo(expected);
+    }
+    large.waitUntilSettled();
+    assertThat(getPlacement.get()).isEqualTo(expected);
+    large.assertAllReadsMatch();
   }
 
   @Test

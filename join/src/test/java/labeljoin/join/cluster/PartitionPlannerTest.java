@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.join.cluster.PartitionPlanner.Node;
+import labeljoin.join.cluster.PartitionPlanner.State;
 import labeljoin.join.store.HashRange;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +45,7 @@ class PartitionPlannerTest {
   void replacesAnIneligibleJoinerWithinItsZone() {
     List<Node> nodes = new ArrayList<>(createNodes(9));
     List<PartitionRecord> records = PartitionPlanner.createPartitions(nodes);
-    nodes.set(0, new Node("n0", "zone-0", false));
+    nodes.set(0, new Node("n0", "zone-0", State.INELIGIBLE));
     assertThat(PartitionPlanner.plan(records, nodes))
         .anyMatch(record -> record.formerReplicaIds().contains("n0"));
     assertBalanced(planUntilStable(records, nodes), nodes.subList(1, 9));
@@ -54,11 +55,34 @@ class PartitionPlannerTest {
   void keepsAnIneligibleJoinerThatHasNoReplacement() {
     List<Node> nodes = new ArrayList<>(createNodes(3));
     List<PartitionRecord> records = PartitionPlanner.createPartitions(nodes);
-    nodes.set(0, new Node("n0", "zone-0", false));
+    nodes.set(0, new Node("n0", "zone-0", State.INELIGIBLE));
     assertThat(planUntilStable(records, nodes))
         .allMatch(
             record ->
                 record.replicaIds().contains("n0") && !record.preferredOwnerId().equals("n0"));
+  }
+
+  @Test
+  void joinersThatReturnLateGetBackTheReplicasThatAreStillBeingCopied() {
+    List<PartitionRecord> initial = PartitionPlanner.createPartitions(createNodes(48));
+    List<Node> nodes = new ArrayList<>(createNodes(48));
+    for (int index = 3; index < nodes.size(); index += 3) {
+      nodes.set(index, new Node("n" + index, "zone-0", State.INELIGIBLE));
+    }
+    List<PartitionRecord> records = PartitionPlanner.plan(initial, nodes);
+    assertThat(records).allMatch(record -> record.replicaIds().contains("n0"));
+
+    // No copy completes meanwhile.
+    records = PartitionPlanner.plan(records, createNodes(48));
+    records = PartitionPlanner.plan(records, createNodes(48));
+    assertThat(records)
+        .filteredOn(record -> record.replicaIds().contains("n0"))
+        .hasSizeLessThan(2 * initial.size() / 16);
+    assertThat(records)
+        .filteredOn(record -> Integer.parseInt(record.preferredOwnerId().substring(1)) % 3 == 0)
+        .hasSizeGreaterThan(initial.size() / 4);
+    records = records.stream().map(record -> record.withFormerReplicas(List.of())).toList();
+    assertBalanced(planUntilStable(records, createNodes(48)), createNodes(48));
   }
 
   @Test
@@ -73,7 +97,7 @@ class PartitionPlannerTest {
 
   private static List<Node> createNodes(int count) {
     return IntStream.range(0, count)
-        .mapToObj(index -> new Node("n" + index, "zone-" + index % 3, true))
+        .mapToObj(index -> new Node("n" + index, "zone-" + index % 3, State.ELIGIBLE))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package labeljoin.learning.serving;
 
 import java.util.List;
 import labeljoin.core.cluster.Section;
+import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.Lane;
@@ -43,9 +44,11 @@ public final class ServingProtocol {
   record Chunk(int fileLength, byte @Nullable [] bytes) {}
 
   public static final Section<ModelSchedule> SCHEDULE =
-      new Section<>("model-schedule", ModelSchedule.class, false);
+      new Section<>("model-schedule", ModelSchedule.class, false)
+          .withUrgentRoles(Role.SCORER, Role.TRAINER);
   public static final Section<StagedModel> STAGED_MODEL =
-      new Section<>("staged-model", StagedModel.class, false);
+      new Section<>("staged-model", StagedModel.class, false)
+          .withUrgentRoles(Role.SCORER, Role.TRAINER);
 
   /** On the controller: the sender has loaded the staged model. */
   public static final Endpoint<StagedModel, Empty> CONFIRM_STAGED =

@@ -5,6 +5,7 @@ import java.util.Map;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.Section;
+import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
@@ -112,7 +113,7 @@ final class TrainingProtocol {
   record NewestVersion(@Nullable PublishedVersion version) {}
 
   static final Section<Assignment> ASSIGNMENT =
-      new Section<>("training-assignment", Assignment.class, false);
+      new Section<>("training-assignment", Assignment.class, false).withUrgentRoles(Role.TRAINER);
 
   static final Endpoint<Report, Empty> REPORT = define("report", Report.class, Empty.class);
   static final Endpoint<RecoveryQuery, RecoveryPoint> FIND_RECOVERY_POINT =

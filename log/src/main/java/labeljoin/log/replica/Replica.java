@@ -45,6 +45,7 @@ public final class Replica implements ReplicaView {
   private final Repairer repairer;
   private final StreamReader reader;
   private final PollResponder pollResponder;
+  private final CollectorWaker waker;
   private ReplicaView.Listener listener;
   private @Nullable Health reportedHealth;
   private volatile long storedBytes;
@@ -91,6 +92,7 @@ public final class Replica implements ReplicaView {
         new PeerExchange(context, limits, loop, storage, stateStore, trust, new ExchangeListener());
     repairer = new Repairer(context, limits, loop, storage, exchange);
     reader = new StreamReader(context, limits, loop, catalog, scrubber);
+    waker = new CollectorWaker(clusterState, loop);
     pollResponder = new PollResponder(limits, storage, stateStore, trust);
     exchange.updatePeers();
   }
@@ -130,6 +132,7 @@ public final class Replica implements ReplicaView {
       exchange.saveOwnPosition();
     }
     exchange.sendDueRequests();
+    waker.wakeIfIdle();
     reportHealth();
     storedBytes = storage.directory().getStoredBytes();
     streamCount = storage.catalog().getStreams().size();
@@ -178,6 +181,7 @@ public final class Replica implements ReplicaView {
     if (getGroups().isSealed(groupId)) {
       throw createSealedFailure(groupId);
     }
+    waker.recordAppend();
     StreamIndex stream = storage.catalog().findStream(streamId);
     return new AppendReply(stream == null ? 0 : stream.getPrefixLength());
   }
@@ -211,7 +215,10 @@ public final class Replica implements ReplicaView {
     network.serve(
         LogProtocol.POLL,
         loop,
-        (_, request) -> CompletableFuture.completedFuture(pollResponder.handleRequest(request)));
+        (_, request) -> {
+          waker.recordPoll();
+          return CompletableFuture.completedFuture(pollResponder.handleRequest(request));
+        });
     network.serve(LogProtocol.FETCH, loop, (_, request) -> reader.fetchChunks(request));
   }
 

@@ -58,7 +58,7 @@ public final class ReadService {
     RequestRules.checkNotNegative("cut", cut);
     JoinProgress progress = state.get(Sections.JOIN_PROGRESS);
     if (progress != null && cut <= progress.joinedCut()) {
-      return cuts.readSummary(cut);
+      return observe(cuts.readSummary(cut));
     }
     return observe(cuts.readJoinedCut())
         .thenCompose(
