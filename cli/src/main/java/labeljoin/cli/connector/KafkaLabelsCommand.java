@@ -70,6 +70,14 @@ final class KafkaLabelsCommand extends ConnectorCommand {
   private @Nullable String maxLateness;
 
   @Option(
+      names = "--accept-deleted-before",
+      split = ",",
+      paramLabel = "PARTITION=OFFSET",
+      description =
+          "Continues although Kafka has deleted messages before these offsets that the group may not have read. It skips no retained message.")
+  private @Nullable Map<Integer, Long> acceptedStartOffsets;
+
+  @Option(
       names = "--kafka-config",
       paramLabel = "FILE",
       description = "Properties for the Kafka clients, such as their security settings.")
@@ -83,7 +91,8 @@ final class KafkaLabelsCommand extends ConnectorCommand {
             topic,
             Objects.requireNonNullElse(groupId, "labeljoin-" + source),
             Objects.requireNonNullElse(rejectedTopic, topic + ".rejected"),
-            maxLateness == null ? null : Times.parseDuration("--max-lateness", maxLateness));
+            maxLateness == null ? null : Times.parseDuration("--max-lateness", maxLateness),
+            Objects.requireNonNullElse(acceptedStartOffsets, Map.of()));
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     try (LabeljoinClient client = connect()) {
       KafkaConnector connector = new KafkaConnector(settings, new LabelSink(client, source));

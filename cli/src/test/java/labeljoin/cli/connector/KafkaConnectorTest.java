@@ -51,7 +51,7 @@ class KafkaConnectorTest {
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}]
+      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -81,7 +81,7 @@ class KafkaConnectorTest {
     admin = Admin.create(broker.getProperties());
     admin
         .createTopics(
-            Stream.of("rewind", "malformed", "idle", "deleted", "aborted")
+            Stream.of("rewind", "malformed", "idle", "deleted", "aborted", "expired")
                 .map(name -> new NewTopic(name, 2, (short) 1))
                 .toList())
         .all()
@@ -216,11 +216,41 @@ class KafkaConnectorTest {
         .all()
         .get();
     admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3))).all().get();
-    assertThatThrownBy(() -> startConnector("deleted", 0L).result.get(90, TimeUnit.SECONDS))
+    assertStops(startConnector("deleted", 0L), "has not read", "0=3");
+    assertThat(readWatermark("deleted", 0)).isEqualTo(Instant.MIN);
+
+    startConnector("deleted", null, Map.of(0, 3L));
+    sendWatermarks("deleted", TIME);
+  }
+
+  /** Deleting a group leaves the broker in the same state as the expiry of its offsets does. */
+  @Test
+  void stopsWhenMessagesWereDeletedAfterTheOffsetsExpired() throws Exception {
+    TopicPartition partition = new TopicPartition("expired", 0);
+    Running first = startConnector("expired", null);
+    sendWatermarks("expired", TIME);
+    first.stop();
+    long heldBefore = countHeldLabels();
+    sendLabels("expired", 0, 10);
+    admin.deleteConsumerGroups(List.of("expired")).all().get();
+    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3))).all().get();
+
+    assertStops(startConnector("expired", 0L), "offsets have expired", "0=3");
+    assertStops(startConnector("expired", 0L, Map.of(0, 2L)), "offsets have expired", "0=3");
+    api.flush();
+    assertThat(readWatermark("expired", 0)).isEqualTo(TIME);
+
+    startConnector("expired", null, Map.of(0, 5L));
+    sendWatermarks("expired", TIME.plusSeconds(1));
+    assertThat(countHeldLabels()).as("all but the two deleted labels").isEqualTo(heldBefore + 8);
+  }
+
+  private static void assertStops(Running running, String cause, String startOffsets) {
+    assertThatThrownBy(() -> running.result.get(90, TimeUnit.SECONDS))
         .cause()
         .isInstanceOf(ConnectorException.class)
-        .hasMessageContaining("deleted messages");
-    assertThat(readWatermark("deleted", 0)).isEqualTo(Instant.MIN);
+        .hasMessageContainingAll("deleted messages", cause)
+        .hasMessageEndingWith("--accept-deleted-before " + startOffsets);
   }
 
   @Test
@@ -256,10 +286,15 @@ class KafkaConnectorTest {
   }
 
   private Running startConnector(String name, Long maxLatenessMillis) {
+    return startConnector(name, maxLatenessMillis, Map.of());
+  }
+
+  private Running startConnector(
+      String name, Long maxLatenessMillis, Map<Integer, Long> acceptedStartOffsets) {
     KafkaConnector connector =
         new KafkaConnector(
             new KafkaConnector.Settings(
-                broker.getProperties(), name, name, name + ".rejected", maxLatenessMillis),
+                broker.getProperties(), name, name, name + ".rejected", maxLatenessMillis, acceptedStartOffsets),
             new LabelSink(client, name));
     connectors.add(
         new Running(

@@ -1,5 +1,7 @@
 package labeljoin.connectors.kafka;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +42,10 @@ import org.slf4j.LoggerFactory;
  * next poll and before their offsets are committed. So everything before a partition's position is
  * durable, whichever connector read it. A crash, a rebalance or a rewind only repeats events, which
  * the join ignores.
+ *
+ * <p>Kafka expires the offsets of an inactive group, which then looks like a new one. So without an
+ * offset, any deleted message counts as unread, and the connector stops before a watermark can pass
+ * it.
  */
 public final class KafkaConnector {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaConnector.class);
@@ -48,7 +54,7 @@ public final class KafkaConnector {
 
   /**
    * Positions are committed even without messages. A position also passes aborted transactions, and
-   * a partition without a committed offset would restart at whatever Kafka has not deleted.
+   * a partition without a committed offset cannot restart once Kafka has deleted from it.
    */
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(2);
 
@@ -61,13 +67,16 @@ public final class KafkaConnector {
    *
    * @param kafkaProperties for every Kafka client: the bootstrap servers, and any security settings
    * @param maxLatenessMillis see {@link LatenessWatermarks}; null if only watermark messages count
+   * @param acceptedStartOffsets by partition, the offset before which messages may have been deleted
+   *     unread; 0 for a partition that is absent
    */
   public record Settings(
       Map<String, Object> kafkaProperties,
       String topic,
       String groupId,
       String rejectedTopic,
-      @Nullable Long maxLatenessMillis) {}
+      @Nullable Long maxLatenessMillis,
+      Map<Integer, Long> acceptedStartOffsets) {}
 
   private final Settings settings;
   private final LabelSink sink;
@@ -115,14 +124,6 @@ public final class KafkaConnector {
           }
         }
       }
-    } catch (OffsetOutOfRangeException e) {
-      throw new ConnectorException(
-          "Kafka has deleted messages that group "
-              + settings.groupId
-              + " has not read, at "
-              + e.offsetOutOfRangePartitions()
-              + ". Import those labels from a file, then reset the group's offsets",
-          e);
     } catch (ExecutionException | KafkaException e) {
       throw new ConnectorException(
           "cannot read topic " + settings.topic + ": " + (e.getCause() == null ? e : e.getCause()),
@@ -148,8 +149,11 @@ public final class KafkaConnector {
     ConsumerRecords<byte[], byte[]> records;
     try {
       records = consumer.poll(POLL_TIMEOUT);
-    } catch (NoOffsetForPartitionException newPartitions) {
-      consumer.seekToBeginning(newPartitions.partitions());
+    } catch (NoOffsetForPartitionException e) {
+      seekToStart(consumer, e.partitions(), Map.of());
+      return true;
+    } catch (OffsetOutOfRangeException e) {
+      seekToStart(consumer, e.partitions(), e.offsetOutOfRangePartitions());
       return true;
     }
     for (TopicPartition partition : records.partitions()) {
@@ -170,6 +174,57 @@ public final class KafkaConnector {
           "the offsets were not committed, so some messages may be read again: {}", e.getMessage());
     }
     return true;
+  }
+
+  /**
+   * Moves each partition to its first retained message, unless that skips messages whose deletion
+   * the operator has not accepted.
+   *
+   * @param positions the group's offsets, where it has any
+   */
+  private void seekToStart(
+      KafkaConsumer<byte[], byte[]> consumer,
+      Set<TopicPartition> partitions,
+      Map<TopicPartition, Long> positions) {
+    Map<TopicPartition, Long> startOffsets;
+    try {
+      startOffsets = consumer.beginningOffsets(partitions, KAFKA_TIMEOUT);
+    } catch (RetriableException e) {
+      LOG.warn("the first offsets of {} are unavailable; retrying: {}", partitions, e.getMessage());
+      return;
+    }
+    Map<Integer, Long> unacceptedOffsets = new TreeMap<>();
+    startOffsets.forEach(
+        (partition, startOffset) -> {
+          if (positions.getOrDefault(partition, 0L) > startOffset) {
+            throw new ConnectorException(
+                "offset %d of group %s is beyond the end of %s, so Kafka has lost messages. Import those labels from a file, then reset the group's offsets"
+                    .formatted(positions.get(partition), settings.groupId, partition));
+          }
+          if (startOffset > settings.acceptedStartOffsets.getOrDefault(partition.partition(), 0L)) {
+            unacceptedOffsets.put(partition.partition(), startOffset);
+          }
+        });
+    if (!unacceptedOffsets.isEmpty()) {
+      throw createDeletionFailure(unacceptedOffsets, /* hasOffsets= */ !positions.isEmpty());
+    }
+    // Unlike seekToBeginning, this fails at the next poll if Kafka deletes more in the meantime.
+    startOffsets.forEach(consumer::seek);
+  }
+
+  private ConnectorException createDeletionFailure(
+      Map<Integer, Long> startOffsets, boolean hasOffsets) {
+    return new ConnectorException(
+        "Kafka has deleted messages of topic %s that group %s %s. Import any labels among them from a file, then add --accept-deleted-before %s"
+            .formatted(
+                settings.topic,
+                settings.groupId,
+                hasOffsets
+                    ? "has not read"
+                    : "may not have read: it is new, or its offsets have expired",
+                startOffsets.entrySet().stream()
+                    .map(entry -> entry.getKey() + "=" + entry.getValue())
+                    .collect(Collectors.joining(","))));
   }
 
   private static List<LabelMessage> parseMessages(
