@@ -1,5 +1,6 @@
 package labeljoin.cli.load;
 
+import labeljoin.workload.client.Protocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -56,6 +57,13 @@ public final class ChaosCommand extends LoadCommand {
       paramLabel = "KIND",
       description = "Any of kill, pause, wipe, rollback, corrupt and restart_all. Default: all.")
   private FaultInjector.Kind @Nullable [] faultKinds;
+
+  @Option(
+      names = "--protocols",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Any of http and grpc, for payments, labels and flushes. Default: both.")
+  private Protocol @Nullable [] protocols;
 
   @Option(
       names = "--allow-stale-versions",
@@ -123,9 +131,9 @@ public final class ChaosCommand extends LoadCommand {
             .build();
     List<FeedFault> feedFaults = chooseFeedFaults(startTime, endTime, runSeed);
     try (RecordedRun run =
-        new RecordedRun(cluster, clock, generator, rate, startTime, secondCount, feedFaults)) {
+        new RecordedRun(cluster, List.of(protocols == null ? Protocol.values() : protocols), clock, generator, rate, startTime, secondCount, feedFaults)) {
       try (BackgroundTasks tasks = new BackgroundTasks()) {
-        new IrregularTraffic(generator, cluster, clock, run.getClient(), run.getHistory(), runSeed)
+        new IrregularTraffic(generator, clock, run.getClient(), runSeed)
             .start(tasks);
         Thread faults =
             tasks.start("faults", () -> injectFaults(injector, clock, startTime, endTime));
@@ -140,6 +148,7 @@ public final class ChaosCommand extends LoadCommand {
       progress.printMessage("Auditing");
       AuditReport report = run.finishAndAudit(createAuditOptions(cluster));
       System.out.print(report);
+      System.out.println("Scoring requests: " + run.getClient().describeRequestCounts());
       System.out.println("Latency of " + run.describeLatency());
       long cut = cluster.flush();
       RecordedRun.waitForStatus(

@@ -1,5 +1,6 @@
 package labeljoin.cli.load;
 
+import labeljoin.workload.client.Protocol;
 import static labeljoin.workload.api.Pipeline.DAY;
 
 import java.io.IOException;
@@ -105,7 +106,7 @@ public final class DemoCommand extends LoadCommand {
         "Sending %d days of payments: 1%% are fraud, and a new fraud pattern starts on day %d"
             .formatted(dayCount, newPatternDay));
     try (RecordedRun run =
-        new RecordedRun(cluster, clock, generator, rate, startTime, secondCount, feedFaults)) {
+        new RecordedRun(cluster, List.of(Protocol.HTTP), clock, generator, rate, startTime, secondCount, feedFaults)) {
       run.forEachSecond(
           second -> {
             progress.update(run.describeProgress(second));

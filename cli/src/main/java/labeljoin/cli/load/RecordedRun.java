@@ -1,5 +1,7 @@
 package labeljoin.cli.load;
 
+import labeljoin.workload.client.Protocol;
+import labeljoin.workload.client.RecordingClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +29,7 @@ import labeljoin.workload.traffic.ArrivalSchedule;
 import labeljoin.workload.traffic.FeedFault;
 import labeljoin.workload.traffic.TrafficGenerator;
 
-/** Generated traffic over HTTP, with the full history that {@link Auditor} needs. */
+/** Generated traffic, with the full history that {@link Auditor} needs. */
 final class RecordedRun implements AutoCloseable {
   private static final Duration HEDGE_DELAY = Duration.ofMillis(15);
   private static final Duration HEAL_TIMEOUT = Duration.ofMinutes(3);
@@ -37,7 +39,7 @@ final class RecordedRun implements AutoCloseable {
   private final HttpCluster cluster;
   private final ClusterClock clock;
   private final History history;
-  private final ScoreClient client;
+  private final RecordingClient client;
   private final ClusterMonitor monitor;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final TrafficRun traffic;
@@ -49,6 +51,7 @@ final class RecordedRun implements AutoCloseable {
    */
   RecordedRun(
       HttpCluster cluster,
+      List<Protocol> protocols,
       ClusterClock clock,
       TrafficGenerator generator,
       int rate,
@@ -58,10 +61,7 @@ final class RecordedRun implements AutoCloseable {
     this.cluster = cluster;
     this.clock = clock;
     history = new History(clock::getTime);
-    Endpoints endpoints = cluster.getEndpoints();
-    var settings =
-        HttpScoreClient.Settings.forRate(rate, endpoints.scorerUrls().size(), HEDGE_DELAY);
-    client = new HttpScoreClient(endpoints, settings, history);
+    client = new RecordingClient(cluster, protocols, rate, HEDGE_DELAY, history);
     monitor = new ClusterMonitor(cluster, history);
     monitor.start(tasks);
     traffic =
@@ -75,7 +75,7 @@ final class RecordedRun implements AutoCloseable {
                 MAX_OUTSTANDING_COUNT,
                 history,
                 feedFaults),
-            client);
+            client, client::sendLabels);
     measurement = traffic.measure(startTime, secondCount);
   }
 
@@ -93,11 +93,7 @@ final class RecordedRun implements AutoCloseable {
         .withRateFrom(startTime, paymentsPerDay);
   }
 
-  History getHistory() {
-    return history;
-  }
-
-  ScoreClient getClient() {
+  RecordingClient getClient() {
     return client;
   }
 

@@ -33,7 +33,8 @@ class LoadCommandsTest {
   void chaosRunPassesItsAudit() throws Exception {
     assertThat(runCommand("chaos", "--seconds 20 --rate 200 --seed 1" + SMALL_NODES))
         .startsWith("Audit passed")
-        .contains("one example per window", "manifest counts", "rescoring");
+        .contains("one example per window", "manifest counts", "rescoring")
+        .containsPattern("\\d{4} over HTTP, \\d{4} over gRPC");
   }
 
   @Test

@@ -1,5 +1,15 @@
 package labeljoin.workload.client;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.EnumSet;
+import java.util.Set;
+import io.grpc.Status;
+import labeljoin.workload.api.Label;
+import labeljoin.api.v1.LabelValue;
+import labeljoin.workload.audit.History;
+import labeljoin.workload.api.LabelBatch;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -24,13 +34,15 @@ final class GrpcTransport implements Transport {
   private static final int REQUESTS_PER_THREAD = 200_000;
   private static final Duration LIVE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
+  private static final Set<Status.Code> RETRIABLE_CODES =
+      EnumSet.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED);
 
   private final HttpCluster cluster;
-  private final LabeljoinClient readClient;
+  private final LabeljoinClient client;
 
   GrpcTransport(HttpCluster cluster) {
     this.cluster = cluster;
-    readClient = connect(createBuilder());
+    client = connect(createBuilder());
   }
 
   @Override
@@ -43,6 +55,59 @@ final class GrpcTransport implements Transport {
                 .setHedgeDelay(hedgeDelay)
                 .setBatchInterval(batchInterval)
                 .setTimeout(LIVE_TIMEOUT)));
+  }
+
+  @Override
+  public ScoreClient createRecordingClient(double rate, Duration hedgeDelay, History history) {
+    return new RecordingScoreClient(
+        new GrpcScoreClient(
+            connect(createBuilder().setHedgeDelay(hedgeDelay).setTimeout(LIVE_TIMEOUT))),
+        history);
+  }
+
+  @Override
+  public void sendLabels(LabelBatch batch, History history) {
+    var message =
+        labeljoin.api.v1.LabelBatch.newBuilder()
+            .setSource(batch.source())
+            .setPartition(batch.partition());
+    Optional.ofNullable(batch.watermark()).ifPresent(message::setWatermarkMs);
+    for (Label label : batch.labels()) {
+      message
+          .addLabelsBuilder()
+          .setRequestId(label.requestId())
+          .setLabelTimeMs(label.labelTime())
+          .setValue(LabelValue.valueOf("LABEL_VALUE_" + label.value().name()))
+          .setRevision(label.revision());
+    }
+    History.LabelCall call = history.beginLabels(batch);
+    callWithRetries(() -> client.sendLabels(message.build()));
+    call.acknowledge();
+  }
+
+  @Override
+  public long flush() {
+    return callWithRetries(client::flush).getNumber();
+  }
+
+  /** The client's own retries end sooner than an outage may. */
+  private static <T> T callWithRetries(Supplier<CompletableFuture<T>> call) {
+    long deadlineNanos = System.nanoTime() + BULK_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return call.get().get();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new ClusterException("a gRPC call was interrupted", e);
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof LabeljoinException failure)) {
+          throw new ClusterException("a gRPC call failed", e);
+        }
+        if (!RETRIABLE_CODES.contains(failure.getCode()) || System.nanoTime() - deadlineNanos > 0) {
+          throw GrpcScoreClient.toClusterException(failure.getCode(), failure);
+        }
+      }
+    }
   }
 
   @Override
@@ -67,7 +132,7 @@ final class GrpcTransport implements Transport {
     ResumableStream.read(
         stream ->
             forEachBatch(
-                readClient.readExamples(request.build()),
+                client.readExamples(request.build()),
                 batch -> deliverOutcomes(batch, stream, consumer)));
   }
 
@@ -75,7 +140,7 @@ final class GrpcTransport implements Transport {
   public long countExampleChanges(long afterCut, long cut) {
     AtomicLong rowCount = new AtomicLong();
     forEachBatch(
-        readClient.readExampleChanges(
+        client.readExampleChanges(
             ExampleChangesRequest.newBuilder().setAfterCut(afterCut).setCut(cut).build()),
         batch -> rowCount.addAndGet(batch.getLabelsCount()));
     return rowCount.get();
@@ -83,7 +148,7 @@ final class GrpcTransport implements Transport {
 
   @Override
   public void close() {
-    readClient.close();
+    client.close();
   }
 
   private static void deliverOutcomes(

@@ -1,5 +1,8 @@
 package labeljoin.workload.client;
 
+import org.jspecify.annotations.Nullable;
+import labeljoin.workload.audit.History;
+import labeljoin.workload.api.LabelBatch;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import labeljoin.workload.api.ClusterReader;
@@ -8,10 +11,25 @@ import labeljoin.workload.api.ClusterReader;
 record HttpTransport(HttpCluster cluster) implements Transport {
   @Override
   public ScoreClient createLiveClient(double rate, Duration hedgeDelay, Duration batchInterval) {
+    return createRecordingClient(rate, hedgeDelay, null);
+  }
+
+  @Override
+  public ScoreClient createRecordingClient(double rate, Duration hedgeDelay, @Nullable History history) {
     Endpoints endpoints = cluster.getEndpoints();
     var settings =
         HttpScoreClient.Settings.forRate(rate, endpoints.scorerUrls().size(), hedgeDelay);
-    return new HttpScoreClient(endpoints, settings, null);
+    return new HttpScoreClient(endpoints, settings, history);
+  }
+
+  @Override
+  public void sendLabels(LabelBatch batch, History history) {
+    cluster.sendLabels(batch, history);
+  }
+
+  @Override
+  public long flush() {
+    return cluster.flush();
   }
 
   @Override

@@ -1,6 +1,6 @@
 package labeljoin.workload.client;
 
-/** The protocol that carries scoring requests and bulk reads. */
+/** The protocol that carries writes and bulk reads. */
 public enum Protocol {
   HTTP,
   GRPC

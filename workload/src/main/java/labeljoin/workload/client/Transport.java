@@ -1,5 +1,7 @@
 package labeljoin.workload.client;
 
+import labeljoin.workload.audit.History;
+import labeljoin.workload.api.LabelBatch;
 import java.time.Duration;
 import labeljoin.workload.api.OutcomeReader;
 
@@ -17,6 +19,15 @@ public interface Transport extends OutcomeReader, AutoCloseable {
    * batchInterval}.
    */
   ScoreClient createLiveClient(double rate, Duration hedgeDelay, Duration batchInterval);
+
+  /** Returns a client for open-loop load that records its calls in {@code history}. */
+  ScoreClient createRecordingClient(double rate, Duration hedgeDelay, History history);
+
+  /** Sends {@code batch} until it is acknowledged, and records that in {@code history}. */
+  void sendLabels(LabelBatch batch, History history);
+
+  /** Flushes, with retries, and returns the cut. */
+  long flush();
 
   /** Returns a client for closed-loop load, which does not hedge. */
   ScoreClient createBulkClient(int threadCount);

@@ -1,5 +1,6 @@
 package labeljoin.workload.load;
 
+import labeljoin.workload.client.RecordingClient;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,34 +37,24 @@ public final class IrregularTraffic {
   }
 
   private final TrafficGenerator generator;
-  private final HttpCluster cluster;
   private final ClusterClock clock;
-  private final ScoreClient client;
-  private final History history;
+  private final RecordingClient client;
   private final SplittableRandom random;
 
   /** Each payment is varied once, which bounds the records of an id. */
   private final Set<Long> variedSequences = new HashSet<>();
 
-  /** {@code client} must record its calls in {@code history}. */
   public IrregularTraffic(
-      TrafficGenerator generator,
-      HttpCluster cluster,
-      ClusterClock clock,
-      ScoreClient client,
-      History history,
-      long seed) {
+      TrafficGenerator generator, ClusterClock clock, RecordingClient client, long seed) {
     this.generator = generator;
-    this.cluster = cluster;
     this.clock = clock;
     this.client = client;
-    this.history = history;
     random = new SplittableRandom(seed);
   }
 
   public void start(BackgroundTasks tasks) {
     tasks.repeat("irregular", CALL_DELAY, this::sendCall);
-    tasks.repeat("flush", FLUSH_DELAY, () -> history.beginFlush().acknowledge(cluster.flush()));
+    tasks.repeat("flush", FLUSH_DELAY, client::flush);
   }
 
   private void sendCall() {
@@ -89,7 +80,7 @@ public final class IrregularTraffic {
       case HELD_LABEL -> {
         Label label = new Label("held-" + id, now, Label.Value.FRAUD, 0);
         String source = generator.getPipeline().sources().getFirst().name();
-        cluster.sendLabels(new LabelBatch(source, 0, List.of(label), null), history);
+        client.sendLabels(new LabelBatch(source, 0, List.of(label), null));
       }
     }
   }

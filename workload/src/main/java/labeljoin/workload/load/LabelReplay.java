@@ -37,7 +37,7 @@ public final class LabelReplay {
         BackgroundTasks.Task sendRepeatedly =
             () -> {
               while (!batch.labels().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-                LabelSender.sendInParts(cluster, batch, null);
+                LabelSender.sendInParts(batch, part -> cluster.sendLabels(part, null));
                 sentCount.add(batch.labels().size());
               }
             };

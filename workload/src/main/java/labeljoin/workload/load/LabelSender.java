@@ -1,5 +1,6 @@
 package labeljoin.workload.load;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,16 +22,15 @@ final class LabelSender {
   private static final int MAX_BATCH_SIZE = 10_000;
 
   private final TrafficGenerator generator;
-  private final HttpCluster cluster;
+  private final Consumer<LabelBatch> sendBatch;
   private final ClientShare share;
-  private final @Nullable History history;
   private final LabelFeeds feeds;
 
-  LabelSender(TrafficRun.Settings settings) {
+  /** {@code sendBatch} returns once its batch is acknowledged. */
+  LabelSender(TrafficRun.Settings settings, Consumer<LabelBatch> sendBatch) {
     generator = settings.generator();
-    cluster = settings.cluster();
+    this.sendBatch = sendBatch;
     share = settings.share();
-    history = settings.history();
     feeds = new LabelFeeds(generator, Long.MAX_VALUE, settings.feedFaults());
   }
 
@@ -60,21 +60,18 @@ final class LabelSender {
     LabelBatch batch = generator.toLabelBatch(delivery);
     long watermark = Math.min(delivery.watermark(), maxWatermark);
     sendInParts(
-        cluster,
-        new LabelBatch(batch.source(), batch.partition(), batch.labels(), watermark),
-        history);
+new LabelBatch(batch.source(), batch.partition(), batch.labels(), watermark), sendBatch);
   }
 
   /** Sends a batch of any size. Its watermark goes with the last part. */
-  static void sendInParts(HttpCluster cluster, LabelBatch batch, @Nullable History history) {
+  static void sendInParts(LabelBatch batch, Consumer<LabelBatch> sendBatch) {
     List<Label> labels = batch.labels();
     while (labels.size() > MAX_BATCH_SIZE) {
       List<Label> part = labels.subList(0, MAX_BATCH_SIZE);
-      cluster.sendLabels(new LabelBatch(batch.source(), batch.partition(), part, null), history);
+      sendBatch.accept(new LabelBatch(batch.source(), batch.partition(), part, null));
       labels = labels.subList(MAX_BATCH_SIZE, labels.size());
     }
-    cluster.sendLabels(
-        new LabelBatch(batch.source(), batch.partition(), labels, batch.watermark()), history);
+    sendBatch.accept(new LabelBatch(batch.source(), batch.partition(), labels, batch.watermark()));
   }
 
   private int getFeedIndex(LabelFeeds.Delivery delivery) {

@@ -1,5 +1,7 @@
 package labeljoin.workload.load;
 
+import labeljoin.workload.api.LabelBatch;
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -68,16 +70,22 @@ public final class TrafficRun implements AutoCloseable {
   private final CountDownLatch labelsStopped = new CountDownLatch(1);
   private volatile @Nullable Measurement measurement;
 
-  private TrafficRun(Settings settings, ScoreClient client) {
+  private TrafficRun(Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
     this.settings = settings;
     schedule = settings.generator().getSchedule();
     replySample = new ReplySample(settings.clock());
     payments = new PaymentSender(settings, client, new ResultRecorder(), tasks::fail);
-    labels = new LabelSender(settings);
+    labels = new LabelSender(settings, sendLabels);
   }
 
+  /** Sends the labels over HTTP. */
   public static TrafficRun start(Settings settings, ScoreClient client) {
-    TrafficRun run = new TrafficRun(settings, client);
+    return start(settings, client, batch -> settings.cluster().sendLabels(batch, settings.history()));
+  }
+
+  /** {@code sendLabels} returns once its batch is acknowledged. */
+  public static TrafficRun start(Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
+    TrafficRun run = new TrafficRun(settings, client, sendLabels);
     for (int index = 0; index < settings.threadCount(); index++) {
       int threadIndex = index;
       run.tasks.start("payments-" + index, () -> run.payments.runThread(threadIndex));
