@@ -39,3 +39,19 @@ The data tree's digest could detect gaps too. It was not used, since a false ala
 A damaged database is moved aside, not deleted, for the same reason.
 
 The tests use real servers and torn bytes, but no real power loss.
+
+## Full disks
+
+The independent check filled real ext4 volumes, which the simulator's metadata store cannot show. Coordinators hold the same data, so their
+disks fill together, and in that run two of three discarded their databases.
+
+| ZooKeeper's behaviour | Consequence | Answer |
+|---|---|---|
+| After a failed append it rejoins the quorum and appends behind the partial record | The log is damaged in the middle, and was discarded at the next start | `FailStopFiles` refuses every later write, and the server restarts through the usual verification |
+| Closing the log flushes its buffer again | The same damage | After a failure the log is not closed |
+| A failed snapshot exits the JVM | The scorer in that process stops too | The failure is unchecked, which that handler does not catch |
+| A new leader overwrites the snapshot of the same zxid in place | A full disk can destroy the only usable one | Write, sync and rename |
+| A follower stores history before the epoch, and refuses to load that | An intact database counts as damaged | Raise the epoch to that of the last zxid, if it was accepted |
+
+Skipping over a partial record when reading was rejected: it cannot be told from damage to an acknowledged one. A reserve file would only
+postpone the failure, since the other components would take the space that it frees.

@@ -72,8 +72,7 @@ class OutageScenarioTest {
   void trainsOnAfterAZoneIsLostForGood() {
     startCluster(9);
     String zone = simulator.getMachines().getFirst().getSpec().zone();
-    listMachines(node -> node.zone().equals(zone))
-        .forEach(SimulatedMachine::losePower);
+    listMachines(node -> node.zone().equals(zone)).forEach(SimulatedMachine::losePower);
 
     probeScorers(
         cluster.getScorerIds().stream()

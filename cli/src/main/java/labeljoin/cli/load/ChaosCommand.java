@@ -1,6 +1,5 @@
 package labeljoin.cli.load;
 
-import labeljoin.workload.client.Protocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import labeljoin.workload.audit.AuditOptions;
 import labeljoin.workload.audit.AuditReport;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.HttpCluster;
+import labeljoin.workload.client.Protocol;
 import labeljoin.workload.load.BackgroundTasks;
 import labeljoin.workload.load.IrregularTraffic;
 import labeljoin.workload.traffic.FeedFault;
@@ -131,10 +131,17 @@ public final class ChaosCommand extends LoadCommand {
             .build();
     List<FeedFault> feedFaults = chooseFeedFaults(startTime, endTime, runSeed);
     try (RecordedRun run =
-        new RecordedRun(cluster, List.of(protocols == null ? Protocol.values() : protocols), clock, generator, rate, startTime, secondCount, feedFaults)) {
+        new RecordedRun(
+            cluster,
+            List.of(protocols == null ? Protocol.values() : protocols),
+            clock,
+            generator,
+            rate,
+            startTime,
+            secondCount,
+            feedFaults)) {
       try (BackgroundTasks tasks = new BackgroundTasks()) {
-        new IrregularTraffic(generator, clock, run.getClient(), runSeed)
-            .start(tasks);
+        new IrregularTraffic(generator, clock, run.getClient(), runSeed).start(tasks);
         Thread faults =
             tasks.start("faults", () -> injectFaults(injector, clock, startTime, endTime));
         run.forEachSecond(

@@ -1,6 +1,5 @@
 package labeljoin.cli.load;
 
-import labeljoin.workload.client.Protocol;
 import static labeljoin.workload.api.Pipeline.DAY;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import labeljoin.workload.audit.AuditOptions;
 import labeljoin.workload.audit.AuditReport;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.HttpCluster;
+import labeljoin.workload.client.Protocol;
 import labeljoin.workload.load.Measurement;
 import labeljoin.workload.traffic.ArrivalSchedule;
 import labeljoin.workload.traffic.FeedFault;
@@ -106,7 +106,15 @@ public final class DemoCommand extends LoadCommand {
         "Sending %d days of payments: 1%% are fraud, and a new fraud pattern starts on day %d"
             .formatted(dayCount, newPatternDay));
     try (RecordedRun run =
-        new RecordedRun(cluster, List.of(Protocol.HTTP), clock, generator, rate, startTime, secondCount, feedFaults)) {
+        new RecordedRun(
+            cluster,
+            List.of(Protocol.HTTP),
+            clock,
+            generator,
+            rate,
+            startTime,
+            secondCount,
+            feedFaults)) {
       run.forEachSecond(
           second -> {
             progress.update(run.describeProgress(second));

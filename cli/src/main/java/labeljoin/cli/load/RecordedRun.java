@@ -1,7 +1,5 @@
 package labeljoin.cli.load;
 
-import labeljoin.workload.client.Protocol;
-import labeljoin.workload.client.RecordingClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,10 +14,9 @@ import labeljoin.workload.audit.Auditor;
 import labeljoin.workload.audit.History;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.ClusterException;
-import labeljoin.workload.client.Endpoints;
 import labeljoin.workload.client.HttpCluster;
-import labeljoin.workload.client.HttpScoreClient;
-import labeljoin.workload.client.ScoreClient;
+import labeljoin.workload.client.Protocol;
+import labeljoin.workload.client.RecordingClient;
 import labeljoin.workload.load.BackgroundTasks;
 import labeljoin.workload.load.ClientShare;
 import labeljoin.workload.load.ClusterMonitor;
@@ -75,7 +72,8 @@ final class RecordedRun implements AutoCloseable {
                 MAX_OUTSTANDING_COUNT,
                 history,
                 feedFaults),
-            client, client::sendLabels);
+            client,
+            client::sendLabels);
     measurement = traffic.measure(startTime, secondCount);
   }
 

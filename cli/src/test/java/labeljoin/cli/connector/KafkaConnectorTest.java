@@ -294,7 +294,12 @@ class KafkaConnectorTest {
     KafkaConnector connector =
         new KafkaConnector(
             new KafkaConnector.Settings(
-                broker.getProperties(), name, name, name + ".rejected", maxLatenessMillis, acceptedStartOffsets),
+                broker.getProperties(),
+                name,
+                name,
+                name + ".rejected",
+                maxLatenessMillis,
+                acceptedStartOffsets),
             new LabelSink(client, name));
     connectors.add(
         new Running(

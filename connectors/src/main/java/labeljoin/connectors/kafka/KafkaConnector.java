@@ -1,7 +1,5 @@
 package labeljoin.connectors.kafka;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import labeljoin.api.v1.Label;
 import labeljoin.client.LabeljoinException;
 import labeljoin.connectors.ConnectorException;
@@ -67,8 +67,8 @@ public final class KafkaConnector {
    *
    * @param kafkaProperties for every Kafka client: the bootstrap servers, and any security settings
    * @param maxLatenessMillis see {@link LatenessWatermarks}; null if only watermark messages count
-   * @param acceptedStartOffsets by partition, the offset before which messages may have been deleted
-   *     unread; 0 for a partition that is absent
+   * @param acceptedStartOffsets by partition, the offset before which messages may have been
+   *     deleted unread; 0 for a partition that is absent
    */
   public record Settings(
       Map<String, Object> kafkaProperties,

@@ -2,9 +2,12 @@ package labeljoin.server.zookeeper;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -13,7 +16,6 @@ import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -39,7 +41,9 @@ final class GatedQuorumPeer extends QuorumPeer {
   private final DatabaseDirectory directory;
   private final VoteGate gate;
   private final Listener listener;
+  private final FailStopFiles files;
   private final ZKDatabase database;
+  private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean serving;
   private volatile boolean hasServed;
   private boolean nodesAwaited;
@@ -55,7 +59,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     this.gate = gate;
     this.listener = listener;
     coordinators = context.getCluster().getInitialNodes(Role.COORDINATOR);
-    FileTxnSnapLog files = directory.openFiles();
+    files = new FailStopFiles(directory, ended::countDown);
     database = new ZKDatabase(files);
     setTxnFactory(files);
     setZKDatabase(database);
@@ -85,6 +89,25 @@ final class GatedQuorumPeer extends QuorumPeer {
     }
   }
 
+  /** Returns whether the server's thread ended, or a write failed, within {@code timeout}. */
+  boolean awaitEnd(Duration timeout) throws InterruptedException {
+    return ended.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the first failure of a write, after which the server must be shut down, or null. */
+  @Nullable IOException getWriteFailure() {
+    return files.getFailure();
+  }
+
+  @Override
+  public void run() {
+    try {
+      super.run();
+    } finally {
+      ended.countDown();
+    }
+  }
+
   @Override
   public void setZabState(ZabState state) {
     super.setZabState(state);
@@ -100,15 +123,21 @@ final class GatedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    super.setCurrentEpoch(epoch);
-    directory.syncDirectory();
+    files.runWrite(
+        () -> {
+          super.setCurrentEpoch(epoch);
+          directory.syncDirectory();
+        });
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    directory.writeEpochBound(Math.max(epoch, getAcceptedEpoch()));
-    super.setAcceptedEpoch(epoch);
-    directory.syncDirectory();
+    files.runWrite(
+        () -> {
+          directory.writeEpochBound(Math.max(epoch, getAcceptedEpoch()));
+          super.setAcceptedEpoch(epoch);
+          directory.syncDirectory();
+        });
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.runtime.EventLoop;
@@ -21,6 +22,7 @@ public final class ZooKeeperService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperService.class);
   private static final String HEALTH_COMPONENT = "zookeeper";
   private static final Duration PURGE_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeContext context;
@@ -30,7 +32,7 @@ public final class ZooKeeperService implements AutoCloseable {
   private final ZooKeeperMetadataStore store;
   private final EventLoop loop;
   private final Thread supervisor;
-  private @Nullable GatedQuorumPeer peer;
+  private volatile @Nullable GatedQuorumPeer peer;
   private @Nullable String waitReason;
   private volatile boolean closed;
 
@@ -43,12 +45,12 @@ public final class ZooKeeperService implements AutoCloseable {
     store = new ZooKeeperMetadataStore(context.getSelf(), secure);
     loop = context.createLoop("zookeeper");
     supervisor =
-        Thread.ofPlatform().name("zookeeper-supervisor").daemon().unstarted(this::runServer);
+        Thread.ofPlatform().name("zookeeper-supervisor").daemon().unstarted(this::runServers);
   }
 
   /**
-   * Starts the server in the background; if that fails, the node stops. The node's {@code
-   * ClusterAgent} must be running.
+   * Starts the server in the background. It waits while the disk is full, and any other failure
+   * stops the node. The node's {@code ClusterAgent} must be running.
    *
    * @param tls if not null, every port requires mutual TLS
    */
@@ -62,6 +64,7 @@ public final class ZooKeeperService implements AutoCloseable {
       throw new UncheckedIOException("cannot create ZooKeeper's directory in " + dataDirectory, e);
     }
     service.reportWaiting("it is starting");
+    context.getNetwork().serve(VoteGate.STATUS, service.loop, (_, _) -> service.readStatus());
     service.supervisor.start();
     return service;
   }
@@ -72,14 +75,8 @@ public final class ZooKeeperService implements AutoCloseable {
 
   @Override
   public void close() {
-    GatedQuorumPeer runningPeer;
-    synchronized (this) {
-      closed = true;
-      runningPeer = peer;
-    }
-    if (runningPeer != null) {
-      runningPeer.shutdown();
-    }
+    closed = true;
+    stopPeer();
     try {
       supervisor.join(STOP_TIMEOUT);
     } catch (InterruptedException e) {
@@ -88,18 +85,14 @@ public final class ZooKeeperService implements AutoCloseable {
     store.disconnect();
   }
 
-  private void runServer() {
+  private void runServers() {
     try {
-      directory.verifyDatabase();
-      GatedQuorumPeer startedPeer = startPeer();
-      if (startedPeer == null) {
-        return;
-      }
-      do {
-        purgeFiles();
-      } while (!startedPeer.join(PURGE_INTERVAL));
-      if (!closed) {
-        throw new IllegalStateException("the server's thread has ended");
+      while (!closed) {
+        IOException writeFailure = runServer();
+        if (writeFailure != null) {
+          loop.execute(() -> reportWaiting("it cannot write to its disk: " + writeFailure));
+          Thread.sleep(RESTART_DELAY);
+        }
       }
     } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
       loop.execute(
@@ -107,6 +100,48 @@ public final class ZooKeeperService implements AutoCloseable {
             throw new IllegalStateException("ZooKeeper failed", e);
           });
     }
+  }
+
+  /** Runs a server until the service is closed or a write fails, and returns that failure. */
+  private @Nullable IOException runServer() throws IOException, InterruptedException {
+    try {
+      directory.verifyDatabase();
+    } catch (IOException e) {
+      return e;
+    }
+    GatedQuorumPeer startedPeer = startPeer();
+    if (startedPeer == null) {
+      return null;
+    }
+    do {
+      purgeFiles();
+    } while (!startedPeer.awaitEnd(PURGE_INTERVAL));
+    stopPeer();
+    startedPeer.join();
+    store.disconnect();
+    if (!closed && startedPeer.getWriteFailure() == null) {
+      throw new IllegalStateException("the server's thread has ended");
+    }
+    return closed ? null : startedPeer.getWriteFailure();
+  }
+
+  private void stopPeer() {
+    GatedQuorumPeer runningPeer;
+    synchronized (this) {
+      runningPeer = peer;
+      peer = null;
+    }
+    if (runningPeer != null) {
+      runningPeer.shutdown();
+    }
+  }
+
+  private CompletableFuture<VoteGate.ServerStatus> readStatus() {
+    GatedQuorumPeer runningPeer = peer;
+    if (runningPeer == null) {
+      throw ServiceException.unavailable("ZooKeeper is not running");
+    }
+    return CompletableFuture.completedFuture(runningPeer.getStatus());
   }
 
   private synchronized @Nullable GatedQuorumPeer startPeer() throws IOException {
@@ -131,12 +166,6 @@ public final class ZooKeeperService implements AutoCloseable {
         new GatedQuorumPeer(
             context, directory, new VoteGate(context, state, loop), secure, listener);
     newPeer.start();
-    context
-        .getNetwork()
-        .serve(
-            VoteGate.STATUS,
-            loop,
-            (sender, request) -> CompletableFuture.completedFuture(newPeer.getStatus()));
     peer = newPeer;
     return newPeer;
   }

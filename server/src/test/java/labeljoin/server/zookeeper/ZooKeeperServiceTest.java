@@ -152,6 +152,39 @@ class ZooKeeperServiceTest {
     assertThat(ensemble.readValues(1)).containsOnlyKeys("first", "second");
   }
 
+  /** A directory in place of the temporary file fails the same writes as a full disk. */
+  @Test
+  void waitsAfterAFailedSnapshotAndKeepsItsDatabase() throws Exception {
+    ensemble.stopServers(0);
+    ensemble.writeValue(1, "second", "2");
+    ensemble.stopServers(2);
+    Path temporary = ensemble.getDataDirectory(1).resolve("zookeeper/temporary");
+    Files.createDirectories(temporary.resolve("obstacle"));
+
+    // Server 1 has the longer history, and takes a snapshot as it begins to lead.
+    ensemble.startServers(0);
+    TestEnsemble.waitUntil(
+        "server 1 names its disk",
+        () -> ensemble.getHealth(1).toString().contains("cannot write to its disk"));
+    deleteTree(temporary);
+
+    assertThat(ensemble.readValues(0)).containsOnlyKeys("first", "second");
+    TestEnsemble.waitUntil("the health is good", () -> ensemble.getHealth(1).equals(Health.GOOD));
+    assertThat(temporary.resolveSibling("damaged")).doesNotExist();
+  }
+
+  @Test
+  void keepsADatabaseWhoseHistoryWasStoredButNotItsEpoch() throws Exception {
+    ensemble.stopServers(1, 2);
+    Path database = ensemble.getDataDirectory(1).resolve("zookeeper/version-2");
+    Files.writeString(database.resolve("currentEpoch"), "0");
+
+    ensemble.startServers(1);
+
+    assertThat(ensemble.readValues(1)).containsOnlyKeys("first");
+    assertThat(database.resolveSibling("damaged")).doesNotExist();
+  }
+
   @Test
   void recoversFromTornLogsOnBothServersThatAreLeft() throws Exception {
     ensemble.stopServers(0);

@@ -1,33 +1,33 @@
 package labeljoin.workload.client;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.EnumSet;
-import java.util.Set;
-import io.grpc.Status;
-import labeljoin.workload.api.Label;
-import labeljoin.api.v1.LabelValue;
-import labeljoin.workload.audit.History;
-import labeljoin.workload.api.LabelBatch;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
+import labeljoin.api.v1.LabelValue;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.LabeljoinException;
 import labeljoin.workload.api.ClusterReader;
 import labeljoin.workload.api.ClusterStatus;
+import labeljoin.workload.api.Label;
+import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.Outcome;
+import labeljoin.workload.audit.History;
 
 /** Scores and reads over gRPC, at the addresses that the cluster's status lists. */
 final class GrpcTransport implements Transport {

@@ -1,11 +1,11 @@
 package labeljoin.workload.client;
 
-import org.jspecify.annotations.Nullable;
-import labeljoin.workload.audit.History;
-import labeljoin.workload.api.LabelBatch;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import labeljoin.workload.api.ClusterReader;
+import labeljoin.workload.api.LabelBatch;
+import labeljoin.workload.audit.History;
+import org.jspecify.annotations.Nullable;
 
 /** Scores and reads over HTTP and JSON. */
 record HttpTransport(HttpCluster cluster) implements Transport {
@@ -15,7 +15,8 @@ record HttpTransport(HttpCluster cluster) implements Transport {
   }
 
   @Override
-  public ScoreClient createRecordingClient(double rate, Duration hedgeDelay, @Nullable History history) {
+  public ScoreClient createRecordingClient(
+      double rate, Duration hedgeDelay, @Nullable History history) {
     Endpoints endpoints = cluster.getEndpoints();
     var settings =
         HttpScoreClient.Settings.forRate(rate, endpoints.scorerUrls().size(), hedgeDelay);

@@ -1,9 +1,9 @@
 package labeljoin.workload.client;
 
-import labeljoin.workload.audit.History;
-import labeljoin.workload.api.LabelBatch;
 import java.time.Duration;
+import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.OutcomeReader;
+import labeljoin.workload.audit.History;
 
 /** The calls that have a form for each {@link Protocol}. */
 public interface Transport extends OutcomeReader, AutoCloseable {

@@ -1,6 +1,5 @@
 package labeljoin.workload.load;
 
-import labeljoin.workload.client.RecordingClient;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,10 +10,8 @@ import java.util.SplittableRandom;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
-import labeljoin.workload.audit.History;
 import labeljoin.workload.client.ClusterClock;
-import labeljoin.workload.client.HttpCluster;
-import labeljoin.workload.client.ScoreClient;
+import labeljoin.workload.client.RecordingClient;
 import labeljoin.workload.traffic.TrafficGenerator;
 
 /**

@@ -1,21 +1,18 @@
 package labeljoin.workload.load;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.Pipeline;
-import labeljoin.workload.audit.History;
 import labeljoin.workload.client.ClusterException;
-import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.traffic.LabelFeeds;
 import labeljoin.workload.traffic.TrafficGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Sends this client's source partitions in rounds, each partition in order. Not thread-safe. */
 final class LabelSender {
@@ -60,7 +57,7 @@ final class LabelSender {
     LabelBatch batch = generator.toLabelBatch(delivery);
     long watermark = Math.min(delivery.watermark(), maxWatermark);
     sendInParts(
-new LabelBatch(batch.source(), batch.partition(), batch.labels(), watermark), sendBatch);
+        new LabelBatch(batch.source(), batch.partition(), batch.labels(), watermark), sendBatch);
   }
 
   /** Sends a batch of any size. Its watermark goes with the last part. */

@@ -1,7 +1,5 @@
 package labeljoin.workload.load;
 
-import labeljoin.workload.api.LabelBatch;
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -10,8 +8,10 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import labeljoin.workload.api.CutInfo;
+import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.audit.GeneratedRun;
@@ -80,11 +80,13 @@ public final class TrafficRun implements AutoCloseable {
 
   /** Sends the labels over HTTP. */
   public static TrafficRun start(Settings settings, ScoreClient client) {
-    return start(settings, client, batch -> settings.cluster().sendLabels(batch, settings.history()));
+    return start(
+        settings, client, batch -> settings.cluster().sendLabels(batch, settings.history()));
   }
 
   /** {@code sendLabels} returns once its batch is acknowledged. */
-  public static TrafficRun start(Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
+  public static TrafficRun start(
+      Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
     TrafficRun run = new TrafficRun(settings, client, sendLabels);
     for (int index = 0; index < settings.threadCount(); index++) {
       int threadIndex = index;
