@@ -1,14 +1,11 @@
 package labeljoin.benchmarks;
 
-import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import labeljoin.workload.api.ClusterStatus;
@@ -142,15 +139,7 @@ final class StateProbes {
   /** Returns the CPU time since the last call. A counter that fell belongs to a new process. */
   private Map<Character, Double> sampleCpuSeconds() {
     Map<String, Double> previous = Map.copyOf(cpuSecondsByNode);
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (ClusterStatus.Node node : cluster.getInitialStatus().nodes()) {
-        executor.execute(
-            () ->
-                cluster
-                    .readCpuSeconds(URI.create(node.httpUrl()))
-                    .ifPresent(seconds -> cpuSecondsByNode.put(node.id(), seconds)));
-      }
-    }
+    cpuSecondsByNode.putAll(cluster.readCpuSeconds());
     Map<Character, Double> sums = new TreeMap<>();
     cpuSecondsByNode.forEach(
         (nodeId, seconds) -> {

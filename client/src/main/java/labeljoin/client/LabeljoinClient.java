@@ -125,7 +125,6 @@ public final class LabeljoinClient implements AutoCloseable {
 
   private final List<String> seedAddresses;
   private final boolean discoveryEnabled;
-  private final Duration hedgeDelay;
   private final long timeoutNanos;
   private final ClientCounters counters;
   private final UnaryCalls calls;
@@ -135,14 +134,14 @@ public final class LabeljoinClient implements AutoCloseable {
   private LabeljoinClient(Builder settings) {
     seedAddresses = settings.addresses;
     discoveryEnabled = settings.discoveryEnabled;
-    hedgeDelay = settings.hedgeDelay;
     timeoutNanos = settings.timeout.toNanos();
     counters = new ClientCounters(settings.maxPendingCount);
     ChannelFactory channels = new ChannelFactory(settings.trustedCertificates, settings.token);
     calls = new UnaryCalls(channels);
     calls.setAddresses(seedAddresses);
     for (int index = 0; index < settings.threadCount; index++) {
-      pipelines.add(new ScorePipeline(channels, counters, hedgeDelay, settings.batchInterval));
+      pipelines.add(
+          new ScorePipeline(channels, counters, settings.hedgeDelay, settings.batchInterval));
     }
     try {
       discoverCluster(settings.timeout).join();
@@ -168,10 +167,6 @@ public final class LabeljoinClient implements AutoCloseable {
   /** Returns the features. One that is added to the cluster appears within a few seconds. */
   public FeatureSchema getSchema() {
     return schema;
-  }
-
-  public Duration getHedgeDelay() {
-    return hedgeDelay;
   }
 
   public ClientStatistics getStatistics() {

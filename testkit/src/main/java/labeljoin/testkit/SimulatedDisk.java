@@ -78,10 +78,6 @@ public final class SimulatedDisk {
     return readCount;
   }
 
-  public long getUsedBytes() {
-    return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
-  }
-
   /** Deletes the files whose path starts with {@code prefix}; the empty prefix wipes the disk. */
   public void wipe(String prefix) {
     dropUnsyncedWrites();
@@ -267,12 +263,6 @@ public final class SimulatedDisk {
       byte[] bytes = new byte[source.remaining()];
       source.get(bytes);
       file.mutate(position, bytes);
-    }
-
-    @Override
-    public void truncate(long size) {
-      mount.beginMutation(false);
-      getOpenFile().mutate(size, null);
     }
 
     @Override

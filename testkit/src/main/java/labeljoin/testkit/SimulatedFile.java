@@ -8,14 +8,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import labeljoin.core.format.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /** A file's content in the page cache and on the device. */
 final class SimulatedFile {
   private static final int SECTOR_BYTES = 512;
 
-  /** A write, or a truncation to {@code position} if {@code bytes} is null. */
-  private record Mutation(int position, byte @Nullable [] bytes) {}
+  private record Mutation(int position, byte[] bytes) {}
 
   private final ByteWriter cached = new ByteWriter(0);
   private final ByteWriter durable = new ByteWriter(0);
@@ -34,7 +32,7 @@ final class SimulatedFile {
     target.put(cached.getArray(), (int) position, target.remaining());
   }
 
-  void mutate(long position, byte @Nullable [] bytes) {
+  void mutate(long position, byte[] bytes) {
     Mutation mutation = new Mutation(Math.toIntExact(position), bytes);
     apply(mutation, cached);
     unsynced.add(mutation);
@@ -52,7 +50,7 @@ final class SimulatedFile {
       int writeOutcome = dropsAll ? 0 : random.nextInt(3);
       if (writeOutcome == 1) {
         apply(mutation, durable);
-      } else if (writeOutcome == 2 && mutation.bytes != null) {
+      } else if (writeOutcome == 2) {
         tear(mutation.position, mutation.bytes, random);
       }
     }
@@ -84,10 +82,6 @@ final class SimulatedFile {
 
   private static void apply(Mutation mutation, ByteWriter content) {
     byte[] bytes = mutation.bytes;
-    if (bytes == null) {
-      content.truncate(Math.min(content.getSize(), mutation.position));
-      return;
-    }
     int end = mutation.position + bytes.length;
     if (end > content.getSize()) {
       int offset = content.reserve(end - content.getSize());

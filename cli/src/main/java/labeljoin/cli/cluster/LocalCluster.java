@@ -44,11 +44,7 @@ public final class LocalCluster {
    * @param javaOptions added to each node's command
    */
   public record Settings(
-      String configYaml, int nodeCount, int basePort, boolean useTls, List<String> javaOptions) {
-    public Settings(String configYaml, int nodeCount, int basePort) {
-      this(configYaml, nodeCount, basePort, false, List.of());
-    }
-  }
+      String configYaml, int nodeCount, int basePort, boolean useTls, List<String> javaOptions) {}
 
   private record Description(int formatVersion, List<LocalNode> nodes) {}
 

@@ -45,7 +45,8 @@ final class StoredCluster {
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("labeljoin-fixture");
     LocalCluster cluster =
-        LocalCluster.create(directory, new LocalCluster.Settings(CONFIG, 3, BASE_PORT));
+        LocalCluster.create(
+            directory, new LocalCluster.Settings(CONFIG, 3, BASE_PORT, false, List.of()));
     try {
       ApiCaller api = new ApiCaller(cluster);
       sendPayments(api, 0, 300);

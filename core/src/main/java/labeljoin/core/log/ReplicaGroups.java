@@ -63,10 +63,6 @@ public record ReplicaGroups(long version, long nextGroupId, List<Group> groups) 
       this(id, nodeIds, state, List.of(), List.of(), List.of());
     }
 
-    public Group(long id, List<String> nodeIds, boolean accepting) {
-      this(id, nodeIds, accepting ? State.ACCEPTING : State.CLOSING);
-    }
-
     /** Returns whether writers may start streams in this group. */
     public boolean accepting() {
       return state == State.ACCEPTING;

@@ -13,8 +13,6 @@ public interface DiskFile extends AutoCloseable {
   /** Writes all of {@code source}. */
   void write(long position, ByteBuffer source);
 
-  void truncate(long size);
-
   /**
    * Makes the content and size durable. A failure stops the node, since a retry could succeed
    * falsely.

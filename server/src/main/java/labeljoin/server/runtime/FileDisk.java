@@ -193,11 +193,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void truncate(long size) {
-      runUnchecked(() -> channel.truncate(size));
-    }
-
-    @Override
     public void sync() {
       try {
         channel.force(false);

@@ -1,15 +1,10 @@
 package labeljoin.workload.bench;
 
-import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import labeljoin.workload.api.ClusterStatus;
 import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.load.BackgroundTasks;
 
@@ -53,21 +48,7 @@ public final class CpuMeter {
 
   /** Reads {@code /metrics} of every node that the cluster's status lists. */
   public static CpuMeter ofMetrics(HttpCluster cluster) {
-    return new CpuMeter(
-        () -> {
-          Map<String, Double> values = new ConcurrentHashMap<>();
-          try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (ClusterStatus.Node node : cluster.getInitialStatus().nodes()) {
-              executor.execute(
-                  () ->
-                      cluster
-                          .readCpuSeconds(URI.create(node.httpUrl()))
-                          .ifPresent(seconds -> values.put(node.id(), seconds)));
-            }
-          }
-          return values;
-        },
-        Duration.ofSeconds(10));
+    return new CpuMeter(cluster::readCpuSeconds, Duration.ofSeconds(10));
   }
 
   /** Takes the first sample, and further ones until {@code tasks} is closed. */

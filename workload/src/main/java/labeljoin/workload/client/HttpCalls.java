@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
@@ -28,7 +27,7 @@ final class HttpCalls implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final long EXCLUSION_NANOS = 3_000_000_000L;
-  private static final long RETRY_DELAY_NANOS = 50_000_000;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final Endpoints endpoints;
   private final HttpClient client;
@@ -67,18 +66,7 @@ final class HttpCalls implements AutoCloseable {
   /** Repeats {@code call} on further scorers until it succeeds, is refused, or times out. */
   <T> T callWithRetries(Function<URI, T> call) {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-    while (true) {
-      try {
-        return callOnce(call);
-      } catch (ClusterException failure) {
-        if (failure.isRefusal()
-            || System.nanoTime() > deadlineNanos
-            || Thread.currentThread().isInterrupted()) {
-          throw failure;
-        }
-        LockSupport.parkNanos(RETRY_DELAY_NANOS);
-      }
-    }
+    return Retries.call(() -> callOnce(call), _ -> System.nanoTime() <= deadlineNanos, RETRY_DELAY);
   }
 
   /** Sends a GET, or a POST if there is a {@code body}, and returns the body of a 200. */

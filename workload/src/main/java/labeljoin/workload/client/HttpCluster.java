@@ -9,8 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -82,8 +86,21 @@ public final class HttpCluster implements ClusterReader, AutoCloseable {
         .flatMap(json -> StatusJson.decodeManifests(json).stream().findFirst());
   }
 
-  /** Returns the CPU time of the node at {@code nodeUrl}, or empty if it does not answer. */
-  public Optional<Double> readCpuSeconds(URI nodeUrl) {
+  /** Returns the CPU time of each node of the initial status that answers, by node id. */
+  public Map<String, Double> readCpuSeconds() {
+    Map<String, Double> secondsByNode = new ConcurrentHashMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (ClusterStatus.Node node : getInitialStatus().nodes()) {
+        executor.execute(
+            () ->
+                readCpuSeconds(URI.create(node.httpUrl()))
+                    .ifPresent(seconds -> secondsByNode.put(node.id(), seconds)));
+      }
+    }
+    return secondsByNode;
+  }
+
+  private Optional<Double> readCpuSeconds(URI nodeUrl) {
     try {
       byte[] body = calls.fetch(nodeUrl, "/metrics", null, SHORT_TIMEOUT);
       Matcher metric = CPU_METRIC.matcher(new String(body, StandardCharsets.UTF_8));

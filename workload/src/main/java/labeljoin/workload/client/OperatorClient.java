@@ -49,14 +49,9 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   private JsonNode callScorers(String path, byte @Nullable [] body, Duration timeout) {
-    for (int callCount = 1; ; callCount++) {
-      try {
-        return StatusJson.parseTree(calls.callOnce(url -> calls.fetch(url, path, body, timeout)));
-      } catch (ClusterException failure) {
-        if (failure.isRefusal() || callCount >= scorerCount) {
-          throw failure;
-        }
-      }
-    }
+    return Retries.call(
+        () -> StatusJson.parseTree(calls.callOnce(url -> calls.fetch(url, path, body, timeout))),
+        callCount -> callCount < scorerCount,
+        Duration.ZERO);
   }
 }

@@ -2,7 +2,7 @@ package labeljoin.workload.client;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  */
 final class ResumableStream {
   private static final int MAX_ATTEMPT_COUNT = 10;
-  private static final long RETRY_DELAY_NANOS = 500_000_000;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final LongArrayList deliveredHashes = new LongArrayList();
   private final Long2IntOpenHashMap skipCounts = new Long2IntOpenHashMap();
@@ -22,21 +22,15 @@ final class ResumableStream {
   /** {@code attempt} reads from the start, and delivers the rows for which {@link #isNew} holds. */
   static void read(Consumer<ResumableStream> attempt) {
     ResumableStream stream = new ResumableStream();
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        attempt.accept(stream);
-        return;
-      } catch (ClusterException failure) {
-        if (failure.isRefusal()
-            || attemptCount == MAX_ATTEMPT_COUNT
-            || Thread.currentThread().isInterrupted()) {
-          throw failure;
-        }
-        stream.skipCounts.clear();
-        stream.deliveredHashes.forEach(hash -> stream.skipCounts.addTo(hash, 1));
-        LockSupport.parkNanos(RETRY_DELAY_NANOS);
-      }
-    }
+    Retries.call(
+        () -> {
+          stream.skipCounts.clear();
+          stream.deliveredHashes.forEach(hash -> stream.skipCounts.addTo(hash, 1));
+          attempt.accept(stream);
+          return stream;
+        },
+        attemptCount -> attemptCount < MAX_ATTEMPT_COUNT,
+        RETRY_DELAY);
   }
 
   /** {@code variant} distinguishes the rows of one request id. */
