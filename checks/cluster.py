@@ -48,6 +48,7 @@ class LocalCluster:
         self._directory = directory
         self._base_port = base_port
         self._children: dict[str, subprocess.Popen[bytes]] = {}
+        self._unmanaged_nodes: list[Node] = []
         self._transport = Transport()
         directory.mkdir(parents=True)
         (directory / "config.yaml").write_text(config.format_yaml())
@@ -63,7 +64,16 @@ class LocalCluster:
         if (self._directory / "cluster" / "cluster.json").exists():
             self._run("stop")
 
+    def replace_launcher(self, nodes: list[Node], launcher: Path) -> None:
+        """Makes `restart` run `launcher node`, with the same arguments, heap and cores. `stop` then misses the node."""
+        for node in nodes:
+            options = [option for option in node.command if option.startswith(("-Xmx", "-XX:ActiveProcessorCount="))]
+            self.environments[node.id] = {"LABELJOIN_JAVA_OPTIONS": " ".join(options)}
+            node.command = [str(launcher), *node.command[node.command.index("node") :]]
+        self._unmanaged_nodes += nodes
+
     def close(self) -> None:
+        self.kill(self._unmanaged_nodes)
         self.stop()
         for volume in self.volumes.values():
             volume.close()

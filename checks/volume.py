@@ -36,6 +36,9 @@ class Volume:
         """Moves `directory` to `name` on this volume, durably, and leaves a symbolic link."""
         shutil.move(directory, self._mount_point / name)
         directory.symlink_to(self._mount_point / name)
+        self.sync()
+
+    def sync(self) -> None:
         _run("sync", "--file-system", str(self._mount_point))
 
     def fill(self) -> None:

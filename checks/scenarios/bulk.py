@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
-from checks.client import CheckAbortedError, get_lookup_path, require_success, wait_until
+from checks.client import CheckAbortedError, get_lookup_path, require_success
 from checks.history import Cut, Example, Label, Lookup, Payment, ScoreCall
 from checks.rules import compute_outcome
-from checks.scenarios.faults import Step, restart, wait_until_replicated
+from checks.scenarios.faults import Step, restart, wait_for_checkpoint, wait_until_replicated
 from checks.session import Session
 from checks.values import DAY
 
@@ -20,7 +20,9 @@ PAYMENT_COUNT = 240_000
 SPAN_MS = 100 * DAY
 BATCH_SIZE = 500
 LOOKUP_COUNT = 1500
-CHECKPOINT_TIMEOUT_SECONDS = 60
+# Each part sends this many distinct label events for each of these payments, and attempts once it has been sent.
+HOT_INDEXES = range(7, PAYMENT_COUNT, PAYMENT_COUNT // 8)
+HOT_EVENT_COUNT = 80
 
 
 @dataclass(frozen=True)
@@ -44,8 +46,9 @@ class Backfill:
         client, generator = self._session.client, self._random
         earlier = generator.sample(list(self._payments.values()), len(self._payments) // 50)
         attempts = [replace(row, features={"amount": 1.0}, attempt=row.attempt + 1) for row in earlier[::2]]
-        payments = [*map(self._create_payment, indexes), *earlier[1::2], *attempts]
-        labelled = generator.sample(range(PAYMENT_COUNT), len(indexes) // 5)
+        payments = [*map(self._create_payment, indexes), *earlier[1::2], *attempts, *self._create_hot_attempts()]
+        labelled = generator.sample(range(PAYMENT_COUNT), len(indexes) // 5) + [*HOT_INDEXES] * HOT_EVENT_COUNT
+        generator.shuffle(labelled)
         watermark = self._get_event_time(indexes.stop) - 1
         self._send_labels([label for index in labelled[::2] for label in self._create_labels(index)])
         batches = [payments[offset : offset + BATCH_SIZE] for offset in range(0, len(payments), BATCH_SIZE)]
@@ -71,6 +74,14 @@ class Backfill:
         merchant_id = "hot" if generator.random() < 0.15 else f"merchant-{int(generator.paretovariate(0.3))}"
         return Payment(f"bulk-{index}", self._get_event_time(index), merchant_id, features)
 
+    def _create_hot_attempts(self) -> list[Payment]:
+        return [
+            replace(payment, features={"amount": float(step)}, attempt=payment.attempt + step)
+            for index in HOT_INDEXES
+            if (payment := self._payments.get(f"bulk-{index}"))
+            for step in range(1, HOT_EVENT_COUNT + 1)
+        ]
+
     def _create_labels(self, index: int) -> list[Label]:
         generator, config = self._random, self._session.config
         source = generator.choice(config.sources)
@@ -93,7 +104,6 @@ def create_bulk_run(steps: Sequence[Step]) -> Callable[[Session], None]:
         part_size, states = PAYMENT_COUNT // len(steps), []
         for index, step in enumerate(steps):
             states.append(backfill.send_part(range(index * part_size, (index + 1) * part_size)))
-            wait_for_checkpoint(session, states[-1].cut.number)
             session.report.log(f"{step.__name__} after {len(states[-1].payments)} payments")
             step(session, generator)
         calls: dict[str, list[ScoreCall]] = defaultdict(list)
@@ -111,8 +121,8 @@ def create_bulk_run(steps: Sequence[Step]) -> Callable[[Session], None]:
     return run
 
 
-def keep_running(_: Session, __: random.Random) -> None:
-    """Leaves the next part to the same processes."""
+def wait_until_checkpointed(session: Session, _: random.Random) -> None:
+    wait_for_checkpoint(session, session.client.flush().number)
 
 
 def crash_every_node(session: Session, _: random.Random) -> None:
@@ -128,13 +138,6 @@ def wipe_zone(session: Session, generator: random.Random) -> None:
     cluster.wipe(nodes)
     restart(session, nodes)
     wait_until_replicated(session)
-
-
-def wait_for_checkpoint(session: Session, cut: int) -> None:
-    def is_checkpointed() -> bool:
-        return bool(session.client.fetch("/v1/status").parse_json()["checkpointed_cut"] >= cut)
-
-    wait_until(f"cut {cut} is checkpointed", CHECKPOINT_TIMEOUT_SECONDS, is_checkpointed)
 
 
 def check_export(
@@ -179,7 +182,7 @@ def list_differences(
 
 def check_lookups(session: Session, state: ExpectedState, generator: random.Random) -> None:
     client = session.client
-    for index in sorted(generator.sample(range(len(state.payments)), LOOKUP_COUNT)):
+    for index in sorted([*generator.sample(range(len(state.payments)), LOOKUP_COUNT), *HOT_INDEXES]):
         request_id = f"bulk-{index}"
         document = client.fetch(get_lookup_path(request_id)).parse_json()
         lookup, payment = Lookup.parse(request_id, document), state.payments[request_id]

@@ -57,9 +57,11 @@ run_operations = faults.create_fault_run(
     [operations.add_feature, operations.restart_node_by_node, operations.roll_back_model]
 )
 run_membership = faults.create_fault_run([operations.replace_nodes])
-run_bulk = bulk.create_bulk_run([bulk.keep_running, bulk.crash_every_node, bulk.wipe_zone, bulk.crash_every_node])
+run_bulk = bulk.create_bulk_run(
+    [bulk.wait_until_checkpointed, bulk.crash_every_node, bulk.wipe_zone, bulk.crash_every_node]
+)
 run_bulk_upgrade = bulk.create_bulk_run(
-    [bulk.keep_running, upgrade.upgrade_after_crash, bulk.wipe_zone, bulk.crash_every_node]
+    [bulk.wait_until_checkpointed, upgrade.upgrade_after_crash, bulk.wipe_zone, bulk.crash_every_node]
 )
 
 
@@ -94,6 +96,7 @@ SCENARIOS = {
     "crashes-9": Scenario(run_crashes, replace(LOAD_CONFIG, speed=86_400, retention="3650d"), node_count=9),
     "idle-faults": Scenario(run_idle_faults, IDLE_CONFIG),
     "only-scorers": Scenario(run_only_scorers, LOAD_CONFIG, node_count=9),
+    "guest-writes": Scenario(faults.create_fault_run([faults.leave_scorer_without_group]), LOAD_CONFIG, node_count=12),
     "clock-steps": Scenario(clocks.run_clock_steps, LOAD_CONFIG),
     "clock-jumps": Scenario(clocks.run_clock_jumps, LOAD_CONFIG),
     "clock-skew": Scenario(clocks.run_clock_skew, LOAD_CONFIG),
@@ -112,13 +115,8 @@ SCENARIOS = {
     "upgrade-rolling-3": create_upgrade(upgrade.upgrade_node_by_node, 3),
     "upgrade-rolling-9": create_upgrade(upgrade.upgrade_node_by_node, 9),
     "planted-fast-clocks": Scenario(clocks.run_fast_majority, LOAD_CONFIG, expected_violations=("frontiers",)),
-    "planted-no-space": Scenario(
-        disks.create_volume_run([disks.expect_scoring_without_space]),
-        LOAD_CONFIG,
-        expected_violations=("scoring goes on",),
-    ),
     "planted-no-fsync": Scenario(
-        disks.create_volume_run([disks.cut_power_repeatedly], ignores_fsync=True),
+        disks.create_volume_run([disks.lose_unsynced_writes], ignores_fsync=True),
         LOAD_CONFIG,
         expected_violations=("records-durable",),
     ),

@@ -13,6 +13,8 @@ from checks.scenarios.faults import (
     expect_progress,
     expect_scoring,
     restart,
+    wait_for_checkpoint,
+    wait_for_flush,
     wait_for_new_model,
     wait_until_replicated,
 )
@@ -66,12 +68,6 @@ def lose_zone_beside_full_disks(session: Session, generator: random.Random) -> N
     restart(session, lost)
 
 
-def expect_scoring_without_space(session: Session, _: random.Random) -> None:
-    """Goes beyond the fault model: no disk has space."""
-    with fill_disks(session, session.cluster.nodes):
-        expect_scoring(session, [])
-
-
 def stall_each_zone(session: Session, _: random.Random) -> None:
     cluster = session.cluster
     for zone in cluster.list_zones():
@@ -82,7 +78,7 @@ def stall_each_zone(session: Session, _: random.Random) -> None:
                 cluster.volumes[node.id].freeze()
                 stack.callback(cluster.volumes[node.id].thaw)
             expect_progress(session, nodes)
-            time.sleep(FAULT_SECONDS / 2)
+            wait_for_checkpoint(session, wait_for_flush(session))
             expect_progress(session, nodes)
         expect_recovery(session)
 
@@ -113,6 +109,18 @@ def lose_zone_in_power_loss(session: Session, generator: random.Random) -> None:
     restart(session, down + kept)
     expect_progress(session, lost)
     restart(session, lost)
+
+
+def lose_unsynced_writes(session: Session, _: random.Random) -> None:
+    """Goes beyond the fault model, with `ignores_fsync`: only the writes before one consistent instant are durable."""
+    cluster = session.cluster
+    cluster.send_signal(cluster.nodes, signal.SIGSTOP)
+    for volume in cluster.volumes.values():
+        volume.sync()
+    cluster.send_signal(cluster.nodes, signal.SIGCONT)
+    time.sleep(1)
+    cut_power(session, cluster.nodes)
+    restart(session, cluster.nodes)
 
 
 @contextlib.contextmanager

@@ -230,6 +230,24 @@ def leave_only_scorers(session: Session, generator: random.Random) -> None:
     cluster.start()
 
 
+def leave_scorer_without_group(session: Session, generator: random.Random) -> None:
+    """Of two scorers per zone, kills one zone's and one more, with every other role. Then that zone loses its disks."""
+    cluster = session.cluster
+    lost_zone, other_zone = generator.sample(cluster.list_zones(), 2)
+    scorers = [node for node in cluster.select("scorer") if node.zone != lost_zone]
+    scorers.remove(generator.choice(cluster.select("scorer", other_zone)))
+    absent = [node for node in cluster.nodes if node not in scorers]
+    wait_until_replicated(session)
+    cluster.kill(absent)
+    time.sleep(3)
+    for _ in range(5):
+        expect_scoring(session, absent)
+        time.sleep(1)
+    cluster.kill(scorers)
+    cluster.wipe(cluster.select(zone=lost_zone))
+    cluster.start()
+
+
 def restart(session: Session, nodes: list[Node]) -> None:
     session.cluster.restart(nodes)
     session.cluster.wait_until_ready(nodes)
@@ -284,6 +302,13 @@ def wait_until_replicated(session: Session) -> None:
         "under_replicated_count is 0", RECOVERY_SECONDS, lambda: not client.get_status()["under_replicated_count"]
     )
     session.report.log(f"under_replicated_count is 0 after {time.monotonic() - start:.1f} s")
+
+
+def wait_for_checkpoint(session: Session, cut: int) -> None:
+    def is_checkpointed() -> bool:
+        return bool(session.client.fetch("/v1/status").parse_json()["checkpointed_cut"] >= cut)
+
+    wait_until(f"cut {cut} is checkpointed", RECOVERY_SECONDS, is_checkpointed)
 
 
 def wait_for_model(session: Session, cut: int) -> None:

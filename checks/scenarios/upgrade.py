@@ -3,21 +3,19 @@
 import random
 import signal
 
+from checks.client import wait_until
 from checks.cluster import Node
-from checks.scenarios.faults import expect_progress, restart, wait_for_new_model, wait_until_replicated
+from checks.scenarios.faults import expect_progress, restart, wait_until_replicated
 from checks.scenarios.operations import expect_reproducible
 from checks.session import Session
 
 # Enough for checkpoints, truncation, archived cuts and a closed longest window.
 HISTORY_MODEL_COUNT = 25
-# The JVM options that `cluster start` chose for this machine, and the one by which `cluster stop` finds a node.
-KEPT_OPTIONS = ("-Xmx", "-XX:ActiveProcessorCount=", "-Dlabeljoin.node=")
 
 
 def write_history(session: Session, _: random.Random) -> None:
     client = session.client
-    while len(client.list_manifests()) < HISTORY_MODEL_COUNT:
-        wait_for_new_model(session)
+    wait_until(f"version {HISTORY_MODEL_COUNT} exists", 120, lambda: client.list_manifests(HISTORY_MODEL_COUNT - 1))
 
 
 def upgrade_after_stop(session: Session, _: random.Random) -> None:
@@ -48,9 +46,5 @@ def reproduce_previous_version(session: Session, _: random.Random) -> None:
 
 
 def start_upgraded(session: Session, nodes: list[Node]) -> None:
-    """Starts the stopped `nodes` through this release's launcher, with their earlier arguments and resources."""
-    for node in nodes:
-        options = [argument for argument in node.command if argument.startswith(KEPT_OPTIONS)]
-        session.cluster.environments[node.id] = {"LABELJOIN_JAVA_OPTIONS": " ".join(options)}
-        node.command = [str(session.launcher), *node.command[node.command.index("node") :]]
+    session.cluster.replace_launcher(nodes, session.launcher)
     restart(session, nodes)
