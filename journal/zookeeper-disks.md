@@ -55,3 +55,5 @@ disks fill together, and in that run two of three discarded their databases.
 
 Skipping over a partial record when reading was rejected: it cannot be told from damage to an acknowledged one. A reserve file would only
 postpone the failure, since the other components would take the space that it frees.
+
+With these changes `python3 -m checks local full-disks-3` passed. After all three disks had been full for 25 s, `under_replicated_count` was 0 in 2.1 s.

@@ -172,6 +172,14 @@ class WatermarkScenarioTest {
         .as("two clocks that disagree confirm neither")
         .hasMessageContaining("confirm this scorer's clock");
 
+    ScoreRequest old =
+        new ScoreRequest(
+            "old", nineNodes.getEventTime() - 20 * 24 * HOUR_MILLIS, "merchant", Map.of(), 0);
+    assertThatThrownBy(
+            () -> nineNodes.await(nodes.score(fastId, old, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
+        .as("the payment has expired only by the fast clock")
+        .hasMessageContaining("is not confirmed; retry");
+
     nodes.start(scorerIds.get(2));
     nineNodes.runForMillis(2000);
     long sentTime = nineNodes.getEventTime();

@@ -82,7 +82,7 @@ public final class RequestRules {
     long now = clock.getEventTime();
     checkTime("event_time", eventTime, now);
     if (eventTime < now - retentionMillis) {
-      throw ServiceException.invalid(
+      throw refuseTime(
           "event_time %s is older than the retention; the cluster clock reads %s"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
     }
@@ -93,9 +93,16 @@ public final class RequestRules {
       throw ServiceException.invalid(field + " is before the year 0000");
     }
     if (time > now + maxLeadMillis) {
-      throw ServiceException.invalid(
+      throw refuseTime(
           "%s %s is more than one minute of wall time ahead of the cluster clock, which reads %s"
               .formatted(field, Times.formatTime(time), Times.formatTime(now)));
     }
+  }
+
+  /** Clients never retry an invalid request, so only a confirmed clock may declare one invalid. */
+  private ServiceException refuseTime(String message) {
+    return clock.isConfirmed()
+        ? ServiceException.invalid(message)
+        : ServiceException.unavailable(message + ", but is not confirmed; retry on any scorer");
   }
 }
