@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *       is excluded within that time, and is used again as soon as it has caught up.
  *   <li>A batch older than the threshold is also sent to a scorer with a low delay, and the first
  *       reply wins. Scoring is idempotent, so both log the same record.
+ *   <li>A scorer that has reconnected may have a cold JVM. Its batches are hedged at once until it
+ *       answers promptly, so it warms up on real requests without delaying them.
  *   <li>The threshold is the configured delay or twice the recent latency, whichever is greater. If
  *       the whole cluster is slow, the threshold rises and no scorer has a low delay, so hedging
  *       does not add to an overload.
@@ -49,6 +51,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
   private final CompletableFuture<Boolean> firstReady = new CompletableFuture<>();
   private long recentLatencyNanos;
   private int nextStreamIndex;
+  private int nextWarmStreamIndex;
 
   BatchDispatcher(Duration hedgeDelay, ClientCounters counters) {
     minHedgeDelayNanos = hedgeDelay.toNanos();
@@ -100,10 +103,8 @@ final class BatchDispatcher implements ScorerStream.Listener {
       } else if (batch.outstandingCount == 0) {
         retryBatch(batch, nowNanos);
       } else if (ageNanos > thresholdNanos * getHedgeDelayFactor(batch)
-          && sendToBestStream(batch, nowNanos, Math.max(thresholdNanos, ageNanos / 2))
-          && !batch.hedged) {
-        batch.hedged = true;
-        counters.hedgedCount.add(batch.getRowCount());
+          && sendToBestStream(batch, nowNanos, Math.max(thresholdNanos, ageNanos / 2))) {
+        countHedge(batch);
       }
     }
   }
@@ -115,7 +116,9 @@ final class BatchDispatcher implements ScorerStream.Listener {
   }
 
   @Override
-  public void onFinalReply(PendingBatch batch, ScoreBatch reply, long latencyNanos) {
+  public void onFinalReply(
+      ScorerStream stream, PendingBatch batch, ScoreBatch reply, long latencyNanos) {
+    stream.coldStart.recordReply(latencyNanos <= getHedgeThresholdNanos());
     batch.outstandingCount--;
     if (pending.remove(batch)) {
       recentLatencyNanos += (latencyNanos - recentLatencyNanos) >> LATENCY_SMOOTHING_SHIFT;
@@ -169,11 +172,40 @@ final class BatchDispatcher implements ScorerStream.Listener {
     if (best == null) {
       return false;
     }
+    send(best, batch, nowNanos);
+    if (best.coldStart.isCold()) {
+      hedgeToWarmStream(batch, nowNanos);
+    }
+    return true;
+  }
+
+  /** Has its own rotation, so that a cold scorer keeps its usual share of the batches. */
+  private void hedgeToWarmStream(PendingBatch batch, long nowNanos) {
+    for (int count = 0; count < streams.size(); count++) {
+      nextWarmStreamIndex = (nextWarmStreamIndex + 1) % streams.size();
+      ScorerStream stream = streams.get(nextWarmStreamIndex);
+      if (!stream.coldStart.isCold()
+          && stream.canSend(batch)
+          && stream.getDelayNanos(nowNanos) <= getHedgeThresholdNanos()) {
+        send(stream, batch, nowNanos);
+        countHedge(batch);
+        return;
+      }
+    }
+  }
+
+  private static void send(ScorerStream stream, PendingBatch batch, long nowNanos) {
     batch.outstandingCount++;
     batch.sendCount++;
     batch.lastSendNanos = nowNanos;
-    best.send(batch, nowNanos);
-    return true;
+    stream.send(batch, nowNanos);
+  }
+
+  private void countHedge(PendingBatch batch) {
+    if (!batch.hedged) {
+      batch.hedged = true;
+      counters.hedgedCount.add(batch.getRowCount());
+    }
   }
 
   /** Hedging never stops, since every send so far may have gone to one lost zone. */

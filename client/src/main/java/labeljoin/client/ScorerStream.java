@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ScorerStream {
   /** Learns the outcome of each send, exactly once. */
   interface Listener {
-    void onFinalReply(PendingBatch batch, ScoreBatch reply, long latencyNanos);
+    void onFinalReply(ScorerStream stream, PendingBatch batch, ScoreBatch reply, long latencyNanos);
 
     void onSendFailed(PendingBatch batch, LabeljoinException failure);
 
@@ -37,6 +37,8 @@ final class ScorerStream {
 
   /** A connection that owes a reply and is silent for this long is replaced. */
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  final ColdStartTracker coldStart = new ColdStartTracker();
 
   private final String address;
   private final ManagedChannel channel;
@@ -130,7 +132,7 @@ final class ScorerStream {
         listener.onReady();
       }
     } else if (failure == null) {
-      listener.onFinalReply(send.batch(), reply, nowNanos - send.startNanos());
+      listener.onFinalReply(this, send.batch(), reply, nowNanos - send.startNanos());
     } else {
       listener.onSendFailed(send.batch(), failure);
     }
@@ -144,6 +146,7 @@ final class ScorerStream {
     }
     ready = false;
     probing = false;
+    coldStart.markCold();
     lastFailure = failure;
     nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
     List<Send> lost = List.copyOf(outstanding.values());

@@ -7,11 +7,17 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.api.v1.ScoreBatch;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +29,17 @@ class BatchDispatcherTest {
   /** The scorers that were sent the batch, in order. */
   private final List<String> receivers = new ArrayList<>();
 
+  private final Map<String, ClientCall.Listener<?>> callsByAddress = new HashMap<>();
+  private final List<Runnable> pendingReplies = new ArrayList<>();
+  private long lastBatchId;
+
   @Test
-  void hedgesSlowlyBeyondThreeSilentScorers() {
+  void hedgesSlowlyBeyondThreeFakeChannels() {
     BatchDispatcher dispatcher = new BatchDispatcher(Duration.ofMillis(10), new ClientCounters(1));
-    dispatcher.setScorers(List.of("a", "b", "c", "d", "e", "f"), SilentScorer::new);
+    dispatcher.setScorers(List.of("a", "b", "c", "d", "e", "f"), FakeChannel::new);
     long startNanos = System.nanoTime();
     dispatcher.maintainConnections(startNanos);
-    ScoreRequest request = new ScoreRequest(new FeatureSchema(List.of()), "pay-1", 0, "m-1");
-    PendingBatch.Row row =
-        new PendingBatch.Row(
-            request, startNanos + 5000 * MILLISECOND_NANOS, new CompletableFuture<>());
-    dispatcher.dispatch(new PendingBatch(1, List.of(row)), startNanos);
+    dispatcher.dispatch(createBatch(), startNanos);
 
     List<Integer> sendCountByMillisecond = new ArrayList<>();
     for (int millis = 0; millis <= 250; millis++) {
@@ -47,11 +53,63 @@ class BatchDispatcherTest {
     assertThat(receivers).hasSize(5).doesNotHaveDuplicates();
   }
 
-  /** Answers the empty probe at once, and no batch. */
-  private final class SilentScorer extends ManagedChannel {
+  @Test
+  void hedgesTheBatchesOfAReconnectedScorerUntilItAnswersPromptly() {
+    BatchDispatcher dispatcher = createDispatcherWithReconnectedScorer();
+    int promptCount = ColdStartTracker.PROMPT_REPLY_COUNT;
+
+    assertThat(sendBatches(dispatcher, 6, 0)).isEqualTo(Map.of("a", 2L, "b", 3L, "c", 3L));
+    sendBatches(dispatcher, 3, 2000 * MILLISECOND_NANOS);
+    sendBatches(dispatcher, 3 * promptCount, 0);
+    assertThat(receivers).hasSize(4 * promptCount);
+    assertThat(sendBatches(dispatcher, 6, 0)).isEqualTo(Map.of("a", 2L, "b", 2L, "c", 2L));
+  }
+
+  @Test
+  void stopsHedgingAtOnceForAScorerThatStaysSlow() {
+    BatchDispatcher dispatcher = createDispatcherWithReconnectedScorer();
+    for (int round = 0; round < ColdStartTracker.MAX_REPLY_COUNT / 100; round++) {
+      sendBatches(dispatcher, 3, 2000 * MILLISECOND_NANOS);
+      sendBatches(dispatcher, 3 * 99, 0);
+      assertThat(receivers).hasSize(4 * 99);
+    }
+    assertThat(sendBatches(dispatcher, 6, 0)).isEqualTo(Map.of("a", 2L, "b", 2L, "c", 2L));
+  }
+
+  private BatchDispatcher createDispatcherWithReconnectedScorer() {
+    BatchDispatcher dispatcher = new BatchDispatcher(Duration.ofSeconds(1), new ClientCounters(1));
+    dispatcher.setScorers(List.of("a", "b", "c"), FakeChannel::new);
+    dispatcher.maintainConnections(System.nanoTime());
+    Objects.requireNonNull(callsByAddress.get("a")).onClose(Status.UNAVAILABLE, new Metadata());
+    dispatcher.maintainConnections(System.nanoTime() + 1000 * MILLISECOND_NANOS);
+    return dispatcher;
+  }
+
+  /** Answers each batch after {@code latencyNanos}, and returns the number of sends by scorer. */
+  private Map<String, Long> sendBatches(BatchDispatcher dispatcher, int count, long latencyNanos) {
+    receivers.clear();
+    for (int index = 0; index < count; index++) {
+      dispatcher.dispatch(createBatch(), System.nanoTime() - latencyNanos);
+      pendingReplies.forEach(Runnable::run);
+      pendingReplies.clear();
+    }
+    return receivers.stream()
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+
+  private PendingBatch createBatch() {
+    ScoreRequest request = new ScoreRequest(new FeatureSchema(List.of()), "pay-1", 0, "m-1");
+    long deadlineNanos = System.nanoTime() + 5000 * MILLISECOND_NANOS;
+    return new PendingBatch(
+        ++lastBatchId,
+        List.of(new PendingBatch.Row(request, deadlineNanos, new CompletableFuture<>())));
+  }
+
+  /** Answers the empty probe at once, and a batch when its pending reply is run. */
+  private final class FakeChannel extends ManagedChannel {
     private final String address;
 
-    SilentScorer(String address) {
+    FakeChannel(String address) {
       this.address = address;
     }
 
@@ -63,15 +121,23 @@ class BatchDispatcherTest {
         @Override
         public void start(Listener<R> responseListener, Metadata headers) {
           listener = responseListener;
+          callsByAddress.put(address, responseListener);
         }
 
         @Override
         public void sendMessage(Q message) {
-          if (!message.equals(PaymentBatch.getDefaultInstance())) {
+          long batchId = ((PaymentBatch) message).getBatchId();
+          ScoreBatch reply =
+              ScoreBatch.newBuilder().setBatchId(batchId).addScores(0).addModelVersions(0).build();
+          Runnable sendReply =
+              () ->
+                  Objects.requireNonNull(listener)
+                      .onMessage(method.parseResponse(reply.toByteString().newInput()));
+          if (batchId == 0) {
+            sendReply.run();
+          } else {
             receivers.add(address);
-          } else if (listener != null) {
-            listener.onMessage(
-                method.parseResponse(ScoreBatch.getDefaultInstance().toByteString().newInput()));
+            pendingReplies.add(sendReply);
           }
         }
 

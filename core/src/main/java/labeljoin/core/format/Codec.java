@@ -27,6 +27,14 @@ public final class Codec {
 
   private Codec() {}
 
+  /**
+   * Builds the serializers of {@code type}, which its first use would do in tens of milliseconds.
+   */
+  public static void prepareType(Class<?> type) {
+    MAPPER.readerFor(type);
+    MAPPER.writerFor(type);
+  }
+
   public static byte[] encode(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);

@@ -15,20 +15,24 @@ import labeljoin.core.runtime.Clock;
  * replay's large ones. journal/label-throttle.md has the measurements.
  */
 public final class LabelThrottle {
-  /** A label costs the cluster about 4 µs of CPU, so this is under a tenth of a core. */
-  static final long LABELS_PER_SECOND_PER_PROCESSOR = 20_000;
+  /**
+   * About a quarter of a core. It does not rise with the processor count, since the allocations of
+   * a higher rate lengthen the collector's pauses on any machine.
+   */
+  static final long BASE_LABELS_PER_SECOND = 40_000;
 
   static final long MAX_DELAY_NANOS = 5_000_000_000L;
 
   /** A scorer without a request for this long has no limit. */
   static final long IDLE_NANOS = 1_000_000_000;
 
+  private static final long NANOS_PER_LABEL = 1_000_000_000 / BASE_LABELS_PER_SECOND;
+
   /** The backlog that delays no batch. */
   private static final long BURST_NANOS = 100_000_000;
 
   private final Clock clock;
   private final LongSupplier scoredCounter;
-  private final long nanosPerLabel;
   private final PriorityQueue<Long> replyTimesNanos = new PriorityQueue<>();
   private long backlogNanos;
   private long lastUpdateNanos;
@@ -36,10 +40,9 @@ public final class LabelThrottle {
   private long lastScoredCount;
 
   /** {@code scoredCounter} returns the number of requests that this scorer has scored. */
-  public LabelThrottle(Clock clock, int processorCount, LongSupplier scoredCounter) {
+  public LabelThrottle(Clock clock, LongSupplier scoredCounter) {
     this.clock = clock;
     this.scoredCounter = scoredCounter;
-    nanosPerLabel = Math.ceilDiv(1_000_000_000, LABELS_PER_SECOND_PER_PROCESSOR * processorCount);
     lastUpdateNanos = clock.getMonotonicNanos();
     lastScoringNanos = lastUpdateNanos - IDLE_NANOS;
   }
@@ -55,13 +58,13 @@ public final class LabelThrottle {
     if (nowNanos - lastScoringNanos >= IDLE_NANOS) {
       return nowNanos;
     }
-    long costNanos = labelCount * nanosPerLabel;
+    long costNanos = labelCount * NANOS_PER_LABEL;
     long delayNanos =
         Math.min(backlogNanos + costNanos - BURST_NANOS, costNanos * (replyTimesNanos.size() + 1));
     if (delayNanos > MAX_DELAY_NANOS) {
       throw ServiceException.unavailable(
           "this scorer takes about %d labels a second while it scores, and %d batches are waiting; retry on any scorer"
-              .formatted(1_000_000_000 / nanosPerLabel, replyTimesNanos.size()));
+              .formatted(BASE_LABELS_PER_SECOND, replyTimesNanos.size()));
     }
     backlogNanos = Math.min(backlogNanos + costNanos, 2 * MAX_DELAY_NANOS);
     if (delayNanos <= 0) {
@@ -77,7 +80,7 @@ public final class LabelThrottle {
       lastScoredCount += newScoredCount;
       lastScoringNanos = nowNanos;
     }
-    long drainedNanos = nowNanos - lastUpdateNanos + newScoredCount * nanosPerLabel;
+    long drainedNanos = nowNanos - lastUpdateNanos + newScoredCount * NANOS_PER_LABEL;
     backlogNanos = Math.max(0, backlogNanos - drainedNanos);
     lastUpdateNanos = nowNanos;
     while (!replyTimesNanos.isEmpty() && replyTimesNanos.peek() <= nowNanos) {

@@ -14,12 +14,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class LabelThrottleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
-  private static final long BASE_RATE = 2 * LabelThrottle.LABELS_PER_SECOND_PER_PROCESSOR;
+  private static final long BASE_RATE = LabelThrottle.BASE_LABELS_PER_SECOND;
 
   private final ManualClock clock = new ManualClock();
   private long scoringRate = 1000;
   private long scoredCount = 1;
-  private final LabelThrottle throttle = new LabelThrottle(clock, 2, () -> scoredCount);
+  private final LabelThrottle throttle = new LabelThrottle(clock, () -> scoredCount);
 
   @ParameterizedTest
   @CsvSource({"1, 100", "1, 50000", "10, 10000", "200, 100"})

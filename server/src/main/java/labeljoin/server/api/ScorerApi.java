@@ -52,8 +52,7 @@ public final class ScorerApi {
             services.cuts(),
             services.join());
     labels = new LabelService(context, services.log());
-    labelThrottle =
-        new LabelThrottle(context.getClock(), context.getProcessorCount(), scoring::getLoggedCount);
+    labelThrottle = new LabelThrottle(context.getClock(), scoring::getLoggedCount);
     status = new StatusService(context, services.state(), services.cuts(), services.models());
     reads = new ReadService(context, services.state(), services.cuts(), services.join(), status);
     streamLimit =

@@ -18,14 +18,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Metrics;
 import labeljoin.core.runtime.Network;
+import labeljoin.server.runtime.NettyLoop;
 import labeljoin.server.runtime.NettyThreads;
 import labeljoin.server.security.TlsFiles;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +140,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   @Override
   public <Q, R> void serve(
       Endpoint<Q, R> endpoint, EventLoop loop, Endpoint.Handler<Q, R> handler) {
+    if (loop instanceof NettyLoop) {
+      // Appends wait for this loop, and some messages are first sent when a peer fails or returns.
+      Stream.of(endpoint.requestType(), endpoint.replyType(), Frames.Failure.class)
+          .forEach(Codec::prepareType);
+    }
     services.put(
         endpoint.name(),
         new Service<>(
