@@ -16,12 +16,13 @@ import labeljoin.core.config.Role;
 final class NodeCommandLine {
   private static final long MAX_HEAP_MEBIBYTES = 8192;
   private static final long MIN_HEAP_MEBIBYTES = 128;
+
+  /** Each MiB of the initial heap is faulted in at the start, which takes up to 5 ms of a core. */
   private static final long INITIAL_HEAP_MEBIBYTES = 768;
 
-  /**
-   * With fewer cores than this per node, concurrent collectors, the optimizing compiler and warm-up
-   * cost more than they gain.
-   */
+  private static final long SHARED_CORE_INITIAL_HEAP_MEBIBYTES = 256;
+
+  /** With fewer cores than this per node, G1 and the warm-up cost more than they gain. */
   private static final double CROWDED_CORES_PER_NODE = 0.5;
 
   private NodeCommandLine() {}
@@ -73,6 +74,12 @@ final class NodeCommandLine {
             List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:ActiveProcessorCount=" + Math.max(2, coreCount / nodeCount)));
+    boolean sharesCores = coreCount < nodeCount;
+    if (sharesCores) {
+      // Profiling and the optimizing compiler would take the cores from requests for minutes; see
+      // journal/jit-compilers.md.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     if (nodeCount > 3 && coreCount < CROWDED_CORES_PER_NODE * nodeCount) {
       options.addAll(
           List.of(
@@ -80,11 +87,13 @@ final class NodeCommandLine {
               "-XX:MaxTenuringThreshold=15",
               "-XX:MaxHeapFreeRatio=70",
               "-Xms48m",
-              "-XX:TieredStopAtLevel=1",
               "-Dlabeljoin.warmup=false"));
     } else {
       // Unlike -Xms, a percentage also fits a smaller -Xmx among the user's options.
-      long initialMebibytes = Math.min(heapMebibytes, INITIAL_HEAP_MEBIBYTES);
+      long initialMebibytes =
+          Math.min(
+              heapMebibytes,
+              sharesCores ? SHARED_CORE_INITIAL_HEAP_MEBIBYTES : INITIAL_HEAP_MEBIBYTES);
       options.add("-XX:InitialRAMPercentage=" + 100.0 * initialMebibytes / memoryMebibytes);
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
