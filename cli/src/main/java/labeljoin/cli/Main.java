@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import labeljoin.cli.cluster.ClusterCommand;
 import labeljoin.cli.cluster.InitCommand;
@@ -37,33 +38,50 @@ import picocli.CommandLine.Command;
     version = "labeljoin 0.1.0",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    showDefaultValues = true,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      NodesCommand.class,
-      FeaturesCommand.class,
-      ModelsCommand.class,
-      DeclareDataLostCommand.class,
-      LabelsCommand.class,
-      ExamplesCommand.class,
-      ReplayCommand.class,
-      BenchCommand.class,
-      ChaosCommand.class,
-      EvaluateCommand.class
-    })
+    showDefaultValues = true)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          NodesCommand.class,
+          FeaturesCommand.class,
+          ModelsCommand.class,
+          DeclareDataLostCommand.class,
+          LabelsCommand.class,
+          ExamplesCommand.class,
+          ReplayCommand.class,
+          BenchCommand.class,
+          ChaosCommand.class,
+          EvaluateCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  /** Building the models of all subcommands would delay the start of every command and node. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> type : SUBCOMMANDS) {
+      if (arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(type);
+      }
+    }
+    return SUBCOMMANDS;
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(Main::reportFailure);
   }

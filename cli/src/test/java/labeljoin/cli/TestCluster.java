@@ -18,6 +18,7 @@ public final class TestCluster implements AutoCloseable {
           "-Xmx512m",
           "-XX:ActiveProcessorCount=2",
           "-XX:TieredStopAtLevel=1",
+          "-Dio.netty.leakDetection.level=simple",
           "-Dio.netty.leakDetection.samplingInterval=8",
           "-Dlabeljoin.warmup=false");
 

@@ -31,7 +31,7 @@ final class PendingBatch {
   private final List<CompletableFuture<ScoreResult>> results;
 
   PendingBatch(long id, List<Row> rows) {
-    message = encodeRows(rows).setBatchId(id).build();
+    message = encodeRows(rows).setBatchId(id).setWaitOnOverload(true).build();
     deadlineNanos = rows.getFirst().deadlineNanos();
     results = rows.stream().map(Row::result).toList();
   }

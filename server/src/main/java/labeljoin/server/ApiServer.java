@@ -10,8 +10,10 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import labeljoin.core.config.NodeSpec;
@@ -139,10 +141,12 @@ public final class ApiServer implements AutoCloseable {
 
   /** A failed warm-up costs latency at first, which is better than a scorer that is never ready. */
   private static void runWarmUp(ScorerApi api) {
+    FutureTask<Integer> scoringWarmUp = new FutureTask<>(() -> WarmUp.run(api));
+    Thread.ofPlatform().name("warm-up-client").daemon().start(scoringWarmUp);
     try {
-      WarmUp.run(api);
       WarmUp.exerciseLog(api.services.log());
-    } catch (InterruptedException | RuntimeException failure) {
+      scoringWarmUp.get();
+    } catch (InterruptedException | ExecutionException | RuntimeException failure) {
       LOGGER.error("the warm-up failed", failure);
     }
     api.markWarm();

@@ -98,6 +98,12 @@ public final class ScoringLane {
     return true;
   }
 
+  /** Returns the further admission check of one stream of batches. */
+  public StreamAdmission createStreamAdmission() {
+    return new StreamAdmission(
+        service.clock, executor, () -> service.metrics.shedCount().accept(1));
+  }
+
   public static ServiceException createOverloadFailure() {
     return ServiceException.unavailable("the scorer is overloaded; retry on any scorer");
   }

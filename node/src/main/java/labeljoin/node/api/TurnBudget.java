@@ -10,8 +10,8 @@ import labeljoin.core.runtime.Clock;
  * Refusing the rest of a long turn before it is decoded drains them. The first limit is generous,
  * so that a burst is answered. Once thousands of separate calls have exceeded it, turns stay short
  * until a second passes without a refusal; otherwise the buffers would fill again in every turn.
- * Batches alone never shorten the turns, since their senders limit what is outstanding.
- * journal/overload.md has the measurements.
+ * Batches alone never shorten the turns, since flow control bounds them; see {@link
+ * StreamAdmission}. journal/overload.md has the measurements.
  */
 final class TurnBudget {
   static final int BURST_REQUEST_COUNT = 2000;

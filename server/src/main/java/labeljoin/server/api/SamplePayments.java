@@ -29,13 +29,25 @@ final class SamplePayments {
     this.clock = clock;
   }
 
-  /** Returns {@code count} pipelined HTTP requests. */
+  /**
+   * Returns {@code count} pipelined HTTP requests. The first has a header and a member of its own,
+   * so it takes the general decoders instead of the fast paths.
+   */
   byte[] createHttpRequests(int count) {
     ByteArrayOutputStream requests = new ByteArrayOutputStream();
     for (int index = 0; index < count; index++) {
-      byte[] body = JsonOutput.encodeObject(this::writeJsonRequest);
+      boolean unusual = index == 0;
+      byte[] body =
+          JsonOutput.encodeObject(
+              json -> {
+                writeJsonRequest(json);
+                if (unusual) {
+                  json.writeStringField("comment", "warm-up");
+                }
+              });
       String head =
           "POST /v1/score HTTP/1.1\r\nHost: 127.0.0.1:1\r\nContent-Type: application/json\r\n"
+              + (unusual ? "Accept: */*\r\n" : "")
               + "Content-Length: "
               + body.length
               + "\r\n\r\n";
@@ -47,6 +59,7 @@ final class SamplePayments {
 
   PaymentBatch createBatch(int rowCount) {
     PaymentBatch.Builder batch = PaymentBatch.newBuilder().setBatchId(random.nextInt(1, 1 << 20));
+    batch.setWaitOnOverload(random.nextBoolean());
     StringColumnWriter requestIds = new StringColumnWriter(rowCount);
     StringColumnWriter merchantIds = new StringColumnWriter(rowCount);
     for (int row = 0; row < rowCount; row++) {

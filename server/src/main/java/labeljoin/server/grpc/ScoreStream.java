@@ -5,12 +5,14 @@ import io.grpc.stub.StreamObserver;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import labeljoin.api.v1.PaymentBatch;
+import labeljoin.api.v1.Refusal;
 import labeljoin.api.v1.RowError;
 import labeljoin.api.v1.ScoreBatch;
 import labeljoin.core.ServiceException;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.node.api.ScoreListener;
 import labeljoin.node.api.ScoringLane;
+import labeljoin.node.api.StreamAdmission;
 import labeljoin.server.api.ScorerApi;
 
 /**
@@ -21,9 +23,12 @@ import labeljoin.server.api.ScorerApi;
  */
 final class ScoreStream implements StreamObserver<PaymentBatch> {
   private static final int MAX_UNREAD_REPLY_BYTES = 1 << 20;
+  private static final Refusal OVERLOAD_REFUSAL =
+      GrpcErrors.toRefusal(ScoringLane.createOverloadFailure());
 
   private final ScorerApi api;
   private final ScoringLane lane;
+  private final StreamAdmission admission;
   private final ServerCallStreamObserver<ScoreBatch> replies;
   private int pendingBatchCount;
   private boolean requested;
@@ -33,6 +38,7 @@ final class ScoreStream implements StreamObserver<PaymentBatch> {
   ScoreStream(ScorerApi api, ScoringLane lane, ServerCallStreamObserver<ScoreBatch> replies) {
     this.api = api;
     this.lane = lane;
+    admission = lane.createStreamAdmission();
     this.replies = replies;
     replies.disableAutoRequest();
     replies.setOnReadyThreshold(MAX_UNREAD_REPLY_BYTES);
@@ -44,6 +50,15 @@ final class ScoreStream implements StreamObserver<PaymentBatch> {
   public void onNext(PaymentBatch batch) {
     requested = false;
     pendingBatchCount++;
+    if (batch.getWaitOnOverload() || admission.tryAdmit(batch.getSerializedSize())) {
+      submitBatch(batch);
+    } else {
+      sendRefusal(batch, OVERLOAD_REFUSAL);
+    }
+    requestBatch();
+  }
+
+  private void submitBatch(PaymentBatch batch) {
     try {
       lane.checkAdmission();
       PaymentBatchReader reader = new PaymentBatchReader(batch, lane.refreshFeatures());
@@ -52,13 +67,13 @@ final class ScoreStream implements StreamObserver<PaymentBatch> {
       }
       submitRows(batch.getBatchId(), reader);
     } catch (ServiceException refusal) {
-      sendReply(
-          ScoreBatch.newBuilder()
-              .setBatchId(batch.getBatchId())
-              .setBatchError(GrpcErrors.toRefusal(refusal))
-              .build());
+      sendRefusal(batch, GrpcErrors.toRefusal(refusal));
     }
-    requestBatch();
+  }
+
+  private void sendRefusal(PaymentBatch batch, Refusal refusal) {
+    sendReply(
+        ScoreBatch.newBuilder().setBatchId(batch.getBatchId()).setBatchError(refusal).build());
   }
 
   @Override
