@@ -12,6 +12,9 @@ public interface Block {
 
   long getArrivalCut(int rowIndex);
 
+  /** Reads the event time and the arrival cut of each row of a tile, by index within it. */
+  void readTileKeys(int tile, long[] eventTimes, long[] arrivalCuts);
+
   long getIdHash(int rowIndex);
 
   boolean hasId(int rowIndex, byte[] requestId);

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.IdHasher;
 import labeljoin.join.store.HashRange;
+import labeljoin.join.store.column.ColumnWriter;
 
 /** The block of one series that is being filled. It is reused once its rows are in a file. */
 final class OpenBlock implements Block {
@@ -94,5 +95,13 @@ final class OpenBlock implements Block {
   @Override
   public int getMaxRecordBytes(int rowIndex) {
     return offsets[rowIndex + 1] - offsets[rowIndex];
+  }
+
+  @Override
+  public void readTileKeys(int tile, long[] tileTimes, long[] tileCuts) {
+    int firstRow = tile * ColumnWriter.TILE_ROW_COUNT;
+    int count = Math.min(ColumnWriter.TILE_ROW_COUNT, rowCount - firstRow);
+    System.arraycopy(eventTimes, firstRow, tileTimes, 0, count);
+    System.arraycopy(arrivalCuts, firstRow, tileCuts, 0, count);
   }
 }

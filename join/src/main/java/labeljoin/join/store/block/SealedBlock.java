@@ -8,6 +8,7 @@ import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.column.BytesColumn;
 import labeljoin.join.store.column.ColumnReader;
+import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.column.LongColumn;
 import labeljoin.join.store.column.TileRows;
 import labeljoin.join.store.file.PagedFile;
@@ -60,6 +61,13 @@ final class SealedBlock implements Block {
   @Override
   public long getArrivalCut(int rowIndex) {
     return buffers.keys.getLong(selectKeys(rowIndex).cut);
+  }
+
+  @Override
+  public void readTileKeys(int tile, long[] eventTimes, long[] arrivalCuts) {
+    KeyColumns columns = selectKeys(tile * ColumnWriter.TILE_ROW_COUNT);
+    buffers.keys.readTile(columns.time, eventTimes);
+    buffers.keys.readTile(columns.cut, arrivalCuts);
   }
 
   @Override

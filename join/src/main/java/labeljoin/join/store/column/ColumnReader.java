@@ -1,6 +1,8 @@
 package labeljoin.join.store.column;
 
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import labeljoin.core.format.ByteReader;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.ReadBuffer;
@@ -16,6 +18,7 @@ public final class ColumnReader {
   private static final int WHOLE_HEAP_READ_COUNT = 64;
 
   private static final int SMALL_HEAP_BYTES = 32 << 10;
+  private static final int[] ALL_ROWS = IntStream.range(0, ColumnWriter.TILE_ROW_COUNT).toArray();
 
   private final ReadBuffer tiles = new ReadBuffer();
   private final ReadBuffer heap = new ReadBuffer();
@@ -74,26 +77,36 @@ public final class ColumnReader {
 
   /** Returns the values of {@code rows}, which are in the selected tile, until the next call. */
   long[] getLongs(LongColumn column, TileRows rows) {
+    readLongs(column, rows.rows, rows.count, longs);
+    return longs;
+  }
+
+  /** Reads the values of the selected tile. Those past the group's last row are unspecified. */
+  public void readTile(LongColumn column, long[] values) {
+    readLongs(column, ALL_ROWS, ALL_ROWS.length, values);
+  }
+
+  private void readLongs(LongColumn column, int[] rows, int count, long[] values) {
     int width = column.width();
-    int count = rows.count;
-    int[] indexes = rows.rows;
-    long[] values = longs;
+    if (width == 0) {
+      Arrays.fill(values, 0, count, column.base());
+      return;
+    }
     if (width > Long.SIZE - Byte.SIZE) {
       for (int index = 0; index < count; index++) {
-        values[index] = getLong(column, indexes[index]);
+        values[index] = getLong(column, rows[index]);
       }
-      return values;
+      return;
     }
     byte[] array = selectedArray;
     int offset = selectedOffset + column.tileOffset();
     long base = column.base();
     long mask = (1L << width) - 1;
     for (int index = 0; index < count; index++) {
-      int bitIndex = (indexes[index] & (ColumnWriter.TILE_ROW_COUNT - 1)) * width;
+      int bitIndex = (rows[index] & (ColumnWriter.TILE_ROW_COUNT - 1)) * width;
       values[index] =
           base + (ByteReader.getLong(array, offset + (bitIndex >>> 3)) >>> (bitIndex & 7) & mask);
     }
-    return values;
   }
 
   private long getLong(LongColumn column, int row) {

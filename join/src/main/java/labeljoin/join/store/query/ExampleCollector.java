@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * leaves their tile, and then has the block decode them column by column.
  */
 final class ExampleCollector {
+  /** Stays in the CPU's cache, and under the 250,000 bytes from which Jackson copies it thrice. */
+  private static final int MAX_BATCH_BYTES = 160 << 10;
+
   private static final byte[] DEFERRED_RECORD = new byte[0];
 
   private final StoreState state;
@@ -29,11 +32,11 @@ final class ExampleCollector {
   private long reportedByteCount;
 
   /**
-   * A batch ends once it has {@code batchBytes}, which it exceeds at most twofold or by one row.
+   * A batch ends once it has {@code batchBytes}, which it exceeds at most threefold or by one row.
    */
   ExampleCollector(StoreState state, ExampleColumns.Layout layout, int batchBytes) {
     this.state = state;
-    this.batchBytes = Math.min(batchBytes, state.options.pageBytes());
+    this.batchBytes = Math.min(batchBytes, MAX_BATCH_BYTES);
     writer = new ExampleColumnsWriter(layout);
   }
 
@@ -55,7 +58,7 @@ final class ExampleCollector {
     long maxRowBytes =
         block.getMaxRecordBytes(row.getRowIndex())
             + Long.BYTES * (long) writer.getLayout().getFeatureCount();
-    if (deferredRows.isFull() || deferredRows.getCount() * maxRowBytes >= 2L * batchBytes) {
+    if (deferredRows.isFull() || deferredRows.getCount() * maxRowBytes >= 3L * batchBytes) {
       copyDeferredRows();
     }
   }

@@ -2,6 +2,7 @@ package labeljoin.join.store.query;
 
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
+import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
 
@@ -9,6 +10,8 @@ import labeljoin.join.store.state.Timeline;
  * The row that a {@link RowScanner} is at. Only its event time and arrival cut are read eagerly.
  */
 final class ScannedRow {
+  private static final int TILE_ROW_COUNT = ColumnWriter.TILE_ROW_COUNT;
+
   final Block block;
   final BlockInfo info;
   long eventTime;
@@ -17,6 +20,9 @@ final class ScannedRow {
   private final StoreState state;
 
   private final boolean inherited;
+  private final long[] tileTimes = new long[TILE_ROW_COUNT];
+  private final long[] tileCuts = new long[TILE_ROW_COUNT];
+  private int tile = -1;
   private int rowIndex;
 
   ScannedRow(StoreState state, Block block) {
@@ -28,8 +34,12 @@ final class ScannedRow {
 
   void selectRow(int index) {
     rowIndex = index;
-    eventTime = block.getEventTime(index);
-    arrivalCut = block.getArrivalCut(index);
+    if (index / TILE_ROW_COUNT != tile) {
+      tile = index / TILE_ROW_COUNT;
+      block.readTileKeys(tile, tileTimes, tileCuts);
+    }
+    eventTime = tileTimes[index % TILE_ROW_COUNT];
+    arrivalCut = tileCuts[index % TILE_ROW_COUNT];
   }
 
   int getRowIndex() {

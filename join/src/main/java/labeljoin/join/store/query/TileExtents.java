@@ -69,18 +69,18 @@ public final class TileExtents {
     Block block = Objects.requireNonNull(state.blocks.findBlock(info.id()));
     Extent[] tiles =
         Arrays.copyOf(known.tiles, Math.ceilDiv(info.rowCount(), ColumnWriter.TILE_ROW_COUNT));
+    long[] eventTimes = new long[ColumnWriter.TILE_ROW_COUNT];
+    long[] arrivalCuts = new long[ColumnWriter.TILE_ROW_COUNT];
     for (int tile = known.rowCount / ColumnWriter.TILE_ROW_COUNT; tile < tiles.length; tile++) {
-      int firstRow = tile * ColumnWriter.TILE_ROW_COUNT;
-      int lastRow = Math.min(info.rowCount(), firstRow + ColumnWriter.TILE_ROW_COUNT) - 1;
+      block.readTileKeys(tile, eventTimes, arrivalCuts);
+      int rowCount = Math.min(eventTimes.length, info.rowCount() - tile * eventTimes.length);
       long minTime = Long.MAX_VALUE;
       long maxTime = Long.MIN_VALUE;
-      for (int row = firstRow; row <= lastRow; row++) {
-        long eventTime = block.getEventTime(row);
-        minTime = Math.min(minTime, eventTime);
-        maxTime = Math.max(maxTime, eventTime);
+      for (int row = 0; row < rowCount; row++) {
+        minTime = Math.min(minTime, eventTimes[row]);
+        maxTime = Math.max(maxTime, eventTimes[row]);
       }
-      tiles[tile] =
-          new Extent(minTime, maxTime, block.getArrivalCut(firstRow), block.getArrivalCut(lastRow));
+      tiles[tile] = new Extent(minTime, maxTime, arrivalCuts[0], arrivalCuts[rowCount - 1]);
     }
     return new Entry(info.rowCount(), tiles);
   }
