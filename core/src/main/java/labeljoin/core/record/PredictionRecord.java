@@ -20,7 +20,7 @@ import labeljoin.core.format.CorruptDataException;
  */
 public final class PredictionRecord {
   public static final int MAX_ID_BYTES = 128;
-  private static final int STRING_PREFIX_BYTES = Short.BYTES;
+  private static final int STRING_PREFIX_BYTES = Short.BYTES; private static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
 
   public final byte[] requestId = new byte[MAX_ID_BYTES];
   public int requestIdLength;
@@ -106,7 +106,9 @@ public final class PredictionRecord {
 
   public void setString(int index, byte[] utf8, int offset, int length) {
     setBits(index, (long) strings.getSize() << 32 | length);
-    strings.writeBytes(utf8, offset, length);
+    int targetOffset = strings.reserve(length + SHORT_STRING_BYTES);
+copyString(utf8, offset, strings.getArray(), targetOffset, length);
+strings.truncate(targetOffset + length);
   }
 
   public void setString(int index, String value) {
@@ -177,7 +179,7 @@ public final class PredictionRecord {
     }
     writer.writeShort(count);
     int bitmapBytes = (count + 7) / 8;
-    int bitmapOffset = writer.reserve(bitmapBytes + Long.BYTES * count + strings.getSize());
+    int bitmapOffset = writer.reserve(bitmapBytes + Long.BYTES * count + strings.getSize() + SHORT_STRING_BYTES);
     byte[] array = writer.getArray();
     int offset = bitmapOffset + bitmapBytes;
     int bitmap = 0;
@@ -191,7 +193,7 @@ public final class PredictionRecord {
         offset += widths[index];
         if (widths[index] == STRING_PREFIX_BYTES) {
           int length = getStringLength(index);
-          System.arraycopy(strings.getArray(), getStringOffset(index), array, offset, length);
+          copyString(strings.getArray(), getStringOffset(index), array, offset, length);
           offset += length;
         }
       }
@@ -253,6 +255,19 @@ public final class PredictionRecord {
     // Skipping throws if the values exceed the input. One copy of all is cheaper than one per
     // string.
     strings.writeBytes(array, reader.skip(offset - start), offset - start);
+  }
+
+  /**
+   * May overwrite {@link #SHORT_STRING_BYTES} of {@code target}, whatever the length. A copy of the
+   * exact length would mispredict a branch for most strings.
+   */
+  private static void copyString(byte[] source, int offset, byte[] target, int targetOffset, int length) {
+    if (length <= SHORT_STRING_BYTES && offset <= source.length - SHORT_STRING_BYTES) {
+      ByteWriter.setLong(target, targetOffset, ByteReader.getLong(source, offset));
+      ByteWriter.setLong(target, targetOffset + Long.BYTES, ByteReader.getLong(source, offset + Long.BYTES));
+    } else {
+      System.arraycopy(source, offset, target, targetOffset, length);
+    }
   }
 
   private static int getWidth(FeatureType type) {

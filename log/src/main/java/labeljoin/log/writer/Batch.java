@@ -40,8 +40,9 @@ final class Batch {
     return batch;
   }
 
-  boolean hasCapacityFor(byte[] entries, int chunkBytes) {
-    return !split && byteCount + entries.length <= chunkBytes;
+  /** A large call is a chunk by itself, since merging it would cost more than a frame does. */
+boolean hasCapacityFor(byte[] entries, int chunkBytes) { int maxMergedCallBytes = chunkBytes / 4;
+return !split && byteCount + entries.length <= chunkBytes && Math.max(parts.getFirst().length, entries.length) <= maxMergedCallBytes;
   }
 
   void addCall(byte[] entries) {

@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class ScoringLane {
-  private static final int MAX_APPEND_BYTES = 256 << 10;
+  /** Below a chunk of the log, which would otherwise split the append by copying it. */
+private static final int MAX_APPEND_BYTES = 112 << 10;
+
+
   private static final int MAX_LOOKUP_COUNT = 4096;
   private static final int DEFERRED_OVERHEAD_BYTES = 128;
 
@@ -42,7 +45,7 @@ public final class ScoringLane {
   private final Executor executor;
   private final TurnBudget turnBudget;
   private final Runnable endTurnTask = this::endTurn;
-  private final ByteWriter entries = new ByteWriter(4096);
+  private final ByteWriter entries = new ByteWriter(4096); private final ByteWriter deferredRecord = new ByteWriter(0);
 
   private FeatureIndex features;
   private PredictionRecord record;
@@ -284,7 +287,7 @@ public final class ScoringLane {
   }
 
   private Deferred defer(PredictionRecord request, ScoreListener listener, int row) {
-    byte[] encoded = request.encode();
+    deferredRecord.truncate(0); request.encode(deferredRecord); byte[] encoded = deferredRecord.toByteArray();
     service.pendingBytes.addAndGet(encoded.length + DEFERRED_OVERHEAD_BYTES);
     return new Deferred(encoded, listener, row);
   }
