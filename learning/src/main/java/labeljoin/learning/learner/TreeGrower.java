@@ -15,7 +15,7 @@ import labeljoin.learning.model.Input;
 final class TreeGrower {
   static final int ANY_COLUMN = -1;
 
-  private static final double RIDGE = 2;
+  private static final int COLUMNS_PER_PASS = 4; private static final int PASS_STRIDE = 1 << Byte.SIZE; private static final double RIDGE = 2;
   private static final double MIN_GAIN_TO_GROW = 4;
 
   /** Chance does not reach this gain, even as the best of all columns and bins. */
@@ -44,7 +44,7 @@ final class TreeGrower {
   private final long[] packedGradients;
   private final long[] gatheredGradients;
   private final int[] rows;
-  private final int[] rowBuffer;
+  private final int[] rowBuffer; private final long[] passHistograms = new long[COLUMNS_PER_PASS * PASS_STRIDE];
   private int[] activeColumns = {};
   private int[] rootHistogramColumns = {};
   private int rootHistogramRow;
@@ -195,19 +195,38 @@ final class TreeGrower {
     long[][] histograms = new long[activeColumns.length][];
     for (int activeIndex = 0; activeIndex < histograms.length; activeIndex++) {
       Column column = columns.get(activeColumns[activeIndex]);
-      histograms[activeIndex] = buildHistogram(column, start, end);
+      int offset = activeIndex % COLUMNS_PER_PASS * PASS_STRIDE;
+if (offset == 0) { accumulatePass(activeIndex, start, end); }
+histograms[activeIndex] = Arrays.copyOfRange(passHistograms, offset, offset + column.upperKeys().length);
       workCount += end - start + 16L * column.upperKeys().length;
     }
     return histograms;
   }
 
-  private long[] buildHistogram(Column column, int start, int end) {
-    long[] histogram = new long[column.upperKeys().length];
-    byte[] bins = column.bins();
+  /**
+   * Fills {@link #passHistograms} for the active columns from {@code firstIndex}. Consecutive rows
+   * often share a bin, so the updates of one column alone would wait for each other.
+   */
+  private void accumulatePass(int firstIndex, int start, int end) {
+    long[] sums = passHistograms;
+    Arrays.fill(sums, 0);
+    byte[] first = getActiveBins(firstIndex);
+    byte[] second = getActiveBins(firstIndex + 1);
+    byte[] third = getActiveBins(firstIndex + 2);
+    byte[] fourth = getActiveBins(firstIndex + 3);
     for (int index = start; index < end; index++) {
-      histogram[bins[rows[index]] & 0xFF] += gatheredGradients[index];
+      int row = rows[index];
+      long gradient = gatheredGradients[index];
+      sums[first[row] & 0xFF] += gradient;
+      sums[PASS_STRIDE + (second[row] & 0xFF)] += gradient;
+      sums[2 * PASS_STRIDE + (third[row] & 0xFF)] += gradient;
+      sums[3 * PASS_STRIDE + (fourth[row] & 0xFF)] += gradient;
     }
-    return histogram;
+  }
+
+  /** The last pass repeats the last column. */
+  private byte[] getActiveBins(int activeIndex) {
+    return columns.get(activeColumns[Math.min(activeIndex, activeColumns.length - 1)]).bins();
   }
 
   private static void subtractHistograms(long[][] histograms, long[][] subtrahends) {
