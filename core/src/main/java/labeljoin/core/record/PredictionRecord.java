@@ -20,7 +20,8 @@ import labeljoin.core.format.CorruptDataException;
  */
 public final class PredictionRecord {
   public static final int MAX_ID_BYTES = 128;
-  private static final int STRING_PREFIX_BYTES = Short.BYTES; private static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
+  private static final int STRING_PREFIX_BYTES = Short.BYTES;
+  private static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
 
   public final byte[] requestId = new byte[MAX_ID_BYTES];
   public int requestIdLength;
@@ -107,8 +108,8 @@ public final class PredictionRecord {
   public void setString(int index, byte[] utf8, int offset, int length) {
     setBits(index, (long) strings.getSize() << 32 | length);
     int targetOffset = strings.reserve(length + SHORT_STRING_BYTES);
-copyString(utf8, offset, strings.getArray(), targetOffset, length);
-strings.truncate(targetOffset + length);
+    copyString(utf8, offset, strings.getArray(), targetOffset, length);
+    strings.truncate(targetOffset + length);
   }
 
   public void setString(int index, String value) {
@@ -179,7 +180,8 @@ strings.truncate(targetOffset + length);
     }
     writer.writeShort(count);
     int bitmapBytes = (count + 7) / 8;
-    int bitmapOffset = writer.reserve(bitmapBytes + Long.BYTES * count + strings.getSize() + SHORT_STRING_BYTES);
+    int bitmapOffset =
+        writer.reserve(bitmapBytes + Long.BYTES * count + strings.getSize() + SHORT_STRING_BYTES);
     byte[] array = writer.getArray();
     int offset = bitmapOffset + bitmapBytes;
     int bitmap = 0;
@@ -261,10 +263,12 @@ strings.truncate(targetOffset + length);
    * May overwrite {@link #SHORT_STRING_BYTES} of {@code target}, whatever the length. A copy of the
    * exact length would mispredict a branch for most strings.
    */
-  private static void copyString(byte[] source, int offset, byte[] target, int targetOffset, int length) {
+  private static void copyString(
+      byte[] source, int offset, byte[] target, int targetOffset, int length) {
     if (length <= SHORT_STRING_BYTES && offset <= source.length - SHORT_STRING_BYTES) {
       ByteWriter.setLong(target, targetOffset, ByteReader.getLong(source, offset));
-      ByteWriter.setLong(target, targetOffset + Long.BYTES, ByteReader.getLong(source, offset + Long.BYTES));
+      ByteWriter.setLong(
+          target, targetOffset + Long.BYTES, ByteReader.getLong(source, offset + Long.BYTES));
     } else {
       System.arraycopy(source, offset, target, targetOffset, length);
     }

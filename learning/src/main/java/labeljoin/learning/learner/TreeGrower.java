@@ -15,7 +15,9 @@ import labeljoin.learning.model.Input;
 final class TreeGrower {
   static final int ANY_COLUMN = -1;
 
-  private static final int COLUMNS_PER_PASS = 4; private static final int PASS_STRIDE = 1 << Byte.SIZE; private static final double RIDGE = 2;
+  private static final int COLUMNS_PER_PASS = 4;
+  private static final int PASS_STRIDE = 1 << Byte.SIZE;
+  private static final double RIDGE = 2;
   private static final double MIN_GAIN_TO_GROW = 4;
 
   /** Chance does not reach this gain, even as the best of all columns and bins. */
@@ -44,7 +46,8 @@ final class TreeGrower {
   private final long[] packedGradients;
   private final long[] gatheredGradients;
   private final int[] rows;
-  private final int[] rowBuffer; private final long[] passHistograms = new long[COLUMNS_PER_PASS * PASS_STRIDE];
+  private final int[] rowBuffer;
+  private final long[] passHistograms = new long[COLUMNS_PER_PASS * PASS_STRIDE];
   private int[] activeColumns = {};
   private int[] rootHistogramColumns = {};
   private int rootHistogramRow;
@@ -196,8 +199,11 @@ final class TreeGrower {
     for (int activeIndex = 0; activeIndex < histograms.length; activeIndex++) {
       Column column = columns.get(activeColumns[activeIndex]);
       int offset = activeIndex % COLUMNS_PER_PASS * PASS_STRIDE;
-if (offset == 0) { accumulatePass(activeIndex, start, end); }
-histograms[activeIndex] = Arrays.copyOfRange(passHistograms, offset, offset + column.upperKeys().length);
+      if (offset == 0) {
+        accumulatePass(activeIndex, start, end);
+      }
+      histograms[activeIndex] =
+          Arrays.copyOfRange(passHistograms, offset, offset + column.upperKeys().length);
       workCount += end - start + 16L * column.upperKeys().length;
     }
     return histograms;

@@ -41,8 +41,11 @@ final class Batch {
   }
 
   /** A large call is a chunk by itself, since merging it would cost more than a frame does. */
-boolean hasCapacityFor(byte[] entries, int chunkBytes) { int maxMergedCallBytes = chunkBytes / 4;
-return !split && byteCount + entries.length <= chunkBytes && Math.max(parts.getFirst().length, entries.length) <= maxMergedCallBytes;
+  boolean hasCapacityFor(byte[] entries, int chunkBytes) {
+    int maxMergedCallBytes = chunkBytes / 4;
+    return !split
+        && byteCount + entries.length <= chunkBytes
+        && Math.max(parts.getFirst().length, entries.length) <= maxMergedCallBytes;
   }
 
   void addCall(byte[] entries) {

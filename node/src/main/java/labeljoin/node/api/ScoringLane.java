@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScoringLane {
   /** Below a chunk of the log, which would otherwise split the append by copying it. */
-private static final int MAX_APPEND_BYTES = 112 << 10;
-
+  private static final int MAX_APPEND_BYTES = 112 << 10;
 
   private static final int MAX_LOOKUP_COUNT = 4096;
   private static final int DEFERRED_OVERHEAD_BYTES = 128;
@@ -45,7 +44,8 @@ private static final int MAX_APPEND_BYTES = 112 << 10;
   private final Executor executor;
   private final TurnBudget turnBudget;
   private final Runnable endTurnTask = this::endTurn;
-  private final ByteWriter entries = new ByteWriter(4096); private final ByteWriter deferredRecord = new ByteWriter(0);
+  private final ByteWriter entries = new ByteWriter(4096);
+  private final ByteWriter deferredRecord = new ByteWriter(0);
 
   private FeatureIndex features;
   private PredictionRecord record;
@@ -287,7 +287,9 @@ private static final int MAX_APPEND_BYTES = 112 << 10;
   }
 
   private Deferred defer(PredictionRecord request, ScoreListener listener, int row) {
-    deferredRecord.truncate(0); request.encode(deferredRecord); byte[] encoded = deferredRecord.toByteArray();
+    deferredRecord.truncate(0);
+    request.encode(deferredRecord);
+    byte[] encoded = deferredRecord.toByteArray();
     service.pendingBytes.addAndGet(encoded.length + DEFERRED_OVERHEAD_BYTES);
     return new Deferred(encoded, listener, row);
   }
