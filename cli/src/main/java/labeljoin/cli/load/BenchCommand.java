@@ -167,7 +167,7 @@ public final class BenchCommand extends LoadCommand {
   public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
     HeapPrefaulter.start();
-    if (connection.isGiven()) {
+    if (connection.isGiven() && !printsConfig) {
       try (HttpCluster cluster = connection.connect()) {
         return runBenchmark(settings, cluster, CpuMeter.ofMetrics(cluster), () -> {});
       }

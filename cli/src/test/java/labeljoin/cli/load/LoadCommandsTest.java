@@ -1,5 +1,6 @@
 package labeljoin.cli.load;
 
+import labeljoin.cli.cluster.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +51,12 @@ class LoadCommandsTest {
     assertThat(figures.required("cpu_micros_per_authorization").asDouble()).isPositive();
     assertThat(figures.required("audited_example_count").asLong()).isGreaterThan(18_000);
     assertThat(figures.required("p99_ms_by_second")).hasSize(3);
+  }
+
+  @Test
+  void benchPrintsItsConfigurationWithoutCallingTheClusterAtUrl() {
+    String url = "http://127.0.0.1:" + Ports.findFreeBasePort(1);
+    assertThat(runCommand("bench", "--print-config --url " + url)).contains("label_sources:");
   }
 
   @Test
