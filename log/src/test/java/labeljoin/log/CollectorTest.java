@@ -241,7 +241,7 @@ class CollectorTest {
       }
     }
     cluster.simulator.runForMillis(20_000);
-    assertThat(cluster.getGroups()).hasSize(5).allMatch(Group::accepting);
+    assertThat(cluster.getGroups()).hasSize(5).allMatch(Group::acceptsStreams);
     assertThat(cluster.getGroups().stream().flatMap(group -> group.nodeIds().stream()))
         .containsExactlyInAnyOrderElementsOf(cluster.getScorerIds());
   }

@@ -88,7 +88,8 @@ final class FaultRun {
     History.check(
         History.Invariant.OLD_GROUPS_ARE_DELETED,
         simulator.runUntil(
-            () -> cluster.getGroups().stream().allMatch(ReplicaGroups.Group::accepting), 30_000),
+            () -> cluster.getGroups().stream().allMatch(ReplicaGroups.Group::acceptsStreams),
+            30_000),
         cluster::describeState);
   }
 

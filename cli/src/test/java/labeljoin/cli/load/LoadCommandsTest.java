@@ -1,6 +1,5 @@
 package labeljoin.cli.load;
 
-import labeljoin.cli.cluster.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.UsageException;
+import labeljoin.cli.cluster.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

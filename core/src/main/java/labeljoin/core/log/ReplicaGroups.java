@@ -64,7 +64,7 @@ public record ReplicaGroups(long version, long nextGroupId, List<Group> groups) 
     }
 
     /** Returns whether writers may start streams in this group. */
-    public boolean accepting() {
+    public boolean acceptsStreams() {
       return state == State.ACCEPTING;
     }
 

@@ -276,7 +276,7 @@ final class CoordinatorTerm {
   }
 
   CompletableFuture<List<String>> declareDataLost() {
-    if (!joiners.isInformed()) {
+    if (!joiners.hasReportTimeoutElapsed()) {
       return CompletableFuture.failedFuture(
           ServiceException.unavailable(
               "the controller has just started and does not yet know which joiners hold checkpoints"));

@@ -39,7 +39,7 @@ final class JoinHealth {
                   < Math.max(2, record.replicaIds().size())
               ? 1
               : 0;
-      if (joiners.isInformed()) {
+      if (joiners.hasReportTimeoutElapsed()) {
         findWaitReason(partition, joiners).ifPresent(reasons::add);
       }
       for (String nodeId : record.listNodeIds()) {

@@ -126,7 +126,7 @@ final class JoinerTracker {
   }
 
   /** Returns whether every responsive joiner has had the time to report what it holds. */
-  boolean isInformed() {
+  boolean hasReportTimeoutElapsed() {
     return clock.getMonotonicMillis() - listeningSinceMillis >= REPORT_TIMEOUT_MILLIS;
   }
 

@@ -64,7 +64,7 @@ final class PartitionRules {
         .filter(
             id ->
                 joiners.isAvailable(id)
-                    && (holderIds.contains(id) || (failed && joiners.isInformed())))
+                    && (holderIds.contains(id) || (failed && joiners.hasReportTimeoutElapsed())))
         .min(
             Comparator.comparing((String id) -> !holderIds.contains(id))
                 .thenComparing(joiners::isDraining)

@@ -39,7 +39,7 @@ final class ScorerPeers {
             ? List.of()
             : groups.groups().stream()
                 .filter(group -> group.nodeIds().contains(self.id()))
-                .sorted(Comparator.comparing(group -> !group.accepting()))
+                .sorted(Comparator.comparing(group -> !group.acceptsStreams()))
                 .flatMap(group -> group.nodeIds().stream())
                 .filter(nodeId -> !nodeId.equals(self.id()))
                 .distinct()

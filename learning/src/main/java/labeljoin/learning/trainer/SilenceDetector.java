@@ -63,7 +63,7 @@ final class SilenceDetector {
   private double startupMillis;
 
   /** Whether the gap tells nothing, because the feed has not begun or traffic stopped during it. */
-  private boolean dormant = true;
+  private boolean inactive = true;
 
   /** The length of the silence, or 0 while the feed is healthy. */
   private double outageMillis;
@@ -98,12 +98,12 @@ final class SilenceDetector {
    * label.
    */
   void detectOutage(long minDelayMillis) {
-    if (isBroken() || dormant) {
+    if (isBroken() || inactive) {
       return;
     }
     if (getExpectedByTime() >= 5
         && getExpectedByPredictions() < IDLE_TRAFFIC_SHARE * getExpectedByTime()) {
-      dormant = true;
+      inactive = true;
     } else if (hasBaseline()
         && baseline.millis()
             >= 3
@@ -172,7 +172,7 @@ final class SilenceDetector {
   }
 
   private void closeGap(double silentMillis) {
-    if (dormant) {
+    if (inactive) {
       // The time before the first label would dilute the rates.
       baseline = baseline.add(new Exposure(baseline.eventCount() == 0 ? 1 : 0, 0, 0, 0));
     } else {
@@ -198,7 +198,7 @@ final class SilenceDetector {
       baseline = baseline.halve();
     }
     gap = Exposure.NONE;
-    dormant = false;
+    inactive = false;
   }
 
   /**

@@ -161,7 +161,8 @@ final class VersionPublisher {
     boolean anyReachable = false;
     for (ReplicaGroups.Group group :
         groups == null ? List.<ReplicaGroups.Group>of() : groups.groups()) {
-      if (group.accepting() && group.nodeIds().stream().filter(upNodeIds::contains).count() >= 2) {
+      if (group.acceptsStreams()
+          && group.nodeIds().stream().filter(upNodeIds::contains).count() >= 2) {
         anyReachable = true;
         if (group.nodeIds().stream().filter(publication.loadedNodeIds::contains).count() < 2) {
           return "Publishing waits for two of the scorers "

@@ -108,7 +108,7 @@ public final class GroupLifecycle {
   /** Gives a closed group a spare for each zone in which it has lost its holder. */
   private Group assignSpares(Group group, Replies replies) {
     if (group.state() == State.FORMING
-        || group.accepting()
+        || group.acceptsStreams()
         || group.nodeIds().stream().noneMatch(status::isLost)) {
       return group;
     }
@@ -137,10 +137,10 @@ public final class GroupLifecycle {
   private void closeReplacedGroups(List<Group> groups) {
     List<Group> replacements =
         new ArrayList<>(
-            groups.stream().filter(group -> group.accepting() && isHealthy(group)).toList());
+            groups.stream().filter(group -> group.acceptsStreams() && isHealthy(group)).toList());
     for (Group group :
         groups.stream()
-            .filter(Group::accepting)
+            .filter(Group::acceptsStreams)
             .sorted(Comparator.comparing(this::isHealthy))
             .toList()) {
       Predicate<Group> isOther = other -> other.id() != group.id();
@@ -160,11 +160,12 @@ public final class GroupLifecycle {
     List<Group> healthy =
         groups.stream()
             .filter(
-                group -> (group.accepting() || group.state() == State.FORMING) && isHealthy(group))
+                group ->
+                    (group.acceptsStreams() || group.state() == State.FORMING) && isHealthy(group))
             .toList();
     GroupPlacement placement = new GroupPlacement(status, groupSize, healthy);
     List<List<String>> placed = placement.placeUngroupedScorers();
-    if (!placed.isEmpty() || !healthy.stream().allMatch(Group::accepting)) {
+    if (!placed.isEmpty() || !healthy.stream().allMatch(Group::acceptsStreams)) {
       return placed;
     }
     List<String> merged = placement.findMergedGroup();

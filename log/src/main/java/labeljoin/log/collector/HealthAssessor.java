@@ -59,7 +59,7 @@ public final class HealthAssessor {
       return;
     }
     List<String> lostIds = group.nodeIds().stream().filter(status::isLost).toList();
-    if (group.accepting() && !lostIds.isEmpty()) {
+    if (group.acceptsStreams() && !lostIds.isEmpty()) {
       waitReasons.add(
           "log group "
               + group.id()

@@ -45,7 +45,7 @@ public final class LossDeclaration {
       GroupOffsets offsets = polledOffsets.get(group.id());
       boolean hasOtherGroup =
           current.groups().stream()
-              .anyMatch(other -> other.accepting() && other.id() != group.id());
+              .anyMatch(other -> other.acceptsStreams() && other.id() != group.id());
       groups.add(
           offsets == null || group.state() == ReplicaGroups.State.FORMING
               ? group

@@ -84,9 +84,8 @@ final class StreamReader implements LogReader {
     if (readable == null || readable.start() > range.start()) {
       long lostBytes = (readable == null ? range.end() : readable.start()) - range.start();
       int paddingBytes = Math.max(maxBytes, LogEntries.HEADER_BYTES);
-      boolean leavesRoomForEntry = lostBytes - paddingBytes >= LogEntries.HEADER_BYTES;
-      byte[] padding =
-          LogEntries.createPadding(leavesRoomForEntry ? paddingBytes : (int) lostBytes);
+      boolean fitsEntryHeader = lostBytes - paddingBytes >= LogEntries.HEADER_BYTES;
+      byte[] padding = LogEntries.createPadding(fitsEntryHeader ? paddingBytes : (int) lostBytes);
       return CompletableFuture.completedFuture(parser.apply(new ByteReader(padding)));
     }
     Range limited = limitRange(readable, maxBytes);

@@ -62,7 +62,7 @@ final class GroupSelector {
         candidates.stream()
             .filter(this::hasQuorum)
             .max(
-                Comparator.comparing(Group::accepting)
+                Comparator.comparing(Group::acceptsStreams)
                     .thenComparing(this::isMember)
                     .thenComparingLong(this::countAcceptingMembers)
                     .thenComparing(group -> group.id() == previousId))
@@ -73,15 +73,16 @@ final class GroupSelector {
     List<Group> candidates = new ArrayList<>();
     List<Group> guestGroups = new ArrayList<>();
     for (Group group : replica.getGroups().groups()) {
-      if (isMember(group) && (group.accepting() || group.state() == State.CLOSING)) {
+      if (isMember(group) && (group.acceptsStreams() || group.state() == State.CLOSING)) {
         candidates.add(group);
-      } else if (group.accepting()) {
+      } else if (group.acceptsStreams()) {
         guestGroups.add(group);
       }
     }
-    if (candidates.stream().noneMatch(Group::accepting)
+    if (candidates.stream().noneMatch(Group::acceptsStreams)
         || (nowMillis >= firstFallbackMillis
-            && candidates.stream().noneMatch(group -> group.accepting() && hasQuorum(group)))) {
+            && candidates.stream()
+                .noneMatch(group -> group.acceptsStreams() && hasQuorum(group)))) {
       for (int index = 0; index < Math.min(MAX_GUEST_GROUPS, guestGroups.size()); index++) {
         candidates.add(guestGroups.get(Math.floorMod(firstGuestIndex + index, guestGroups.size())));
       }
