@@ -42,11 +42,10 @@ The guess was that times and numeric extremes would break an encoding. They did 
 | 32 concurrent exports of 2 MB records | Two of three nodes ran out of heap | A stream's weight grows with the schema's string features | 2 complete, 30 get 503 |
 | 32 sources of 1,024 partitions | `flush` never returned; see [library-review.md](library-review.md) | At most 2,048 partitions | 2,047 are trained on |
 
-A cap on the records of one id would have been shorter than the `attempts` table, but would drop acknowledged data.
+A cap on the records of one id would have been shorter than the `attempts` table, but would drop acknowledged data. Millions of label
+events for one id stalled the join until [join-hot-ids.md](join-hot-ids.md).
 
 ## Open
 
-- The label events and attempt references of one id are still decoded together. With 512 MiB, 3,000,000 distinct events for one id
-  were joined, and at 3,250,000 `flush` timed out. The fix is a duplicate check on disk, and merges and timelines that stream a value.
 - Stream admission is per scorer. Many scorers that export 2 MB records at once could still fill a joiner's heap, and a joiner with
   more than about 16 partitions of such records could exceed a peer message in one scan reply, which fails the scan.

@@ -59,3 +59,23 @@ rewrites its unfilled blocks at each checkpoint. So ranges are arbitrary, and sp
 | From 3, all at once (8 plans) | 234 | 1.00 |
 
 A plan that changes nothing takes 0.5 ms for 148 joiners.
+
+## A zone that returns
+
+On 300 machines, a zone came back empty after 90 s. After 60 s its joiners had become ineligible, and kept their replicas only for lack of a
+replacement. The first to report was that replacement, for all of them: at least four of 49 copied over 4 GB against a fair 0.8 GB. Their unfinished moves
+then exhausted the limit on concurrent moves, which also covered changes of owner, so ownership had not begun to return after 190 s.
+
+| Option | Verdict |
+|---|---|
+| Cap a joiner at twice its share | Not built. A zone that loses most of its joiners for good would stay under-replicated until an operator acts |
+| Require some seconds of good health from a replacement | Not built. The first to return is also the first to be stable |
+| Keep the placement while a zone is down, and until 30 s after its last arrival | Built. Nothing moves, preferred owners included, so the return is the same as after a short outage |
+| Cancel a replacement whose former replica returns; move owners to existing replicas without limit | Built, for joiners that return later than that |
+
+The first costs up to 30 s of repair time when a new joiner replaces a dead one, and owners are balanced only by failover while the zone is down.
+
+## A hung disk
+
+The independent check froze one joiner's file system. Its partitions moved away after 15 s, which removed the stores that were stalled, and with them the
+problem in its report. They came back 5 s later, for ever, and no checkpoint was committed. A stall is now reported until the stalled store's loop runs again.

@@ -43,3 +43,26 @@ waits for the replaying one anyway.
 
 Updates first went straight onto the store's loop, so a look-up could wait behind the whole backlog, and merges needed a
 separate time credit. `TimeSlicedQueue` replaced both. This came from reading the code; its gain is not measured.
+
+## Catch-up and the scorers' latency
+
+After a 10-minute outage of the join, catch-up had raised the scorers' p99 by about 10 ms. The guess was bursts: three replies of up to 4 MiB per joiner.
+
+| Option | Verdict |
+|---|---|
+| Limit the log bytes that a scorer reads a second | Not built. Joiners that drift apart miss the cache and each read the whole log, so a limit could keep them behind for ever |
+| Limit a joiner to some cuts a second | Not built. It always converges, but a cut of an outage is 11 MB, so the bursts remain |
+| One request of 128 KiB in flight, for cuts older than 20 s | Chosen. A failover replays at most about 14 s, and is not slowed |
+| The same, with a pause of 4 ms after each reply | No better |
+
+Nine VMs (2 cores for scorers and joiners), 40,000/s, one run in which every joiner was killed for 70 s six times, with the variants in turn.
+The audit passed. The p99 is the mean of the seconds of catch-up, against the median of the outage before it:
+
+| Variant | p99, ms | Seconds over 25 ms | Catch-up, s, start-up included |
+|---|---|---|---|
+| Three requests of up to 4 MiB | 20.2 against 15.9; 16.3 against 13.6 | 5; 2 | 18; 24 |
+| One of 128 KiB | 16.4 against 15.0; 15.5 against 14.6 | 1; 0 | 28; 24 |
+| With the pause | 16.6 against 15.1; 16.9 against 13.6 | 1; 0 | 29; 29 |
+
+The unlimited variant cost 3 to 4 ms here, not 10: the collector and the log's read path had changed since, and a backlog of 70 s is still in the page cache.
+The 10-minute outage was not repeated. A node's own log is read without the limit, since no network is involved.

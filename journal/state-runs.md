@@ -27,9 +27,26 @@ wall-clock numbers and then building only that part at full size. The cluster ru
 
 - The first plateau began when the JVMs did, so its CPU time includes compilation. That favours the claim, and the comparison of 100 million with a billion is the one to trust.
 - Filling the tmpfs files delayed the first two kills, which then fell 5 s apart in different zones. Checkpoints waited for a second zone, and each failover took 2 s.
-- The audit of the separate cluster of 100 million found 99,985 held labels, and expected none. The previous cluster's label probe had run 8 s past
-  the moment when the nodes were replaced, and retried against the new cluster at the same addresses, with ids that it would never see. Eleven of its
-  batches hold 100,045 ± 90 distinct events, which fits. The labels themselves were not inspected before the machines were released, and the run was not
-  repeated. Its other checks passed. That probe's own figures were discarded.
+- The audit of the separate cluster of 100 million found 99,985 held labels, and expected none. See below.
 - The audit of the long run failed, with 442 of 540 checks for lost records. That is the share that had expired, 82%: the streaming audit assumed that
   nothing does. It now requires only payments within the retention. Three further retention periods on the same cluster, at 2,000/s, passed it.
+
+## The 99,985 held labels
+
+The previous cluster's label probe had run 8 s past the moment when the nodes were replaced. The labels were not inspected before the machines
+were released, so the question was whether that probe explains them, or whether the join had left labels unclaimed.
+
+By reading: the probe's calls retry for two minutes against the same addresses, and nothing in them names a cluster. Its ids come from the old
+cluster's seed, so the new one never sees their predictions. A batch draws 10,000 times from the 51,840 payments of one day, and has its own label
+time, so it holds 9,095 ± 27 distinct events. Eleven batches are 100,045 ± 90. An unrelated count would be that near a multiple of 9,095 once in 75 times.
+
+Reproduced on three local nodes at speed 5,000, with the steps `1037:200` and then 3,000 a second:
+
+| Run | Audit | Held labels |
+|---|---|---|
+| The load alone | Passed | 0 |
+| The same on a new cluster at the same ports, while the old cluster's probe, paused before its first batch, went on | Failed, in that check alone | 273,101; the probe's 30 batches and 20 single labels predict 272,870 ± 150 |
+
+The new cluster's clock must not be over a minute of wall time behind the old one's, or it refuses the labels. The reproduction set a later origin;
+clusters that `init` creates together agree by themselves. So the probe is confirmed as a sufficient cause with the right size, and no fault of the join
+showed. The run itself was not repeated. Stop every client before replacing a cluster.

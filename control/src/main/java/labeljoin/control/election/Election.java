@@ -40,6 +40,11 @@ public final class Election {
   private static final Logger LOG = LoggerFactory.getLogger(Election.class);
   private static final long TICK_MILLIS = 100;
   private static final long TICKS_PER_PING = 2;
+
+  /** While a controller is heard, standbys are pinged just often enough to count as recent. */
+  private static final long TICKS_PER_STANDBY_PING = 3 * TICKS_PER_PING;
+
+  private static final long SUSPICION_MILLIS = 300;
   private static final long TAKEOVER_MILLIS = 1400;
   private static final long PING_TIMEOUT_MILLIS = 2000;
 
@@ -123,9 +128,8 @@ public final class Election {
   }
 
   private void runTick() {
-    if (tickCount++ % TICKS_PER_PING == 0) {
-      peerIds.forEach(this::pingPeer);
-    }
+    peerIds.stream().filter(this::isPingDue).forEach(this::pingPeer);
+    tickCount++;
     if (getActiveEpoch() != 0) {
       silenceMillis = 0;
       return;
@@ -134,6 +138,13 @@ public final class Election {
     if (mayTakeOver() && context.getClock().getMonotonicMillis() >= nextCampaignMillis) {
       runCampaign(this::mayTakeOver);
     }
+  }
+
+  private boolean isPingDue(String peerId) {
+    boolean isStandby =
+        findRecentStatus(peerId).filter(status -> status.activeEpoch() == 0).isPresent();
+    boolean hasController = lastHolder ? getActiveEpoch() != 0 : silenceMillis < SUSPICION_MILLIS;
+    return tickCount % (isStandby && hasController ? TICKS_PER_STANDBY_PING : TICKS_PER_PING) == 0;
   }
 
   private void pingPeer(String peerId) {

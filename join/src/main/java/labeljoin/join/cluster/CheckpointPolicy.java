@@ -1,6 +1,8 @@
 package labeljoin.join.cluster;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import labeljoin.core.cluster.Membership;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.NodeContext;
 
@@ -10,29 +12,43 @@ import labeljoin.core.runtime.NodeContext;
  * thread-safe.
  */
 final class CheckpointPolicy {
+  /** The cuts that an idle cluster of up to 50 members makes in the idle age limit. */
+  private static final int IDLE_CUT_COUNT = 60;
+
   private final Clock clock;
   private final RandomGenerator random;
+  private final Supplier<Membership> membership;
   private final long maxBytes;
   private final long maxAgeMillis;
   private final long maxIdleAgeMillis;
   private long appliedBytes;
   private long lastCheckpointMillis;
   private double limitFactor;
+  private long cutCount;
+  private boolean lastCheckpointWasIdle;
 
-  CheckpointPolicy(NodeContext context) {
+  CheckpointPolicy(NodeContext context, Supplier<Membership> membership) {
+    this.membership = membership;
     clock = context.getClock();
     random = context.createRandom();
     maxBytes = context.chooseLimit(128 << 20, 64 << 10);
     maxAgeMillis = context.chooseLimit(12_000, 3000);
     maxIdleAgeMillis = context.chooseLimit(60_000, 6000);
     recordCheckpoint();
+    lastCheckpointWasIdle = false;
   }
 
   void addAppliedBytes(long byteCount) {
     appliedBytes += byteCount;
   }
 
+  void recordCut() {
+    cutCount++;
+  }
+
   void recordCheckpoint() {
+    lastCheckpointWasIdle = appliedBytes == 0;
+    cutCount = 0;
     appliedBytes = 0;
     lastCheckpointMillis = clock.getMonotonicMillis();
     limitFactor = random.nextDouble(0.5, 1);
@@ -44,7 +60,22 @@ final class CheckpointPolicy {
    */
   boolean isCheckpointDue(boolean replaying) {
     long ageMillis = clock.getMonotonicMillis() - lastCheckpointMillis;
+    if (appliedBytes == 0) {
+      return ageMillis >= limitFactor * maxIdleAgeMillis && !mayDeferIdleCheckpoint();
+    }
     return appliedBytes >= maxBytes * (replaying ? 2 : limitFactor)
-        || ageMillis >= limitFactor * (appliedBytes > 0 ? maxAgeMillis : maxIdleAgeMillis);
+        || ageMillis >= limitFactor * maxAgeMillis;
+  }
+
+  /**
+   * A large idle cluster makes few cuts, so there is little to replay, and its hundreds of
+   * partitions would keep the controller committing. A drain waits for checkpoints.
+   */
+  private boolean mayDeferIdleCheckpoint() {
+    Membership current = membership.get();
+    return lastCheckpointWasIdle
+        && cutCount < limitFactor * IDLE_CUT_COUNT
+        && current.isLarge()
+        && current.members().stream().noneMatch(Membership.Member::draining);
   }
 }

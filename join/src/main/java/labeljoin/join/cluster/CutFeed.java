@@ -13,6 +13,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.log.LogLocator;
 import labeljoin.core.record.Schema;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.store.HashRange;
@@ -37,6 +38,9 @@ final class CutFeed {
   private static final int TASK_OVERHEAD_BYTES = 1024;
 
   private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** Above the age of the cuts that a failover replays. */
+  private static final long CATCH_UP_AGE_MILLIS = 20_000;
 
   /**
    * Receives cuts. Each call queues work, and {@code onApplied} runs on any thread once that is
@@ -69,6 +73,7 @@ final class CutFeed {
   private final ClusterState state;
   private final Cuts cuts;
   private final EventLoop loop;
+  private final ClusterClock clock;
   private final SegmentFetcher fetcher;
   private final long maxBacklogBytes;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -86,6 +91,7 @@ final class CutFeed {
     this.state = state;
     this.cuts = cuts;
     this.loop = loop;
+    clock = context.getClusterClock();
     maxBacklogBytes =
         context.chooseLimit(Math.clamp(context.getMemoryBytes() / 32, 2 << 20, 32 << 20), 32 << 10);
     fetcher = new SegmentFetcher(context, state, loop, locator, maxBacklogBytes, this::advance);
@@ -248,7 +254,10 @@ final class CutFeed {
     List<HashRange> ranges =
         behind.stream().map(subscription -> subscription.sink.getRange()).toList();
     plannedCuts.add(new PlannedCut(cut, behind));
+    boolean catchUp =
+        clock.getEventTime() - cut.summary().time() > clock.toEventDuration(CATCH_UP_AGE_MILLIS);
     cut.segments()
-        .forEach(segment -> fetcher.addRead(new SegmentRead(lastPlannedCut, segment, ranges)));
+        .forEach(
+            segment -> fetcher.addRead(new SegmentRead(lastPlannedCut, segment, ranges, catchUp)));
   }
 }

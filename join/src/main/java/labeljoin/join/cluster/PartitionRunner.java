@@ -95,7 +95,7 @@ final class PartitionRunner implements CutFeed.Sink {
             new IdHasher(context.getCluster().idHashKey()),
             assignment.range(),
             Math.max(4 << 20, context.getMemoryBytes() / 128));
-    policy = new CheckpointPolicy(context);
+    policy = new CheckpointPolicy(context, state::getMembership);
     scanCursors = new ScanCursors(context, random, this);
     appliedByteCount =
         context
@@ -197,6 +197,7 @@ final class PartitionRunner implements CutFeed.Sink {
     submitUpdate(
         openStore -> {
           openStore.endCut();
+          policy.recordCut();
           recordHeldLabelCount(openStore);
           publishReport(openStore);
           if (newestCheckpoint.cut() <= committedCut

@@ -32,12 +32,20 @@ final class SegmentFetcher {
   private static final int MAX_REQUESTS_PER_HOLDER = 3;
   private static final int MAX_READS_PER_REQUEST = 256;
 
+  /**
+   * A catch-up has one request of this size in flight per remote holder, since bursts of megabytes
+   * delay the holder's appends. See journal/join-shuffle.md.
+   */
+  private static final int CATCH_UP_REQUEST_BYTES = 128 << 10;
+
   private static final class Batch {
     final String holderId;
+    final long maxBytes;
     final List<SegmentRead> reads = new ArrayList<>();
     long expectedBytes;
 
-    Batch(String holderId) {
+    Batch(String holderId, long maxBytes) {
+      this.maxBytes = maxBytes;
       this.holderId = holderId;
     }
   }
@@ -144,7 +152,7 @@ final class SegmentFetcher {
   private void addToBatch(SegmentRead read, String holderId, Map<String, Batch> batches) {
     Batch batch = batches.get(holderId);
     if (batch != null
-        && (batch.expectedBytes >= maxRequestBytes
+        && (batch.expectedBytes >= batch.maxBytes
             || batch.reads.size() == MAX_READS_PER_REQUEST
             || !batch.reads.getFirst().ranges.equals(read.ranges))) {
       sendBatch(batch);
@@ -152,15 +160,19 @@ final class SegmentFetcher {
       batch = null;
     }
     if (batch == null) {
-      if (requestCounts.getOrDefault(holderId, 0) >= MAX_REQUESTS_PER_HOLDER) {
+      boolean paced = read.catchUp && !holderId.equals(context.getSelf().id());
+      if (requestCounts.getOrDefault(holderId, 0) >= (paced ? 1 : MAX_REQUESTS_PER_HOLDER)) {
         return;
       }
       requestCounts.merge(holderId, 1, Integer::sum);
-      batch = new Batch(holderId);
+      batch =
+          new Batch(
+              holderId,
+              paced ? Math.min(CATCH_UP_REQUEST_BYTES, maxRequestBytes) : maxRequestBytes);
       batches.put(holderId, batch);
     }
     long expectedBytes =
-        Math.min(read.estimateRemainingBytes(), maxRequestBytes - batch.expectedBytes);
+        Math.min(read.estimateRemainingBytes(), batch.maxBytes - batch.expectedBytes);
     batch.reads.add(read);
     batch.expectedBytes += expectedBytes;
     bufferedBytes += expectedBytes;
@@ -206,7 +218,7 @@ final class SegmentFetcher {
             batch.reads.stream()
                 .map(read -> new ShuffleProtocol.Read(read.segment, read.nextOffset))
                 .toList(),
-            (int) (batch.expectedBytes * 5 / 4 + maxRequestBytes / 16));
+            (int) (batch.expectedBytes * 5 / 4 + batch.maxBytes / 16));
     long timeoutMillis = BASE_TIMEOUT_MILLIS << Math.min(first.timeoutCount, MAX_TIMEOUT_SHIFT);
     long deadlineMillis = context.getClock().getMonotonicMillis() + timeoutMillis;
     loop.onComplete(
@@ -250,6 +262,7 @@ final class SegmentFetcher {
 
   private void finishBatch(Batch batch) {
     bufferedBytes -= batch.expectedBytes;
+
     requestCounts.merge(batch.holderId, -1, Integer::sum);
     batch.reads.forEach(read -> read.inFlight = false);
     onProgress.run();

@@ -15,6 +15,10 @@ final class SegmentRead {
   final long cutNumber;
   final Segment segment;
   final List<HashRange> ranges;
+
+  /** Whether its cut is so old that no failover waits for it, so that it yields to scoring. */
+  final boolean catchUp;
+
   final Queue<ShuffleProtocol.Part> parts = new ArrayDeque<>();
 
   /** The holders that failed since the last progress or the last pause. */
@@ -31,7 +35,8 @@ final class SegmentRead {
 
   long retryMillis = Long.MIN_VALUE;
 
-  SegmentRead(long cutNumber, Segment segment, List<HashRange> ranges) {
+  SegmentRead(long cutNumber, Segment segment, List<HashRange> ranges, boolean catchUp) {
+    this.catchUp = catchUp;
     this.cutNumber = cutNumber;
     this.segment = segment;
     this.ranges = ranges;

@@ -20,6 +20,7 @@ import labeljoin.core.cluster.Section;
 import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -39,6 +40,7 @@ final class FakeControlPlane {
   final Map<String, NodeSpec> nodes = new TreeMap<>();
   Health health = new Health(1, List.of(), List.of());
 
+  private final List<JoinProgress> publishedProgress = new ArrayList<>();
   private final Simulator simulator;
   private final Map<String, Object> sections = new LinkedHashMap<>();
   private final Map<String, NodeView> views = new TreeMap<>();
@@ -75,7 +77,17 @@ final class FakeControlPlane {
     return section.type().cast(sections.get(section.name()));
   }
 
+  /** Returns every progress that was published since the last call. */
+  List<JoinProgress> takePublishedProgress() {
+    List<JoinProgress> taken = List.copyOf(publishedProgress);
+    publishedProgress.clear();
+    return taken;
+  }
+
   <T> void publish(Section<T> section, T value) {
+    if (value instanceof JoinProgress progress) {
+      publishedProgress.add(progress);
+    }
     if (!value.equals(sections.put(section.name(), value))) {
       views
           .values()

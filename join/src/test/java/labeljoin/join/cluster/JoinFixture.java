@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import labeljoin.core.ServiceException;
@@ -268,16 +267,16 @@ final class JoinFixture {
   }
 
   private void checkInvariants() {
-    JoinProgress progress =
-        Objects.requireNonNullElse(control.get(Sections.JOIN_PROGRESS), lastProgress);
-    assertThat(progress.joinedCut())
-        .as("the joined cut")
-        .isGreaterThanOrEqualTo(lastProgress.joinedCut());
-    assertThat(progress.checkpointedCut())
-        .as("the checkpointed cut")
-        .isBetween(lastProgress.checkpointedCut(), progress.joinedCut());
-    lastProgress = progress;
-    log.deletedCut = progress.checkpointedCut();
+    for (JoinProgress progress : control.takePublishedProgress()) {
+      assertThat(progress.joinedCut())
+          .as("the joined cut")
+          .isGreaterThanOrEqualTo(lastProgress.joinedCut());
+      assertThat(progress.checkpointedCut())
+          .as("the checkpointed cut")
+          .isBetween(lastProgress.checkpointedCut(), progress.joinedCut());
+      lastProgress = progress;
+    }
+    log.deletedCut = lastProgress.checkpointedCut();
     for (PartitionRecord record : listRecords()) {
       if (record.checkpoint().catalog() != null) {
         Set<String> zones = findZonesWithCheckpoint(record.checkpoint());

@@ -307,10 +307,12 @@ public final class Benchmark {
 
   /** The reported size is that of the checkpoints, so they must first cover the whole run. */
   private void measureDisk(TrafficRun run, GeneratedRun finished) throws InterruptedException {
+    // A shared run without history measures a rate, and its machines should not idle for a minute.
+    boolean waits = settings.pendingCount() > 0 || settings.share().count() == 1;
     boolean isCheckpointed =
         run.waitUntil(
             () -> cluster.getStatus().checkpointedCut() >= finished.completeCut(),
-            CHECKPOINT_TIMEOUT);
+            waits ? CHECKPOINT_TIMEOUT : Duration.ZERO);
     ClusterStatus status = cluster.getStatus();
     result.add("live_count", status.liveCount());
     result.add(
