@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument(
         "--previous-launcher", type=Path, help="bin/labeljoin of the release that `upgrade-*` starts from"
     )
-    local.add_argument("--base-port", type=int, default=7600, help="the first of 150 free ports")
+    local.add_argument("--base-port", type=int, default=7600, help="the first of 240 free ports")
     commands.add_parser("print-config", help="prints the configuration that `remote` needs")
     remote = commands.add_parser("remote", help="loads and checks a new cluster, whose faults you inject")
     remote.add_argument("--url", action="append", required=True, help="a scorer; repeat for each")

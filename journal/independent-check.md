@@ -65,6 +65,48 @@ still published while windows advance. A moved frontier now publishes a version;
 Expiry waited for `retention` plus the retry horizon, where it needs only the longer of the two. At speed 86,400 a version was still served 30 s,
 or 30 days, after it was due. No answer was wrong. The `expiry` scenario is the regression test.
 
+### 5. Full disks could cost the cluster its metadata
+
+Findings 5 to 8 come from a second model, which wrote no product code and added real clock, disk, latency and upgrade faults. Until then only the simulator
+had injected full disks, and it replaces ZooKeeper. In `full-disks-3`, ZooKeeper failed in the middle of a record, restarted inside the process,
+and appended behind the fragment. A failed snapshot then ended the whole JVM, and the next start discarded the database as damaged. Two of three
+coordinators lost theirs in one run, and after the loss of a zone the cluster never recovered. Coordinators hold the same data, so their disks fill together.
+`FailStopFiles` now refuses every write after a failed one, and the server restarts as after a crash once there is space.
+
+### 6. One wrong clock gave wrong answers
+
+The fault model said that a minority of wrong clocks costs no right answer, but its tests asked only whether a window closed early. Each scorer judged the
+retry horizon, rule 10 and the watermark clamp by its own wall clock, and kept the highest reading for good.
+
+| One zone's offset | Violations, in about 6,200 score calls |
+|---|---|
+| 15 s | 745 wrong versions, 35 retries with another score, 27 flushes without an acknowledged watermark |
+| 2 hours | 2,911 valid calls got 400, and went on getting it after the clock was corrected |
+
+Scorers now check their clocks against the cluster's median.
+
+### 7. A stalled disk stopped training, and no status said so
+
+In `stalled-disks` one node's file system is frozen while its process goes on sending heartbeats. If it was the active trainer, it trained round after round
+but published nothing for 120 s, and was not replaced. Its join partitions moved away after 15 s and back 5 s later, without end, so no checkpoint committed.
+
+### 8. `cluster start` of a new release started the old one
+
+It reused the command in `cluster.json`, which names the jars. This was found by reading, while writing the upgrade scenarios.
+
+## Injecting faults on one machine
+
+| Fault | Options | Choice |
+|---|---|---|
+| Full disk | A tmpfs, or ext4 on a sparse loop device | ext4: it has a real journal and real preallocation, and the same volume serves the next two rows |
+| Stalled disk | A cgroup's I/O limit, or `FIFREEZE` | `FIFREEZE`, which needs no cgroup |
+| Power loss | Separate machines, or `EXT4_IOC_SHUTDOWN` without a journal flush | Both. The identity directory is on the volume too |
+| Clock | libfaketime with a file per node | Monotonic clocks must stay true, and `FAKETIME_FORCE_MONOTONIC_FIX=0` is set for the JVM's timed waits |
+
+To show that power loss drops writes, `planted-no-fsync` first ran the whole fault under libeatmydata. The cluster did not come back, so the scenario
+only timed out, which proves little. It now syncs the paused nodes once, lets them run for a second and cuts the power. Ten checks then fail, `records-durable` among them.
+A planted scenario for full disks was dropped: the scenarios for full and stalled disks and for clocks all failed on the released code, which is better evidence.
+
 ## Checks that were wrong
 
 | Check | Error | Replacement |
@@ -73,6 +115,16 @@ or 30 days, after it was due. No answer was wrong. The `expiry` scenario is the 
 | `expiry`: 410 for a version | Its deadline came from the scenario's own steps, not from the contract or the docs | 30 s after the successor's `effective_from` plus `retention`. The product then failed that too: finding 4 |
 | `expiry`: the last model serves | After finding 3, it could score before the newest version's `effective_from` | It stops the heartbeats, waits for `retention` and 30 s, and then demands the newest version |
 | `process-faults-3`: 503 with one zone left | In the final round, a score that was sent as two zones died got no reply within the client's timeout of 3 s. The log fails a stalled append after 3 s, so the two raced; the calls beside it got 503 | That first score must get its 503 within 4 s, and a second one within 3 s |
+
+`reproduce_versions` first demanded that the previous release's models be reproduced bit for bit. A release that changes the learner cannot do that. It now accepts a
+409 that names the learner version, never another hash, and demands that a version from after the upgrade be reproduced.
+
+## Reviews of changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RedeliveryTest` | The heartbeats stop before the replay, since a moving frontier now publishes a version | Its assertions are unchanged, and the new label at its end shows that training still runs. But nothing replayed a feed under moving frontiers any more. A third case now does, and passes |
+| `WatermarkScenarioTest` | A fast scorer refuses the watermark that it used to accept | As strict: it asserts the 400, and keeps its assertions for a watermark within the limit. `FrontierTest` still covers the controller's clamp |
 
 ## Not explained
 

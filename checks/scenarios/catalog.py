@@ -66,7 +66,7 @@ run_bulk_upgrade = bulk.create_bulk_run(
 
 
 def create_upgrade(step: faults.Step, node_count: int) -> Scenario:
-    steps = [upgrade.write_history, step, upgrade.reproduce_previous_version, bulk.wipe_zone]
+    steps = [upgrade.write_history, step, upgrade.reproduce_versions, bulk.wipe_zone]
     return Scenario(faults.create_fault_run(steps), LOAD_CONFIG, node_count, is_upgrade=True)
 
 
@@ -88,6 +88,9 @@ SCENARIOS = {
     "steady": Scenario(run_steady, LOAD_CONFIG),
     "process-faults-3": Scenario(run_process_faults, LOAD_CONFIG),
     "process-faults-9": Scenario(run_process_faults, LOAD_CONFIG, node_count=9),
+    "process-faults-24": Scenario(
+        faults.create_fault_run([faults.kill_nodes, faults.pause_nodes, bulk.wipe_zone]), LOAD_CONFIG, node_count=24
+    ),
     "disk-faults-3": Scenario(run_disk_faults, LOAD_CONFIG),
     "disk-faults-9": Scenario(run_disk_faults, LOAD_CONFIG, node_count=9),
     "damage-3": Scenario(run_damage, LOAD_CONFIG),

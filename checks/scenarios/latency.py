@@ -74,7 +74,11 @@ class Probe:
 def run_latency(session: Session) -> None:
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         probe = Probe(session, pool)
-        run_steps(session, [lambda session, _: measure_phases(session, probe)])
+
+        def measure_latency(session: Session, _: random.Random) -> None:
+            measure_phases(session, probe)
+
+        run_steps(session, [measure_latency])
     session.verify_history()
 
 

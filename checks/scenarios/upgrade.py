@@ -5,7 +5,7 @@ import signal
 
 from checks.client import wait_until
 from checks.cluster import Node
-from checks.scenarios.faults import expect_progress, restart, wait_until_replicated
+from checks.scenarios.faults import expect_progress, restart, wait_for_new_model, wait_until_replicated
 from checks.scenarios.operations import expect_reproducible
 from checks.session import Session
 
@@ -41,8 +41,16 @@ def upgrade_node_by_node(session: Session, generator: random.Random) -> None:
         expect_progress(session, [])
 
 
-def reproduce_previous_version(session: Session, _: random.Random) -> None:
-    expect_reproducible(session, HISTORY_MODEL_COUNT // 2)
+def reproduce_versions(session: Session, _: random.Random) -> None:
+    """A new version is reproduced. So is one of the previous release, unless the learner has changed."""
+    client, version = session.client, HISTORY_MODEL_COUNT // 2
+    reply = client.call("POST", f"/v1/admin/models/{version}/reproduce", timeout=120)
+    if reply.status == 409:
+        session.expect_error("a version of another learner is refused", reply, 409, "learner version")
+    else:
+        expect_reproducible(session, version)
+    wait_for_new_model(session)
+    expect_reproducible(session, client.list_manifests()[-1]["version"])
 
 
 def start_upgraded(session: Session, nodes: list[Node]) -> None:
