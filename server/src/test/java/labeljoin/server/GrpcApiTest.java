@@ -143,6 +143,20 @@ class GrpcApiTest {
   }
 
   @Test
+  void endsTheStreamAtABatchThatIsNotAMessage() {
+    UnknownFieldSet truncatedColumn =
+        UnknownFieldSet.newBuilder()
+            .mergeLengthDelimitedField(
+                PaymentBatch.FEATURES_FIELD_NUMBER, ByteString.copyFrom(new byte[] {10, 5}))
+            .build();
+    assertRefused(
+        () -> scoreBatch(createBatch("a").setUnknownFields(truncatedColumn).build()),
+        Status.Code.INVALID_ARGUMENT,
+        "not a valid message");
+    assertThat(scorer.log.records).isEmpty();
+  }
+
+  @Test
   void storesOrRefusesLabelsWhole() {
     Label label =
         Label.newBuilder()

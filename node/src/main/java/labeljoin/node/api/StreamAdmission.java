@@ -7,10 +7,10 @@ import labeljoin.core.runtime.Clock;
  * Sheds the batches of a stream that arrive faster than they are scored. Not thread-safe.
  *
  * <p>Flow control keeps such a backlog at the sender, and limits what one turn of the event loop
- * reads, so turns do not grow as {@link TurnBudget} expects. The evidence is instead that every
- * turn is full. After {@link #BURST_NANOS} of full turns, the stream is refused until a turn is no
- * longer full, and again after each full turn, until {@link #RECOVERY_NANOS} pass without a
- * refusal. journal/overload.md has the measurements.
+ * reads, so turns do not grow as {@link TurnBudget} expects. The evidence is instead that turns are
+ * full. After {@link #BURST_NANOS} of full turns, the stream is refused until it has caught up,
+ * which is when several turns in a row are not full. Each further full turn has the same effect,
+ * until {@link #RECOVERY_NANOS} pass without a refusal. journal/overload.md has the measurements.
  */
 public final class StreamAdmission {
   /** Netty reads at most 1 MiB from one connection in a turn. */
@@ -18,6 +18,9 @@ public final class StreamAdmission {
 
   /** A few large batches are no evidence of a backlog. */
   static final int FULL_TURN_BATCH_COUNT = 3;
+
+  /** A backlogged sender has short turns too, while it waits for the flow-control window. */
+  static final int CATCH_UP_TURN_COUNT = 4;
 
   static final long BURST_NANOS = 500_000_000;
   static final long RECOVERY_NANOS = 1_000_000_000;
@@ -32,10 +35,12 @@ public final class StreamAdmission {
   private long turnBytes;
   private int turnBatchCount;
 
-  /** The total length of the consecutive full turns up to the last one. */
+  /** The total length of the full turns since the stream last caught up. */
   private long fullTurnNanos;
 
-  private boolean previousTurnFull;
+  /** Above 0 while the stream counts as backlogged. */
+  private int remainingCatchUpTurnCount;
+
   private boolean overloaded;
 
   private long lastRefusalNanos;
@@ -54,7 +59,9 @@ public final class StreamAdmission {
     }
     long nowNanos = clock.getMonotonicNanos();
     boolean refused =
-        overloaded && previousTurnFull && nowNanos - lastAdmissionNanos < MAX_REFUSING_NANOS;
+        overloaded
+            && remainingCatchUpTurnCount > 0
+            && nowNanos - lastAdmissionNanos < MAX_REFUSING_NANOS;
     turnBytes += batchBytes;
     turnBatchCount++;
     if (refused) {
@@ -76,9 +83,12 @@ public final class StreamAdmission {
   }
 
   private void endTurn() {
-    previousTurnFull = turnBytes >= FULL_TURN_BYTES && turnBatchCount >= FULL_TURN_BATCH_COUNT;
-    fullTurnNanos =
-        previousTurnFull ? fullTurnNanos + clock.getMonotonicNanos() - turnStartNanos : 0;
+    if (turnBytes >= FULL_TURN_BYTES && turnBatchCount >= FULL_TURN_BATCH_COUNT) {
+      remainingCatchUpTurnCount = CATCH_UP_TURN_COUNT;
+      fullTurnNanos += clock.getMonotonicNanos() - turnStartNanos;
+    } else if (remainingCatchUpTurnCount > 0 && --remainingCatchUpTurnCount == 0) {
+      fullTurnNanos = 0;
+    }
     turnBytes = 0;
     turnBatchCount = 0;
   }

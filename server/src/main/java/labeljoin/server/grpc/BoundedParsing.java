@@ -10,6 +10,7 @@ import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
@@ -20,6 +21,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import labeljoin.api.v1.LabeljoinGrpc;
+import labeljoin.api.v1.ScoreBatch;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.node.api.RequestRules;
@@ -37,11 +40,30 @@ final class BoundedParsing {
 
   private BoundedParsing() {}
 
+  /** Converts the bytes of a request. */
+  private interface Decoder {
+    Object decode(byte[] bytes) throws IOException;
+  }
+
+  /** {@code batchHandler} replaces the service's own handler of {@code ScoreBatches}. */
   @SuppressWarnings("unchecked") // The handlers are given only messages of their own type.
-  static ServerServiceDefinition applyTo(ServerServiceDefinition service) {
+  static ServerServiceDefinition applyTo(
+      ServerServiceDefinition service, ServerCallHandler<EncodedBatch, ScoreBatch> batchHandler) {
     List<ServerMethodDefinition<Object, Object>> methods =
         service.getMethods().stream()
-            .map(method -> applyToMethod((ServerMethodDefinition<Object, Object>) method))
+            .map(method -> (ServerMethodDefinition<Object, Object>) method)
+            .map(
+                method ->
+                    method
+                            .getMethodDescriptor()
+                            .getFullMethodName()
+                            .equals(LabeljoinGrpc.getScoreBatchesMethod().getFullMethodName())
+                        ? defineMethod(
+                            method.getMethodDescriptor(),
+                            EncodedBatch::readHeader,
+                            (ServerCallHandler<Object, Object>)
+                                (ServerCallHandler<?, ?>) batchHandler)
+                        : applyToMethod(method))
             .toList();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getServiceDescriptor().getName())
@@ -61,15 +83,32 @@ final class BoundedParsing {
     Parser<? extends Message> parser =
         DiscardUnknownFieldsParser.wrap(
             ((Message) Objects.requireNonNull(prototype)).getParserForType());
-    return ServerMethodDefinition.create(
-        descriptor.toBuilder(new RequestMarshaller(parser), descriptor.getResponseMarshaller())
-            .build(),
-        (call, headers) ->
-            new RefusalListener(call, method.getServerCallHandler().startCall(call, headers)));
+    return defineMethod(
+        descriptor, bytes -> parseMessage(parser, bytes), method.getServerCallHandler());
   }
 
-  private record RequestMarshaller(Parser<? extends Message> parser)
-      implements MethodDescriptor.Marshaller<Object> {
+  /** The message refers to {@code bytes}. */
+  static <T> T parseMessage(Parser<T> parser, byte[] bytes) throws IOException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(true);
+    return parser.parseFrom(input);
+  }
+
+  static ServiceException refuseMalformed(IOException cause) {
+    return ServiceException.invalid("the request is not a valid message: " + cause.getMessage());
+  }
+
+  private static ServerMethodDefinition<Object, Object> defineMethod(
+      MethodDescriptor<Object, Object> descriptor,
+      Decoder decoder,
+      ServerCallHandler<Object, Object> handler) {
+    return ServerMethodDefinition.create(
+        descriptor.toBuilder(new RequestMarshaller(decoder), descriptor.getResponseMarshaller())
+            .build(),
+        (call, headers) -> new RefusalListener(call, handler.startCall(call, headers)));
+  }
+
+  private record RequestMarshaller(Decoder decoder) implements MethodDescriptor.Marshaller<Object> {
     @Override
     public InputStream stream(Object message) {
       throw new UnsupportedOperationException("a server does not send requests");
@@ -84,9 +123,7 @@ final class BoundedParsing {
           return new ServiceException(
               ErrorCode.TOO_LARGE, "the request has more than " + MAX_FIELD_COUNT + " fields");
         }
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-        input.enableAliasing(true);
-        return parser.parseFrom(input);
+        return decoder.decode(bytes);
       } catch (StatusRuntimeException e) {
         // Decompression has reached the size limit or the budget.
         boolean tooLarge = e.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED;
@@ -94,7 +131,7 @@ final class BoundedParsing {
             tooLarge ? ErrorCode.TOO_LARGE : ErrorCode.UNAVAILABLE,
             String.valueOf(e.getStatus().getDescription()));
       } catch (IOException e) {
-        return ServiceException.invalid("the request is not a valid message: " + e.getMessage());
+        return refuseMalformed(e);
       }
     }
 

@@ -7,6 +7,7 @@ import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.grpc.stub.ServerCalls;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
@@ -56,6 +57,7 @@ public final class GrpcApi {
     long memoryBytes = api.services.context().getMemoryBytes();
     MessageBudget budget =
         new MessageBudget(memoryBytes, requestTimeout.multipliedBy(3), resources.clientThreads());
+    LabeljoinService service = new LabeljoinService(api, lanes, workers);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
             .channelFactory(() -> createListener(channelType, memoryBytes))
@@ -75,7 +77,9 @@ public final class GrpcApi {
             .intercept(budget)
             .intercept(new TokenInterceptor(resources.authorizer()))
             .addService(
-                BoundedParsing.applyTo(new LabeljoinService(api, lanes, workers).bindService()))
+                BoundedParsing.applyTo(
+                    service.bindService(),
+                    ServerCalls.asyncBidiStreamingCall(service::scoreEncodedBatches)))
             .addService(ProtoReflectionServiceV1.newInstance());
     try {
       TlsFiles tls = resources.tls();

@@ -17,7 +17,6 @@ import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.api.v1.Payment;
-import labeljoin.api.v1.PaymentBatch;
 import labeljoin.api.v1.PaymentScore;
 import labeljoin.api.v1.ScoreBatch;
 import labeljoin.api.v1.StatusRequest;
@@ -62,8 +61,8 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
     }
   }
 
-  @Override
-  public StreamObserver<PaymentBatch> scoreBatches(StreamObserver<ScoreBatch> observer) {
+  /** Serves {@code ScoreBatches}; see {@link BoundedParsing#applyTo}. */
+  StreamObserver<EncodedBatch> scoreEncodedBatches(StreamObserver<ScoreBatch> observer) {
     ScoreStream stream =
         new ScoreStream(
             api, lanes.getCurrentLane(), (ServerCallStreamObserver<ScoreBatch>) observer);

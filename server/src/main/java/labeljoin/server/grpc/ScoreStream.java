@@ -1,7 +1,10 @@
 package labeljoin.server.grpc;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import labeljoin.api.v1.PaymentBatch;
@@ -21,8 +24,10 @@ import labeljoin.server.api.ScorerApi;
  * <p>A batch is scored or shed as it arrives, so the lane's admission limit bounds the batches in
  * progress. The next one is requested only while the client reads its replies.
  */
-final class ScoreStream implements StreamObserver<PaymentBatch> {
+final class ScoreStream implements StreamObserver<EncodedBatch> {
   private static final int MAX_UNREAD_REPLY_BYTES = 1 << 20;
+  private static final Parser<PaymentBatch> BATCH_PARSER =
+      DiscardUnknownFieldsParser.wrap(PaymentBatch.parser());
   private static final Refusal OVERLOAD_REFUSAL =
       GrpcErrors.toRefusal(ScoringLane.createOverloadFailure());
 
@@ -47,10 +52,10 @@ final class ScoreStream implements StreamObserver<PaymentBatch> {
   }
 
   @Override
-  public void onNext(PaymentBatch batch) {
+  public void onNext(EncodedBatch batch) {
     requested = false;
     pendingBatchCount++;
-    if (batch.getWaitOnOverload() || admission.tryAdmit(batch.getSerializedSize())) {
+    if (batch.waitOnOverload() || admission.tryAdmit(batch.bytes().length)) {
       submitBatch(batch);
     } else {
       sendRefusal(batch, OVERLOAD_REFUSAL);
@@ -58,22 +63,25 @@ final class ScoreStream implements StreamObserver<PaymentBatch> {
     requestBatch();
   }
 
-  private void submitBatch(PaymentBatch batch) {
+  private void submitBatch(EncodedBatch batch) {
     try {
       lane.checkAdmission();
-      PaymentBatchReader reader = new PaymentBatchReader(batch, lane.refreshFeatures());
+      PaymentBatchReader reader =
+          new PaymentBatchReader(
+              BoundedParsing.parseMessage(BATCH_PARSER, batch.bytes()), lane.refreshFeatures());
       if (reader.getRowCount() == 0) {
         api.checkReady();
       }
-      submitRows(batch.getBatchId(), reader);
+      submitRows(batch.batchId(), reader);
     } catch (ServiceException refusal) {
       sendRefusal(batch, GrpcErrors.toRefusal(refusal));
+    } catch (IOException malformed) {
+      refuse(BoundedParsing.refuseMalformed(malformed));
     }
   }
 
-  private void sendRefusal(PaymentBatch batch, Refusal refusal) {
-    sendReply(
-        ScoreBatch.newBuilder().setBatchId(batch.getBatchId()).setBatchError(refusal).build());
+  private void sendRefusal(EncodedBatch batch, Refusal refusal) {
+    sendReply(ScoreBatch.newBuilder().setBatchId(batch.batchId()).setBatchError(refusal).build());
   }
 
   @Override
@@ -87,7 +95,7 @@ final class ScoreStream implements StreamObserver<PaymentBatch> {
     completeIfAnswered();
   }
 
-  /** Ends the call before any batch is read. */
+  /** Ends the call. Batches in progress get no reply. */
   void refuse(ServiceException refusal) {
     cancelled = true;
     replies.onError(GrpcErrors.toStatus(refusal).asRuntimeException());
