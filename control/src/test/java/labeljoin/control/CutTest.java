@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import labeljoin.core.ErrorCode;
+import labeljoin.core.cluster.Sections;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
@@ -37,12 +39,19 @@ class CutTest {
   }
 
   @Test
-  void aScorerThatFlushesHearsOfTheJoinAtOnce() {
+  void aScorerThatFlushesAndOneScorerPerZoneHearOfTheJoinAtOnce() {
     ControlCluster cluster = new ControlCluster(1, 30);
-    CutClient cuts = cluster.getNode(cluster.getNodeIds(Role.SCORER).getFirst()).cuts();
+    CutClient cuts = cluster.getNode(cluster.getNodeIds(Role.SCORER).getLast()).cuts();
     for (int count = 0; count < 5; count++) {
       cluster.log.length += 5;
-      assertThat(cluster.simulator.await(cuts.flush(1000), 50).number()).isGreaterThan(count);
+      long cut = cluster.simulator.await(cuts.flush(1000), 50).number();
+      cluster.simulator.runForMillis(10);
+      assertThat(cluster.simulator.getCluster().getInitialNodes(Role.SCORER))
+          .filteredOn(
+              node ->
+                  cluster.getNode(node.id()).agent().get(Sections.JOIN_PROGRESS).joinedCut() >= cut)
+          .extracting(NodeSpec::zone)
+          .contains("a", "b", "c");
     }
   }
 

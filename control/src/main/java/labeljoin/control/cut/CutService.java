@@ -1,11 +1,15 @@
 package labeljoin.control.cut;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import labeljoin.control.term.Term;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.Section;
 import labeljoin.core.cluster.Sections;
 import labeljoin.core.config.Role;
@@ -57,6 +61,7 @@ public final class CutService {
   }
 
   public void serveEndpoints() {
+    term.subscribe(Sections.MEMBERSHIP, this::chooseWitnesses);
     term.serve(READ_CUTS, (sender, request) -> handleRead(request));
     serveForWaitingCaller(READ_JOINED_CUT, this::readJoinedCut);
     serveForWaitingCaller(FLUSH, cutLoop::flush);
@@ -66,6 +71,20 @@ public final class CutService {
           cutLoop.wakeUp();
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
+  }
+
+  /**
+   * Without a controller, a status is the highest joined cut that any scorer knows, and the scorer
+   * that returned a cut may have restarted. So one scorer per zone learns each cut at once.
+   */
+  private void chooseWitnesses(Membership membership) {
+    Map<String, String> nodeIdsByZone = new HashMap<>();
+    for (Membership.Member scorer : membership.getMembers(Role.SCORER)) {
+      if (scorer.up()) {
+        nodeIdsByZone.putIfAbsent(scorer.spec().zone(), scorer.spec().id());
+      }
+    }
+    term.getPublisher().setWitnesses(Set.copyOf(nodeIdsByZone.values()));
   }
 
   /** The sender goes on to wait for {@link Sections#JOIN_PROGRESS} to reach the reply's cut. */

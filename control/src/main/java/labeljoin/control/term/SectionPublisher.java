@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ public final class SectionPublisher {
   private final Map<String, Poll> polls = new LinkedHashMap<>();
   private final Map<Role, Version> urgentVersions = new EnumMap<>(Role.class);
   private final Map<String, Long> expeditedUntilTicks = new HashMap<>();
+  private Set<String> witnessIds = Set.of();
   private long tickCount;
   private Version version;
   private boolean pushScheduled;
@@ -86,6 +88,12 @@ public final class SectionPublisher {
     if (expeditedUntilTicks.put(nodeId, tickCount + EXPEDITED_MILLIS / TICK_MILLIS) == null) {
       schedulePush();
     }
+  }
+
+  /** Makes every change urgent for these nodes, in place of the previous ones. */
+  public void setWitnesses(Set<String> nodeIds) {
+    witnessIds = nodeIds;
+    schedulePush();
   }
 
   <T> void publish(Section<T> section, T value) {
@@ -129,7 +137,7 @@ public final class SectionPublisher {
   }
 
   private boolean lacksUrgentChange(String nodeId, Heartbeat heartbeat) {
-    if (expeditedUntilTicks.containsKey(nodeId)) {
+    if (witnessIds.contains(nodeId) || expeditedUntilTicks.containsKey(nodeId)) {
       return version.isAfter(heartbeat.version());
     }
     for (Role role : heartbeat.spec().roles()) {
