@@ -38,6 +38,8 @@ which no clamp can notice. The cause of all three is that a scorer believed its 
 The controller's lower median of two clocks follows a slow one. That is safe for cuts, but a healthy scorer that adopted it would refuse current
 payments as future ones. So two clocks that disagree give no reference, and the previous one stays.
 
+The simulation's audit had allowed for the whole 3 s of a clock step. It now allows 1 s, and passed seeds 2,000 to 2,799.
+
 ## Storage
 
 ZooKeeper's data must stay bounded while all joiners are down, yet they need every cut after their checkpoint.

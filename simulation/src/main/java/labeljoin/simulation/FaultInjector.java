@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * replicated again.
  */
 final class FaultInjector {
-  static final long MAX_CLOCK_STEP_MILLIS = 3000;
+  private static final long MAX_CLOCK_STEP_MILLIS = 3000;
   private static final int MEAN_GAP_MILLIS = 2000;
   private static final int MAX_DURATION_MILLIS = 6000;
   private static final int NORMAL_SYNC_MICROS = 500;

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.PlantedBug;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
@@ -146,7 +147,7 @@ public final class Simulation {
 
   private void audit(SimulatedCluster cluster, SimulatedClients clients) {
     long toleranceMillis =
-        10 + (faults.contains(Fault.CLOCK_STEP) ? FaultInjector.MAX_CLOCK_STEP_MILLIS : 0);
+        10 + (faults.contains(Fault.CLOCK_STEP) ? ClusterClock.MAX_SKEW_MILLIS : 0);
     AuditOptions options =
         new AuditOptions(
             simulator.getCluster().config().clockSpeed(),
