@@ -4,13 +4,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.ExampleColumns;
-import labeljoin.core.join.ExampleRowReader;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.node.api.LabelService;
@@ -140,41 +138,29 @@ final class DataRoutes {
     return streamLines(
         snapshot,
         PagedChunks.MAX_ROWS_PER_CHUNK,
-        (output, event) -> {
-          writer.writeLabel(output, event);
-          output.writeByte('\n');
+        events -> {
+          ByteWriter output = new ByteWriter(0);
+          for (LabelEvent event : events) {
+            writer.writeLabel(output, event);
+            output.writeByte('\n');
+          }
+          return output.toByteArray();
         });
   }
 
   private Reply streamExamples(CompletableFuture<Snapshot<ExampleColumns>> opened) {
     Snapshot<ExampleColumns> snapshot = Blocking.await(opened);
-    RecordWriter writer = createRecordWriter();
-    return streamLines(
-        snapshot,
-        1,
-        (output, examples) -> {
-          for (ExampleRowReader rows = new ExampleRowReader(examples); rows.readNextRow(); ) {
-            writer.writeExampleRow(output, rows);
-            output.writeByte('\n');
-          }
-        });
+    ExampleLines lines =
+        new ExampleLines(createRecordWriter(), api.services.context().getProcessorCount());
+    return streamLines(snapshot, lines.getBatchesPerChunk(), lines);
   }
 
   private <T> Reply streamLines(
-      Snapshot<T> snapshot, int itemsPerChunk, BiConsumer<ByteWriter, T> writeLines) {
-    ByteWriter output = new ByteWriter(0);
+      Snapshot<T> snapshot, int itemsPerChunk, PagedChunks.Renderer<T> renderer) {
     return new Reply.Streamed(
         NDJSON,
         "labeljoin-cut: " + snapshot.cut() + "\r\n",
-        new PagedChunks<>(
-            api::acquireStreamPermit,
-            snapshot.pages(),
-            itemsPerChunk,
-            items -> {
-              output.truncate(0);
-              items.forEach(item -> writeLines.accept(output, item));
-              return output.toByteArray();
-            }));
+        new PagedChunks<>(api::acquireStreamPermit, snapshot.pages(), itemsPerChunk, renderer));
   }
 
   private RecordWriter createRecordWriter() {

@@ -57,7 +57,7 @@ public final class RecordWriter {
         output, example.windowIndex(), example.outcome(), example.revision(), example.cut());
   }
 
-  /** Appends the example that {@code rows} is at. */
+  /** Appends the example that {@code rows} is at. Unlike the other methods, it is thread-safe. */
   public void writeExampleRow(ByteWriter output, ExampleRowReader rows) {
     writeRecordMembers(output, rows.getRecord());
     finishExample(
