@@ -33,6 +33,24 @@ looked like silence. One observation now adds at most three times its expectatio
 The payment rate was first taken from cut times. In a replay that is slower than the cluster clock
 that understates the payments per quarter-hour of labels, so the rate by watermark counts too.
 
+## A false hold during a history load
+
+On a large cluster that loaded history faster than cuts took it, `feed_silent` held training until an
+operator resumed it. Labels enter a cut at once, while a watermark waits for the predictions before it. So
+the monitor saw the labels with no advance, and then the advance with no labels. It now keeps labels whose
+time is ahead of the watermark, and credits them evenly as it passes. A list by label time would be exact,
+but two numbers are enough to tell "none" from "some". `FeedMonitorTest` has that sequence; the large run
+was not repeated for this entry.
+
+## Partial loss
+
+| Option | Verdict |
+|---|---|
+| Hold when a feed's volume halves | Rejected by cases: the end of an attack halves a feed that only sends fraud, and the hold would keep the attack's scores |
+| Hold on labels other than fraud alone | Rejected: the feeds that matter most send none |
+| Warn, from totals over consecutive days | Built first. Feeds close their periods at different times, so when all halved together, the first to close was reported |
+| **Warn, from decaying sums, relative to the other feeds** | Chosen |
+
 ## Not measured
 
 The thresholds are judgments, checked on synthetic Poisson feeds, on the simulated cluster and on the

@@ -94,7 +94,8 @@ two other seeds gave 95.5% and 95.3%, and this seed 94.0%. So the change caused 
 On the Handbook's test week, average precision went from 0.677 to 0.673, and ROC AUC from 0.875 to 0.863.
 
 Commit `cde53e8` added a second refit, of the first tree, for streams of a few thousand payments. On these
-eleven streams, with seed 7, it moved the overall ratio by at most 0.06. The two refits overlap and could be merged.
+eleven streams, with seed 7, it moved the overall ratio by at most 0.06. The two refits were later merged, and additive leaves replaced:
+see [fraud-patterns.md](fraud-patterns.md).
 
 ## Wrong guesses
 

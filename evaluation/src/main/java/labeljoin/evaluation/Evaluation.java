@@ -22,6 +22,9 @@ public final class Evaluation {
   private static final double GAP_CLOSED_TARGET = 0.93;
   private static final int PLOT_PERIOD_DAYS = 2;
 
+  /** These days count toward no target, and have one round each. */
+  private static final int WARM_UP_DAY_COUNT = 76;
+
   /**
    * The stream and the resources.
    *
@@ -55,16 +58,7 @@ public final class Evaluation {
                       key ->
                           CompletableFuture.runAsync(
                               () -> {
-                                PaymentStream stream =
-                                    key.scenario()
-                                        .createStream(options.seed(), options.paymentsPerDay());
-                                timelines.put(
-                                    key,
-                                    new OfflineRun(stream, key.method())
-                                        .playRounds(
-                                            Scenario.START_TIME,
-                                            Scenario.getTime(key.scenario().getEndDay()),
-                                            options.roundMillis()));
+                                timelines.put(key, playRun(key, options));
                                 progress.accept(
                                     "finished "
                                         + timelines.size()
@@ -77,6 +71,18 @@ public final class Evaluation {
           .join();
     }
     return new Evaluation(timelines);
+  }
+
+  private static Timeline playRun(RunKey key, Options options) {
+    OfflineRun run =
+        new OfflineRun(
+            key.scenario().createStream(options.seed(), options.paymentsPerDay()), key.method());
+    long warmUpEndTime = Scenario.getTime(WARM_UP_DAY_COUNT);
+    List<Timeline.Round> rounds =
+        new ArrayList<>(run.playRounds(Scenario.START_TIME, warmUpEndTime, Pipeline.DAY).rounds());
+    long endTime = Scenario.getTime(key.scenario().getEndDay());
+    rounds.addAll(run.playRounds(warmUpEndTime, endTime, options.roundMillis()).rounds());
+    return new Timeline(rounds);
   }
 
   /** Returns a table with a row for each method, on the stream with a new pattern. */

@@ -11,6 +11,7 @@ public enum Method {
   FRESH_WINDOW("1-day window alone"),
   MATURE_ONLY("mature labels alone"),
   FAKE_NEGATIVES("fake-negative weighting"),
+  TREES_FIT_WINDOWS("trees, fit to each window"),
   NETWORK_FIT_WINDOWS("network, fit to each window"),
   NETWORK_DIFFERENCES("network, step on differences");
 
@@ -32,7 +33,8 @@ public enum Method {
   PipelineConfig selectWindows(PipelineConfig config) {
     List<PipelineConfig.Window> windows =
         switch (this) {
-          case PRODUCT, NETWORK_FIT_WINDOWS, NETWORK_DIFFERENCES -> config.windows();
+          case PRODUCT, TREES_FIT_WINDOWS, NETWORK_FIT_WINDOWS, NETWORK_DIFFERENCES ->
+              config.windows();
           case ORACLE, FAKE_NEGATIVES -> List.of(INSTANT_WINDOW);
           case FRESH_WINDOW -> List.of(FRESH_DAY_WINDOW);
           case MATURE_ONLY -> List.of(config.windows().getLast());
@@ -76,6 +78,7 @@ public enum Method {
   OnlineLearner createLearner(PipelineConfig config) {
     return switch (this) {
       case PRODUCT, ORACLE, FRESH_WINDOW, MATURE_ONLY -> new ProductLearner(config);
+      case TREES_FIT_WINDOWS -> new EveryWindowLearner(config);
       case FAKE_NEGATIVES -> new FakeNegativeLearner(config);
       case NETWORK_FIT_WINDOWS -> new NetworkLearner(config, NetworkLearner.Correction.FIT_WINDOWS);
       case NETWORK_DIFFERENCES ->

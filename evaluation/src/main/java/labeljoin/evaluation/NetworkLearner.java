@@ -36,6 +36,8 @@ final class NetworkLearner implements OnlineLearner {
   private static final int BIN_COUNT = 16;
   private static final int STRING_SLOT_COUNT = 4096;
   private static final int MIN_QUANTILE_ROWS = 1000;
+  private static final double MIN_SAMPLED_ROWS = 16_000;
+  private static final int MAX_SAMPLE_SHIFT = 2;
   private static final double WINDOW_DECAY = 0.7;
   private static final double MATURITY_RATE = 0.01;
 
@@ -81,7 +83,10 @@ final class NetworkLearner implements OnlineLearner {
       CutSummary cut,
       JoinActivity activity,
       java.util.function.IntFunction<List<TrainingChange>> readChanges) {
-    List<TrainingChange> changes = new ArrayList<>(readChanges.apply(0));
+    int sampleShift =
+        Math.clamp(
+            Math.getExponent(activity.predictionCount() / MIN_SAMPLED_ROWS), 0, MAX_SAMPLE_SHIFT);
+    List<TrainingChange> changes = new ArrayList<>(readChanges.apply(sampleShift));
     Collections.shuffle(changes, new SplittableRandom(cut.number()));
     PredictionRecord record = new PredictionRecord(schema);
     if (binEdges.length == 0 && changes.size() >= MIN_QUANTILE_ROWS) {

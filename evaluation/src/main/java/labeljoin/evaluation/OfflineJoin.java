@@ -33,6 +33,10 @@ final class OfflineJoin {
       new Int2ObjectOpenHashMap<>();
   private final PriorityQueue<PendingDelivery> pending =
       new PriorityQueue<>(Comparator.comparingLong(PendingDelivery::deliveryTime));
+
+  /** The keys of {@code deliveries}; most look-ups end here, without a cache miss. */
+  private final BitSet labeled = new BitSet();
+
   private final BitSet relabeled = new BitSet();
   private CutSummary previousCut;
   private CutSummary cut;
@@ -55,6 +59,7 @@ final class OfflineJoin {
     newPaymentCount++;
     if (!paymentDeliveries.isEmpty()) {
       deliveries.put(sequence, paymentDeliveries);
+      labeled.set(sequence);
       paymentDeliveries.forEach(
           delivery -> pending.add(new PendingDelivery(delivery.deliveryTime(), sequence)));
     }
@@ -147,7 +152,7 @@ final class OfflineJoin {
   }
 
   private List<LabelEvent> getEvents(int sequence, CutSummary asOf) {
-    List<PaymentStream.Delivery> all = deliveries.get(sequence);
+    List<PaymentStream.Delivery> all = labeled.get(sequence) ? deliveries.get(sequence) : null;
     if (all == null || asOf.number() == 0 || stream.getEventTime(sequence) > asOf.time()) {
       return List.of();
     }

@@ -21,6 +21,7 @@ final class ProductLearner implements OnlineLearner {
   private final Schema schema;
   private final Learner learner;
   private Model model = Artifacts.load(Artifacts.createPrior(), List.of());
+  private List<String> warnings = List.of();
   private RoundCost lastCost = new RoundCost(0, 0, 0, 0, 0);
 
   ProductLearner(PipelineConfig config) {
@@ -34,6 +35,10 @@ final class ProductLearner implements OnlineLearner {
 
   RoundCost getLastCost() {
     return lastCost;
+  }
+
+  List<String> getWarnings() {
+    return warnings;
   }
 
   Model getModel() {
@@ -51,6 +56,7 @@ final class ProductLearner implements OnlineLearner {
     learner.train(changes);
     long trainedNanos = readThreadCpuNanos();
     RoundResult result = learner.finishRound();
+    warnings = result.listWarnings();
     RoundResult.Candidate candidate = result.candidate();
     if (candidate != null) {
       lastCost =

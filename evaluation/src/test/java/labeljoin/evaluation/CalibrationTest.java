@@ -57,6 +57,24 @@ class CalibrationTest {
   }
 
   @Test
+  void warnsOfAColdStartUntilTheLongestWindowHasClosed() {
+    long spanMillis = Times.parseDuration("span", "12d");
+    PlainStream stream =
+        new PlainStream("1h 1d 7d", 12_000, spanMillis, 0.05, spanMillis / 3, 0, 0, 0);
+    ProductLearner learner = new ProductLearner(stream.getConfig());
+    OfflineRun run = new OfflineRun(stream, Method.PRODUCT, learner);
+
+    run.playRounds(0, spanMillis / 2, spanMillis / 2);
+    assertThat(learner.getWarnings())
+        .singleElement()
+        .asString()
+        .startsWith("cold_start")
+        .contains("1d to 7d");
+    run.playRounds(spanMillis / 2, spanMillis, spanMillis / 2);
+    assertThat(learner.getWarnings()).isEmpty();
+  }
+
+  @Test
   void freshWindowAloneUnderpredicts() {
     PlainStream stream =
         new PlainStream(
@@ -73,6 +91,31 @@ class CalibrationTest {
     assertThat(measureRateRatio(stream, Method.MATURE_ONLY, 4)).isCloseTo(1, within(0.1));
     assertThat(measureRateRatio(stream, Method.FAKE_NEGATIVES, 20)).isCloseTo(1, within(0.15));
     assertThat(measureRateRatio(stream, Method.NETWORK_DIFFERENCES, 20)).isCloseTo(1, within(0.2));
+  }
+
+  /**
+   * There are as many false alarms as frauds. Half are reversed by their source and half overridden
+   * by another, and a fifth of the payments are declined.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "PRODUCT, 0.08",
+    "TREES_FIT_WINDOWS, 0.08",
+    "NETWORK_FIT_WINDOWS, 0.2",
+    "NETWORK_DIFFERENCES, 0.2"
+  })
+  void bothFormsOfCorrectionHandleRevisionsOverridesAndDeclines(Method method, double tolerance) {
+    PlainStream stream =
+        new PlainStream(
+            "1h 1d 7d",
+            80_000,
+            Times.parseDuration("span", "32d"),
+            0.04,
+            Times.parseDuration("maxDelay", "5d"),
+            1,
+            0.2,
+            0);
+    assertThat(measureRateRatio(stream, method, 16)).isCloseTo(1, within(tolerance));
   }
 
   /** The risky payments' fraud is reported after 3 days, and all other fraud at once. */

@@ -123,7 +123,7 @@ public final class ChaosCommand extends LoadCommand {
     long startTime = RecordedRun.chooseStartTime(clock);
     long endTime = startTime + clock.toEventMillis(secondCount);
     TrafficGenerator generator =
-        TrafficGenerator.builder(runSeed, RecordedRun.createSchedule(clock, startTime, rate))
+        TrafficGenerator.builder(runSeed, RecordedRun.createSchedule(clock, startTime, rate, 0))
             .fitPipeline(cluster.getPipeline())
             .setFraudRate(FRAUD_RATE)
             .setLabelledShare(LABELLED_SHARE)

@@ -32,12 +32,24 @@ public final class DemoCommand extends LoadCommand {
 
   private static final int PERIOD_COUNT = 7;
   private static final int DISTURBANCE_DAY_COUNT = 5;
+  private static final int LONGEST_WINDOW_DAY_COUNT = 60;
+  private static final int MAX_HISTORY_DAY_COUNT = 150;
+
+  /** The history has a quarter of the rate, and is given time to load at twice the rate. */
+  private static final int HISTORY_SPEEDUP = 8;
+
   private static final int SURGE_FACTOR = 3;
   private static final int ISSUER_SOURCE_INDEX = 1;
   private static final String KILLED_NODE_ID = "n2";
 
   @Option(names = "--days", paramLabel = "N", description = "Simulated days.")
   private int dayCount = 70;
+
+  @Option(
+      names = "--history-days",
+      paramLabel = "N",
+      description = "Days of past payments and labels to load first. 0 shows a cold start.")
+  private int historyDayCount = 80;
 
   @Option(names = "--seconds", paramLabel = "N", description = "How long those days take.")
   private int secondCount = 84;
@@ -63,6 +75,7 @@ public final class DemoCommand extends LoadCommand {
     requireRange("--seconds", secondCount, PERIOD_COUNT, 3600);
     requireRange("--days", dayCount, hasDisturbances ? 3 * DISTURBANCE_DAY_COUNT : 1, secondCount);
     requireRange("--rate", rate, 1, 20_000);
+    requireRange("--history-days", historyDayCount, 0, MAX_HISTORY_DAY_COUNT);
     double speed = 86_400.0 * dayCount / secondCount;
     String config =
         TrafficGenerator.createPipeline(40, 4)
@@ -79,9 +92,11 @@ public final class DemoCommand extends LoadCommand {
   private int runTraffic(LocalCluster nodes, HttpCluster cluster)
       throws IOException, InterruptedException {
     ClusterClock clock = ClusterClock.synchronize(cluster);
-    long startTime = RecordedRun.chooseStartTime(clock);
+    long historyMillis = historyDayCount * DAY;
+    long startTime = RecordedRun.chooseStartTime(clock) + historyMillis / HISTORY_SPEEDUP;
     int newPatternDay = dayCount * 2 / PERIOD_COUNT;
-    ArrivalSchedule schedule = RecordedRun.createSchedule(clock, startTime, rate).withDailyPeak();
+    ArrivalSchedule schedule =
+        RecordedRun.createSchedule(clock, startTime, rate, historyMillis).withDailyPeak();
     List<FeedFault> feedFaults = List.of();
     if (hasDisturbances) {
       long lengthMillis = DISTURBANCE_DAY_COUNT * DAY;
@@ -102,6 +117,9 @@ public final class DemoCommand extends LoadCommand {
             .setNewPatternTime(startTime + newPatternDay * DAY)
             .setClockSpeed(clock.speed())
             .build();
+    if (historyDayCount > 0) {
+      progress.printMessage("Loading " + historyDayCount + " days of past payments and labels");
+    }
     progress.printMessage(
         "Sending %d days of payments: 1%% are fraud, and a new fraud pattern starts on day %d"
             .formatted(dayCount, newPatternDay));
@@ -118,6 +136,10 @@ public final class DemoCommand extends LoadCommand {
       run.forEachSecond(
           second -> {
             progress.update(run.describeProgress(second));
+            if (second == 1 && run.getSendLagSeconds() > 1) {
+              progress.printMessage(
+                  "The history is still loading; its backlog counts in the latencies");
+            }
             injectFault(nodes, second);
           });
       progress.printMessage("Auditing every example against what was sent");
@@ -148,9 +170,11 @@ public final class DemoCommand extends LoadCommand {
           secondCount * period / PERIOD_COUNT,
           secondCount * (period + 1) / PERIOD_COUNT);
     }
-    System.out.println(
-        "Ratios are low until the 60-day window closes: a new cluster has not yet seen the fraud");
-    System.out.println("that is reported weeks late. See \"Cold start\" in docs/learning.md.");
+    if (historyDayCount < LONGEST_WINDOW_DAY_COUNT) {
+      System.out.println(
+          "Ratios are low until the 60-day window closes: a new cluster has not yet seen the fraud");
+      System.out.println("that is reported weeks late. See \"Cold start\" in docs/learning.md.");
+    }
     if (hasDisturbances) {
       System.out.println("During the surge, during the pause, and afterwards");
       int length = secondCount * DISTURBANCE_DAY_COUNT / dayCount;

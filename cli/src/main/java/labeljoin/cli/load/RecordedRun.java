@@ -83,12 +83,21 @@ final class RecordedRun implements AutoCloseable {
   }
 
   /**
-   * Returns {@code rate} from {@code startTime} on, after lighter traffic that warms this JVM up.
+   * Returns {@code rate} from {@code startTime} on, after lighter traffic that warms this JVM up
+   * and lasts at least {@code historyMillis}.
    */
-  static ArrivalSchedule createSchedule(ClusterClock clock, long startTime, int rate) {
+  static ArrivalSchedule createSchedule(
+      ClusterClock clock, long startTime, int rate, long historyMillis) {
     double paymentsPerDay = rate * clock.toWallSeconds(Pipeline.DAY);
-    return ArrivalSchedule.of(startTime - clock.toEventMillis(WARMUP_SECONDS), paymentsPerDay / 4)
+    return ArrivalSchedule.of(
+            startTime - Math.max(historyMillis, clock.toEventMillis(WARMUP_SECONDS)),
+            paymentsPerDay / 4)
         .withRateFrom(startTime, paymentsPerDay);
+  }
+
+  /** Returns how far the payments are behind the cluster clock, in wall time. */
+  double getSendLagSeconds() {
+    return clock.toWallSeconds(clock.getTime() - traffic.getPosition());
   }
 
   RecordingClient getClient() {

@@ -212,6 +212,17 @@ public final class PredictionRecord {
 
   /** Replaces this buffer's content with the next record of {@code reader}. */
   public void decode(ByteReader reader) {
+    readHeader(reader);
+    decodeFeatures(reader);
+  }
+
+  /** Decodes all of {@code encoded} but the caller's features, which keep their values. */
+  public PredictionRecord decodeHeader(byte[] encoded) {
+    readHeader(new ByteReader(encoded));
+    return this;
+  }
+
+  private void readHeader(ByteReader reader) {
     requestIdLength = readId(reader, requestId);
     eventTime = reader.readLong();
     attempt = reader.readInt();
@@ -223,7 +234,6 @@ public final class PredictionRecord {
       derivedFeatures[index] = index < derivedCount ? reader.readFloat() : Float.NaN;
     }
     merchantIdLength = readId(reader, merchantId);
-    decodeFeatures(reader);
   }
 
   private void decodeFeatures(ByteReader reader) {

@@ -6,23 +6,21 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import labeljoin.learning.model.Input;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fits gradient-boosted trees until no significant split remains, and counts the work.
  *
- * <p>A new pattern of fraud is a weak signal in all rows and a strong one in the newest. So a tree
- * may also apply to a recent period alone, and the period with the highest gain wins. An
- * interaction can have no effect on either of its inputs alone, so the last resort is to halve each
- * column at the root. Every few trees search all columns and periods; those in between search only
- * the columns that trees have used, on all rows and in the way that last won.
+ * <p>A recent change is a weak signal in all rows and a strong one in the newest. So a tree may
+ * also apply to a recent period alone, and the period with the highest gain wins. An interaction
+ * can have no effect on either of its inputs alone, so the last resort is to halve each column at
+ * the root. Every few trees search all columns and periods; those in between search only the
+ * columns that trees have used, on all rows and in the way that last won.
  */
 final class Booster {
-  private static final int FULL_SEARCH_PERIOD = 6;
 
   /** Every so many bins of the time column start a period. */
-  private static final int PERIOD_BIN_STEP = 2;
+  private static final int PERIOD_BIN_STEP = 22;
 
   /** The cost of a row's gradient and margin update, in histogram updates. */
   private static final int WORK_PER_ROW = 30;
@@ -30,12 +28,23 @@ final class Booster {
   /**
    * @param minGain the chi-squared statistic that a split must reach
    */
-  record Options(
-      int maxTreeCount,
-      int maxDepth,
-      double learningRate,
-      double minGain,
-      boolean additiveLeaves) {}
+  record Options(int maxDepth, double learningRate, double minGain) {}
+
+  /** What the search for a tree covers. */
+  enum Scope {
+    /** Every column but the event time. */
+    WITHOUT_TIME(2),
+    ALL_ROWS(6),
+    /** Also recent periods alone, and roots that halve a column. */
+    PERIODS_AND_ROOTS(6);
+
+    /** Every so many trees search all columns. */
+    private final int fullSearchPeriod;
+
+    Scope(int fullSearchPeriod) {
+      this.fullSearchPeriod = fullSearchPeriod;
+    }
+  }
 
   /**
    * A way to grow a tree: for the rows from {@code firstTimeBin} on, and with a given root or any.
@@ -47,42 +56,33 @@ final class Booster {
   private static final Search PLAIN_SEARCH = new Search(0, TreeGrower.ANY_COLUMN);
 
   /** The gain that a tree pays for having been chosen among many periods, or among many roots. */
-  private static final double PERIOD_PENALTY = 2;
+  private static final double PERIOD_PENALTY = 6;
 
-  private static final double ROOT_PENALTY = 8;
+  private static final double ROOT_PENALTY = 14;
 
   private static final int MAX_ROOT_COLUMN_COUNT = 64;
 
   private final List<Column> columns;
   private final Observations observations;
-  private final Options options;
   private final TreeGrower grower;
-  private final int timeColumnIndex;
-
-  /** By time bin: the first row in it or in a later one. */
-  private final int[] firstRows;
-
+  private final TimeIndex times;
+  private final double[] gradients;
+  private final double[] hessians;
+  private final List<TreeNode> trees = new ArrayList<>();
+  private final BitSet usedColumns = new BitSet();
+  private LeafRefitter refitter;
+  private boolean hasFinishedTrees;
   private long workCount;
 
   /** {@code columns} include the event time, and their rows are ordered by it. */
   Booster(List<Column> columns, Observations observations, Options options) {
     this.columns = columns;
     this.observations = observations;
-    this.options = options;
     grower = new TreeGrower(columns, observations.getCount(), options);
-    timeColumnIndex =
-        columns.stream()
-            .map(column -> column.input().kind())
-            .toList()
-            .indexOf(Input.Kind.EVENT_TIME);
-    Column times = columns.get(timeColumnIndex);
-    firstRows = new int[times.upperKeys().length + 1];
-    for (byte bin : times.bins()) {
-      firstRows[bin + 1]++;
-    }
-    for (int bin = 1; bin < firstRows.length; bin++) {
-      firstRows[bin] += firstRows[bin - 1];
-    }
+    times = new TimeIndex(columns);
+    gradients = new double[observations.getCount()];
+    hessians = new double[gradients.length];
+    refitter = new LeafRefitter(columns, observations);
   }
 
   /** Returns the work so far, in units of about a nanosecond. */
@@ -90,65 +90,74 @@ final class Booster {
     return workCount + grower.getWorkCount();
   }
 
-  /** Returns the trees, and adds their values to the observations' margins. */
-  List<TreeNode> fitTrees() {
-    int rowCount = observations.getCount();
-    double[] gradients = new double[rowCount];
-    double[] hessians = new double[rowCount];
-    AdditiveLeaves additiveLeaves = new AdditiveLeaves(columns, observations);
-    BitSet usedColumns = new BitSet();
-    List<TreeNode> trees = new ArrayList<>();
-    LeafRefitter refitter = new LeafRefitter(columns, observations);
+  /** Returns the number of trees since the last {@link #finishTrees}. */
+  int getTreeCount() {
+    return trees.size();
+  }
+
+  /** Adds up to {@code maxCount} trees, and adds their values to the observations' margins. */
+  void addTrees(Scope scope, int maxCount) {
     Search lastWinner = PLAIN_SEARCH;
-    int[] allColumns = IntStream.range(0, columns.size()).toArray();
-    while (trees.size() < options.maxTreeCount()) {
+    for (int index = 0; index < maxCount; index++) {
       observations.computeGradients(gradients, hessians);
       grower.setGradients(gradients, hessians);
-      workCount += (long) WORK_PER_ROW * rowCount;
+      workCount += (long) WORK_PER_ROW * gradients.length;
       Candidate best =
-          trees.size() % FULL_SEARCH_PERIOD == 0
+          index % scope.fullSearchPeriod == 0
               ? null
               : findBestTree(
                   usedColumns.stream().toArray(), Stream.of(PLAIN_SEARCH, lastWinner).distinct());
+      best = best == null ? searchAllColumns(scope) : best;
       if (best == null) {
-        best = findBestTree(allColumns, listPeriodSearches());
+        return;
       }
-      if (best == null) {
-        best =
-            findBestTree(
-                allColumns,
-                Arrays.stream(allColumns)
-                    .limit(MAX_ROOT_COLUMN_COUNT)
-                    .mapToObj(index -> new Search(0, index)));
-      }
-      if (best == null) {
-        break;
-      }
-      TreeNode tree =
-          options.additiveLeaves() ? additiveLeaves.convertLeaves(best.tree()) : best.tree();
-      trees.add(tree);
-      refitter.addTree(best.strongSplits());
+      // The first tree's splits are the most significant ones, whatever their gain.
+      refitter.addTree(trees.isEmpty() && !hasFinishedTrees ? best.tree() : best.strongSplits());
+      trees.add(best.tree());
       lastWinner = best.search().equals(PLAIN_SEARCH) ? lastWinner : best.search();
-      markColumns(tree, usedColumns);
-      tree.addValues(columns, IntStream.range(0, rowCount).toArray(), observations.margins);
+      markColumns(best.tree(), usedColumns);
+      best.tree()
+          .addValues(columns, IntStream.range(0, gradients.length).toArray(), observations.margins);
     }
-    trees.addAll(refitter.fitTrees());
-    workCount += (long) WORK_PER_ROW * rowCount * refitter.getStepCount();
-    return trees;
   }
 
-  private Stream<Search> listPeriodSearches() {
-    IntStream recentBins =
-        IntStream.iterate(
-                1 + PERIOD_BIN_STEP,
-                bin -> bin < firstRows.length - 1,
-                bin -> bin + PERIOD_BIN_STEP)
-            .filter(
-                bin ->
-                    firstRows[bin] > firstRows[bin - PERIOD_BIN_STEP]
-                        && firstRows[bin] < observations.getCount());
-    return IntStream.concat(IntStream.of(0), recentBins)
-        .mapToObj(bin -> new Search(bin, TreeGrower.ANY_COLUMN));
+  /** Returns the trees since the last call, followed by those of the {@link LeafRefitter}. */
+  List<TreeNode> finishTrees() {
+    List<TreeNode> finished = new ArrayList<>(trees);
+    finished.addAll(refitter.fitTrees());
+    workCount += (long) WORK_PER_ROW * gradients.length * refitter.getStepCount();
+    hasFinishedTrees |= !trees.isEmpty();
+    discardTrees();
+    return finished;
+  }
+
+  /** Forgets the unfinished trees. The caller resets the margins. */
+  void discardTrees() {
+    trees.clear();
+    refitter = new LeafRefitter(columns, observations);
+  }
+
+  private @Nullable Candidate searchAllColumns(Scope scope) {
+    int[] columnIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> scope != Scope.WITHOUT_TIME || index != times.getColumnIndex())
+            .toArray();
+    if (scope != Scope.PERIODS_AND_ROOTS) {
+      return findBestTree(columnIndexes, Stream.of(PLAIN_SEARCH));
+    }
+    Candidate best =
+        findBestTree(
+            columnIndexes,
+            IntStream.concat(
+                    IntStream.of(0), Arrays.stream(times.listPeriodStarts(PERIOD_BIN_STEP)))
+                .mapToObj(bin -> new Search(bin, TreeGrower.ANY_COLUMN)));
+    return best != null
+        ? best
+        : findBestTree(
+            columnIndexes,
+            Arrays.stream(columnIndexes)
+                .limit(MAX_ROOT_COLUMN_COUNT)
+                .mapToObj(index -> new Search(0, index)));
   }
 
   /** Returns the tree with the highest gain, or null if none is significant. */
@@ -157,7 +166,7 @@ final class Booster {
     for (Search search : searches.toList()) {
       int bin = search.firstTimeBin();
       TreeGrower.Subtree subtree =
-          grower.growTree(columnIndexes, firstRows[bin], search.rootColumnIndex());
+          grower.growTree(columnIndexes, times.getFirstRow(bin), search.rootColumnIndex());
       double gain =
           subtree.excessGain()
               - (bin == 0 ? 0 : PERIOD_PENALTY)
@@ -179,7 +188,8 @@ final class Booster {
   private TreeNode restrictToPeriod(TreeNode tree, int firstTimeBin) {
     return firstTimeBin == 0
         ? tree
-        : new TreeNode.Split(timeColumnIndex, 0, firstTimeBin - 1, new TreeNode.Leaf(0), tree);
+        : new TreeNode.Split(
+            times.getColumnIndex(), 0, firstTimeBin - 1, new TreeNode.Leaf(0), tree);
   }
 
   private static void markColumns(TreeNode node, BitSet usedColumns) {

@@ -17,8 +17,8 @@ import labeljoin.learning.model.Input;
 final class ColumnBuilder {
   private static final int QUANTILE_ROWS_PER_CLASS = 2048;
   private static final int BLOCK_ROWS = 256;
-  private static final double TIME_BIN_RATIO = 1.5;
-  private static final int TIME_BIN_COUNT = 24;
+  private static final double TIME_BIN_RATIO = 1.0375;
+  private static final int TIME_BIN_COUNT = Column.MAX_BIN_COUNT - 1;
 
   /** The columns of numbers and of the event time, and the strings, which are not binned yet. */
   record Result(List<Column> orderedColumns, List<StringValues> strings) {}

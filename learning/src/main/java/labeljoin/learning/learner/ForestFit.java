@@ -12,11 +12,12 @@ import labeljoin.learning.model.Forest;
 
 /** One fit of a forest to the training sample, from the start. It depends on no earlier model. */
 final class ForestFit {
-  private static final Booster.Options OPTIONS =
-      new Booster.Options(100, 3, 0.35, 11, /* additiveLeaves= */ true);
 
-  /** The cost of decoding and binning one value, in the booster's units of work. */
-  private static final int WORK_PER_VALUE = 40;
+  /**
+   * The cost of one value outside the trees, mostly decoding and binning, in the booster's units of
+   * work.
+   */
+  private static final int WORK_PER_VALUE = 80;
 
   /**
    * The gate judges on this newest share of the fraud, for which both forests' risk tables are
@@ -32,6 +33,7 @@ final class ForestFit {
   private final DevelopmentFactors factors;
   private final Forest forest;
   private final Calibration.Rates recentRates;
+  private final int patternCount;
   private final long workCount;
 
   /**
@@ -79,9 +81,9 @@ final class ForestFit {
 
     List<Column> trainingColumns =
         columns.stream().map(column -> column.selectRows(trainingRows)).toList();
-    Booster booster = new Booster(trainingColumns, observations, OPTIONS);
-    List<TreeNode> trees = new ArrayList<>(booster.fitTrees());
-    trees.addAll(LeafRefit.fitCorrections(trees, trainingColumns, observations));
+    EnsembleFit ensemble = new EnsembleFit(trainingColumns, observations, intercept);
+    List<TreeNode> trees = new ArrayList<>(ensemble.fitTrees());
+    patternCount = ensemble.getPatternCount();
     trees.addAll(Calibration.fitMerchantOffsets(trainingColumns, observations));
     double[] margins = new double[rows.size()];
     Arrays.fill(margins, intercept);
@@ -93,7 +95,7 @@ final class ForestFit {
     forest = ForestBuilder.buildForest(intercept, trees, columns);
     workCount =
         maturity.getWorkCount()
-            + booster.getWorkCount()
+            + ensemble.getWorkCount()
             + (long) WORK_PER_VALUE * rows.size() * columns.size();
   }
 
@@ -107,6 +109,10 @@ final class ForestFit {
 
   Calibration.Rates getRecentRates() {
     return recentRates;
+  }
+
+  int getPatternCount() {
+    return patternCount;
   }
 
   long getWorkCount() {

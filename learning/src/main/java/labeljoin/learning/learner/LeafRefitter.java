@@ -35,12 +35,12 @@ final class LeafRefitter {
   }
 
   /**
-   * Adds {@code structure}, whose leaves are 0. Beyond the limit the earliest is dropped: later
-   * trees have already corrected it the most.
+   * Adds the splits of {@code structure}. Beyond the limit the earliest is dropped: later trees
+   * have already corrected it the most.
    */
   void addTree(TreeNode structure) {
     if (structure instanceof TreeNode.Split) {
-      structures.addLast(structure);
+      structures.addLast(clearLeaves(structure));
     }
     if (structures.size() > MAX_TREE_COUNT) {
       structures.removeFirst();
@@ -62,6 +62,17 @@ final class LeafRefitter {
       trees.set(index, updateLeaves(trees.get(index), 0, rows.length));
     }
     return trees;
+  }
+
+  private static TreeNode clearLeaves(TreeNode node) {
+    return node instanceof TreeNode.Split split
+        ? new TreeNode.Split(
+            split.columnIndex(),
+            split.lowBin(),
+            split.highBin(),
+            clearLeaves(split.inside()),
+            clearLeaves(split.outside()))
+        : new TreeNode.Leaf(0);
   }
 
   private TreeNode updateLeaves(TreeNode node, int start, int end) {

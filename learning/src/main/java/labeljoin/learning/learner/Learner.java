@@ -195,13 +195,13 @@ public final class Learner {
   public void train(List<TrainingChange> chunk) {
     PredictionRecord record = new PredictionRecord(schema);
     for (TrainingChange change : chunk) {
-      int merchantHash = Input.hashMerchant(record.decode(change.record()));
+      int merchantHash = Input.hashMerchant(record.decodeHeader(change.record()));
       sample.applyChange(change, record.score);
       fraudCounts.addChange(change);
       int previousLabel = OutcomeMasks.getNewestLabel(change.before());
       if (change.previousRecord() != null) {
         merchants.addCounts(
-            Input.hashMerchant(record.decode(change.previousRecord())),
+            Input.hashMerchant(record.decodeHeader(change.previousRecord())),
             change.eventTime(),
             0,
             -previousLabel);
@@ -301,14 +301,15 @@ public final class Learner {
       notes.put("maturity_prior", String.join(", ", priorSteps));
       notes.put(
           RoundResult.COLD_START_NOTE,
-          "the predicted fraud rate rests on an assumption about the fraud that is reported after "
+          "the predicted fraud rate rests on an assumption about the fraud reported from "
               + String.join(", ", priorSteps)
-              + ", because too few frauds are that old; with slow labels, scores are too low");
+              + " after a payment, because too few frauds are that old; with slow labels, scores are too low");
     }
     if (fitState.refusalCount() >= QualityGate.MAX_CONSECUTIVE_REFUSALS) {
       notes.put("quality_gate", "not applied after " + fitState.refusalCount() + " refusals");
     }
     notes.put("fit_time", Times.formatTime(cutTime));
+    notes.put("pattern_count", Integer.toString(fit.getPatternCount()));
     notes.put("sampled_row_count", Integer.toString(rows.size()));
     notes.put("tree_count", Integer.toString(fit.getForest().roots().length));
     return notes;

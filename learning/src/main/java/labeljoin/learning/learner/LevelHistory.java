@@ -20,6 +20,12 @@ record LevelHistory(long[] endTimes) {
     }
   }
 
+  /** Returns whether {@link #getLevel} would return {@code level}. */
+  boolean hasLevel(long eventTime, int level) {
+    return (level == 0 || endTimes[level] >= eventTime)
+        && (level == endTimes.length - 1 || endTimes[level + 1] < eventTime);
+  }
+
   int getLevel(long eventTime) {
     int low = 0;
     int high = endTimes.length - 1;

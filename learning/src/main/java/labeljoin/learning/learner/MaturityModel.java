@@ -19,8 +19,8 @@ import labeljoin.learning.model.Input;
  * the step as one more input.
  */
 final class MaturityModel {
-  private static final Booster.Options OPTIONS =
-      new Booster.Options(20, 3, 0.5, 16, /* additiveLeaves= */ false);
+  private static final Booster.Options OPTIONS = new Booster.Options(3, 0.5, 16);
+  private static final int MAX_TREE_COUNT = 20;
   private static final double MAX_SHARE = 1 - 1e-6;
   private static final int INTERCEPT_ITERATIONS = 3;
 
@@ -83,7 +83,8 @@ final class MaturityModel {
       observations.margins[index] = intercepts[step];
     }
     Booster booster = new Booster(selectColumns(rowIndexes, steps), observations, OPTIONS);
-    List<TreeNode> trees = booster.fitTrees();
+    booster.addTrees(Booster.Scope.PERIODS_AND_ROOTS, MAX_TREE_COUNT);
+    List<TreeNode> trees = booster.finishTrees();
     workCount += booster.getWorkCount();
     for (int step = 0; step < intercepts.length && !trees.isEmpty(); step++) {
       intercepts[step] += solveShift(observations, steps, step, meanShares[step]);

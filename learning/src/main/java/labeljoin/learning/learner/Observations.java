@@ -11,17 +11,23 @@ final class Observations {
   private static final double MAX_PROBABILITY = 0.9999;
   private static final double MIN_PROBABILITY = 1e-12;
 
+  private static final double PRIOR_NEGATIVE_COUNT = 2;
   private static final double MAX_EXPONENT = 100;
   private static final double LN_2 = StrictMath.log(2);
 
   final boolean[] labels;
   final double[] margins;
+
+  /** The odds that patterns add to {@code exp(margin)}. */
+  final double[] addedOdds;
+
   final double[] exposures;
   final double[] samplingOdds;
 
   Observations(int count) {
     labels = new boolean[count];
     margins = new double[count];
+    addedOdds = new double[count];
     exposures = new double[count];
     samplingOdds = new double[count];
 
@@ -78,7 +84,11 @@ final class Observations {
 
   /** Returns the probability that the sampled row has label 1. */
   double computeProbability(int index, double margin) {
-    return applySampling(index, applyExposure(index, computeSigmoid(margin)));
+    return convertOdds(index, approximateExp(margin) + addedOdds[index]);
+  }
+
+  private double convertOdds(int index, double odds) {
+    return applySampling(index, applyExposure(index, odds / (1 + odds)));
   }
 
   double computeLogLoss(int index, double margin) {
@@ -90,12 +100,61 @@ final class Observations {
   /** Sets the log-likelihood's gradient with respect to each margin, and its Fisher information. */
   void computeGradients(double[] gradients, double[] hessians) {
     for (int index = 0; index < labels.length; index++) {
-      double finalProbability = computeSigmoid(margins[index]);
-      double stageProbability = applyExposure(index, finalProbability);
-      double probability = applySampling(index, stageProbability);
-      double slope = Math.min(1, (1 - finalProbability) / (1 - stageProbability));
+      double treeOdds = approximateExp(margins[index]);
+      double odds = treeOdds + addedOdds[index];
+      double probability = convertOdds(index, odds);
+      double slope = computeSlope(index, odds, treeOdds);
       gradients[index] = ((labels[index] ? 1 : 0) - probability) * slope;
       hessians[index] = probability * (1 - probability) * slope * slope;
     }
+  }
+
+  /**
+   * Returns the step of the logarithm of {@code patternOdds}, a further term of each row's odds.
+   */
+  double computeAddedOddsStep(int[] rows, double patternOdds) {
+    double gradient = 0;
+    double hessian = 0;
+    double fraudShareSum = 0;
+    int fraudCount = 0;
+    for (int row : rows) {
+      double odds = approximateExp(margins[row]) + addedOdds[row] + patternOdds;
+      double probability = convertOdds(row, odds);
+      double slope = computeSlope(row, odds, patternOdds);
+      gradient += ((labels[row] ? 1 : 0) - probability) * slope;
+      hessian += probability * (1 - probability) * slope * slope;
+      fraudShareSum += labels[row] ? probability * slope : 0;
+      fraudCount += labels[row] ? 1 : 0;
+    }
+    // The bounds were chosen to include fraud and exclude negatives. The prior, a few negatives
+    // like
+    // that fraud, also keeps the odds finite in a region without any.
+    gradient -= PRIOR_NEGATIVE_COUNT * fraudShareSum / Math.max(1, fraudCount);
+    hessian *= 1 + PRIOR_NEGATIVE_COUNT / Math.max(1, rows.length);
+    return Math.clamp(gradient / (hessian + MIN_PROBABILITY), -1, 1);
+  }
+
+  /** Returns the log-likelihood that the row gains if {@code patternOdds} are added to its odds. */
+  double computeAddedOddsGain(int row, double patternOdds) {
+    double odds = approximateExp(margins[row]) + addedOdds[row];
+    double before = convertOdds(row, odds);
+    double after = convertOdds(row, odds + patternOdds);
+    return StrictMath.log(labels[row] ? after / before : (1 - after) / (1 - before));
+  }
+
+  /** Moves the added odds into the margins, so that later trees multiply them too. */
+  void mergeAddedOdds() {
+    for (int index = 0; index < labels.length; index++) {
+      if (addedOdds[index] > 0) {
+        margins[index] = StrictMath.log(approximateExp(margins[index]) + addedOdds[index]);
+        addedOdds[index] = 0;
+      }
+    }
+  }
+
+  /** Returns the derivative of the label's log-odds by the logarithm of a term of {@code odds}. */
+  private double computeSlope(int index, double odds, double term) {
+    double stageProbability = applyExposure(index, odds / (1 + odds));
+    return term / (odds * Math.max(1, (1 + odds) * (1 - stageProbability)));
   }
 }

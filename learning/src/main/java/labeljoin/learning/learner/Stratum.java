@@ -1,5 +1,6 @@
 package labeljoin.learning.learner;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +25,13 @@ final class Stratum {
 
   private final long capacity;
   private final LevelHistory history;
+  private final long[] costByLastLevel = new long[RATES.length];
   private int minLevel;
+
+  /**
+   * The level that was looked up last. Rows come in time order, so the next is usually the same.
+   */
+  private int recentLevel;
 
   Stratum(long capacity, State state) {
     this.capacity = capacity;
@@ -40,32 +47,29 @@ final class Stratum {
     return new State(history, minLevel);
   }
 
-  long getCapacity() {
-    return capacity;
-  }
-
   double getRate(long eventTime) {
-    return RATES[Math.max(minLevel, history.getLevel(eventTime))];
+    if (!history.hasLevel(eventTime, recentLevel)) {
+      recentLevel = history.getLevel(eventTime);
+    }
+    return RATES[Math.max(minLevel, recentLevel)];
   }
 
-  /**
-   * Lowers the rate up to {@code newestTime} until the rows fit.
-   *
-   * @param requiredRates by row: the rate above which it is kept
-   * @param costs by row: its share of the capacity
-   */
-  void lowerRate(double[] requiredRates, int[] costs, long newestTime) {
-    long[] costByLastLevel = new long[RATES.length];
-    for (int row = 0; row < costs.length; row++) {
-      double level =
-          LEVELS_PER_DOUBLING * StrictMath.log(MAX_RATE / requiredRates[row]) / StrictMath.log(2);
-      costByLastLevel[(int) Math.clamp(level, 0, RATES.length - 1)] += costs[row];
-    }
+  /** Counts a row toward the next {@link #lowerRate}; it is kept above {@code requiredRate}. */
+  void countRow(double requiredRate, int cost) {
+    // The exponent of the eighth power is 8 times the binary logarithm, rounded down.
+    double square = (MAX_RATE / requiredRate) * (MAX_RATE / requiredRate);
+    int level = Math.getExponent((square * square) * (square * square));
+    costByLastLevel[Math.clamp(level, 0, RATES.length - 1)] += cost;
+  }
+
+  /** Lowers the rate up to {@code newestTime} until the counted rows fit, and forgets them. */
+  void lowerRate(long newestTime) {
     int level = RATES.length - 1;
     long keptCost = costByLastLevel[level];
     while (level > 0 && keptCost + costByLastLevel[level - 1] <= capacity * FILL_AFTER_THINNING) {
       keptCost += costByLastLevel[--level];
     }
+    Arrays.fill(costByLastLevel, 0);
     history.applyLevel(Math.max(level, minLevel), newestTime);
     // Newer rows enter at twice the rate, so that it can recover after a burst.
     minLevel = Math.max(0, level - LEVELS_PER_DOUBLING);

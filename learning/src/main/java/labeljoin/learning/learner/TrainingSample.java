@@ -2,7 +2,6 @@ package labeljoin.learning.learner;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -45,17 +44,8 @@ final class TrainingSample {
       long newestTime,
       long costSinceThinning) {}
 
-  private record Key(long eventTime, long idHash) implements Comparable<Key> {
-    @Override
-    public int compareTo(Key other) {
-      return eventTime != other.eventTime
-          ? Long.compare(eventTime, other.eventTime)
-          : Long.compare(idHash, other.idHash);
-    }
-  }
-
   private final PipelineConfig config;
-  private final TreeMap<Key, SampledRow> rows = new TreeMap<>();
+  private final RowTable rows = new RowTable();
   private final Stratum flagged;
   private final Stratum negatives;
   private final LevelHistory shifts;
@@ -66,7 +56,7 @@ final class TrainingSample {
 
   TrainingSample(PipelineConfig config, State state) {
     this.config = config;
-    state.rows().forEach(row -> rows.put(new Key(row.eventTime(), row.idHash()), row));
+    state.rows().forEach(rows::putRow);
     flagged = new Stratum(FLAGGED_CAPACITY, state.flagged());
     negatives = new Stratum(NEGATIVE_CAPACITY, state.negatives());
     shifts = state.shifts();
@@ -86,7 +76,7 @@ final class TrainingSample {
 
   State getState() {
     return new State(
-        List.copyOf(rows.values()),
+        rows.listSortedRows(),
         flagged.getState(),
         negatives.getState(),
         shifts,
@@ -104,8 +94,7 @@ final class TrainingSample {
   /** Replaces the prediction's row. */
   void applyChange(TrainingChange change, float servedScore) {
     newestTime = Math.max(newestTime, change.eventTime());
-    Key key = new Key(change.eventTime(), change.idHash());
-    SampledRow previous = rows.remove(key);
+    SampledRow previous = rows.findRow(change.eventTime(), change.idHash());
     int fraudMask = OutcomeMasks.getFraudMask(change.after());
     int reversedMask =
         ((previous == null ? 0 : previous.reversedMask()) | findReversals(change)) & ~fraudMask;
@@ -120,9 +109,12 @@ final class TrainingSample {
             OutcomeMasks.getDeclinedMask(change.after()),
             reversedMask);
     if (row.emittedMask() == 0 || !(isSampledAsFlagged(row) || isSampledAsNegative(row))) {
+      if (previous != null) {
+        rows.removeRow(previous);
+      }
       return;
     }
-    rows.put(key, row);
+    rows.putRow(row);
     if (previous == null) {
       costSinceThinning +=
           (long) computeCost(row) * (row.isFlagged() ? NEGATIVE_CAPACITY / FLAGGED_CAPACITY : 1);
@@ -154,8 +146,8 @@ final class TrainingSample {
 
   /** Returns the rows that are in the sample now, ordered by event time. */
   List<SampledRow> collectRows() {
-    rows.values().removeIf(row -> !isSampledAsFlagged(row) && !isSampledAsNegative(row));
-    return List.copyOf(rows.values());
+    rows.retainRows(row -> isSampledAsFlagged(row) || isSampledAsNegative(row));
+    return rows.listSortedRows();
   }
 
   /** Returns the probability with which the row is kept if it is flagged. */
@@ -206,26 +198,20 @@ final class TrainingSample {
 
   private void thinRows() {
     costSinceThinning = 0;
-    List<SampledRow> allRows = collectRows();
-    thinStratum(
-        flagged,
-        allRows.stream().filter(this::isSampledAsFlagged).toList(),
-        this::computeAgeImportance);
-    thinStratum(
-        negatives,
-        allRows.stream().filter(this::isSampledAsNegative).toList(),
-        this::computeNegativeImportance);
+    rows.retainRows(this::countRowIfSampled);
+    flagged.lowerRate(newestTime);
+    negatives.lowerRate(newestTime);
   }
 
-  private void thinStratum(
-      Stratum stratum,
-      List<SampledRow> members,
-      java.util.function.ToDoubleFunction<SampledRow> importance) {
-    double[] requiredRates =
-        members.stream()
-            .mapToDouble(row -> row.getPriority() / importance.applyAsDouble(row))
-            .toArray();
-    stratum.lowerRate(
-        requiredRates, members.stream().mapToInt(this::computeCost).toArray(), newestTime);
+  private boolean countRowIfSampled(SampledRow row) {
+    boolean sampledAsFlagged = isSampledAsFlagged(row);
+    boolean sampledAsNegative = isSampledAsNegative(row);
+    if (sampledAsFlagged) {
+      flagged.countRow(row.getPriority() / computeAgeImportance(row), computeCost(row));
+    }
+    if (sampledAsNegative) {
+      negatives.countRow(row.getPriority() / computeNegativeImportance(row), computeCost(row));
+    }
+    return sampledAsFlagged || sampledAsNegative;
   }
 }

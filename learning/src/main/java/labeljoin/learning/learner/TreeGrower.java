@@ -2,15 +2,20 @@ package labeljoin.learning.learner;
 
 import java.util.Arrays;
 import java.util.List;
-import labeljoin.learning.model.Input;
 
 /**
  * Grows one tree from histograms of the gradients.
  *
  * <p>A split's gain is a chi-squared statistic. The tree is grown to its full depth and then pruned
  * to the splits that gain more than chance would, so the model's size follows the evidence and
- * needs no tuning. A gradient and its hessian share one long in fixed point: a histogram update is
- * one exact integer addition.
+ * needs no tuning.
+ *
+ * <p>A split below the root must gain more than its column does at the root. So only interactions
+ * deepen a tree. An effect that holds everywhere gets a tree of its own, where it is estimated from
+ * all rows instead of once in each branch.
+ *
+ * <p>A gradient and its hessian share one long in fixed point: a histogram update is one exact
+ * integer addition.
  */
 final class TreeGrower {
   static final int ANY_COLUMN = -1;
@@ -20,16 +25,21 @@ final class TreeGrower {
   private static final double RIDGE = 2;
   private static final double MIN_GAIN_TO_GROW = 4;
 
+  /** Below this depth a split needs a significant parent, and {@code MIN_DEEP_GAIN}. */
+  private static final int MAX_SHALLOW_DEPTH = 3;
+
+  private static final double MIN_DEEP_GAIN = 16;
+
   /** Chance does not reach this gain, even as the best of all columns and bins. */
   private static final double MIN_STRONG_GAIN = 25;
 
   private static final TreeNode ZERO_LEAF = new TreeNode.Leaf(0);
 
-  /**
-   * The extra gain that a split on time must reach: a false one affects every request. That also
-   * holds for the derived features, which drift with time in all merchants at once.
-   */
-  private static final double TIME_PENALTY = 8;
+  /** The extra gain that a split on time must reach: a false one affects every request. */
+  private static final double TIME_PENALTY = 14;
+
+  /** The same for the derived features, which drift with time in all merchants at once. */
+  private static final double DERIVED_FEATURE_PENALTY = 8;
 
   private record Candidate(int activeIndex, int lowBin, int highBin, double gain, long insideSum) {}
 
@@ -52,6 +62,10 @@ final class TreeGrower {
   private int[] rootHistogramColumns = {};
   private int rootHistogramRow;
   private long[][] rootHistograms = {};
+
+  /** By active column: the gain of its best split of the root. */
+  private double[] rootGains = {};
+
   private double unit;
   private long workCount;
 
@@ -91,6 +105,7 @@ final class TreeGrower {
    */
   Subtree growTree(int[] columnIndexes, int firstRow, int rootColumnIndex) {
     activeColumns = columnIndexes;
+    rootGains = new double[columnIndexes.length];
     long sum = 0;
     for (int row = firstRow; row < rows.length; row++) {
       rows[row] = row;
@@ -113,7 +128,7 @@ final class TreeGrower {
         rows.length,
         sum,
         histograms,
-        options.maxDepth() - 1);
+        MAX_SHALLOW_DEPTH - 1);
   }
 
   private Candidate findMedianSplit(int activeIndex, long[] histogram, long sum) {
@@ -131,8 +146,8 @@ final class TreeGrower {
   }
 
   private Subtree growNode(int start, int end, long sum, long[][] histograms, int depth) {
-    Candidate best = findBestSplit(histograms, sum);
-    return best.gain() <= MIN_GAIN_TO_GROW
+    Candidate best = findBestSplit(histograms, sum, depth == 1);
+    return best.gain() <= (depth > MAX_SHALLOW_DEPTH ? MIN_DEEP_GAIN : MIN_GAIN_TO_GROW)
         ? createLeaf(sum)
         : splitNode(best, start, end, sum, histograms, depth);
   }
@@ -142,7 +157,8 @@ final class TreeGrower {
     int columnIndex = activeColumns[best.activeIndex()];
     Subtree inside = createLeaf(best.insideSum());
     Subtree outside = createLeaf(sum - best.insideSum());
-    if (depth < options.maxDepth()) {
+    if (depth < options.maxDepth()
+        && (depth < MAX_SHALLOW_DEPTH || best.gain() >= options.minGain())) {
       int middle =
           columns
               .get(columnIndex)
@@ -243,54 +259,59 @@ final class TreeGrower {
     }
   }
 
-  private Candidate findBestSplit(long[][] histograms, long sum) {
-    Candidate best = new Candidate(0, 0, 0, 0, 0);
-    double parentScore = computeScore(sum);
+  private Candidate findBestSplit(long[][] histograms, long sum, boolean isRoot) {
     // The hessians are variances only if the margins are right. In a node with several times the
     // expected labels 1, chance gains are that many times higher.
-    // A tree for a recent period gets half of that correction, to isolate a pattern from few
-    // labels.
+    // A tree for a recent period gets half of that correction, to isolate a change from few labels.
     double excessRatio = 1 + Math.max(0, getGradient(sum)) / (getHessian(sum) + RIDGE);
     double dispersion = rootHistogramRow > 0 ? Math.sqrt(excessRatio) : excessRatio;
+    Candidate best = new Candidate(0, 0, 0, 0, 0);
     for (int activeIndex = 0; activeIndex < histograms.length; activeIndex++) {
-      long[] histogram = histograms[activeIndex];
-      Column column = columns.get(activeColumns[activeIndex]);
-      Input.Kind kind = column.input().kind();
-      boolean followsTime = kind == Input.Kind.EVENT_TIME || kind == Input.Kind.DERIVED_FEATURE;
-      double baseScore = parentScore + (followsTime ? TIME_PENALTY * dispersion : 0);
-      long missingSum = histogram[0];
-      long prefixSum = 0;
-      for (int bin = 0; bin < histogram.length - 1; bin++) {
-        if (histogram[bin] == 0) {
-          continue;
-        }
-        prefixSum += histogram[bin];
-        long insideSum = column.categorical() ? histogram[bin] : prefixSum;
-        double gain = computeScore(insideSum) + computeScore(sum - insideSum) - baseScore;
-        if (gain > best.gain()) {
-          // Without missing values to learn from, they follow the larger side.
-          boolean missingInside = missingSum != 0 || 2 * getHessian(insideSum) > getHessian(sum);
-          best =
-              new Candidate(
-                  activeIndex,
-                  column.categorical() ? bin : missingInside ? 0 : 1,
-                  bin,
-                  gain,
-                  insideSum);
-        }
-        if (missingSum != 0 && !column.categorical()) {
-          insideSum -= missingSum;
-          gain = computeScore(insideSum) + computeScore(sum - insideSum) - baseScore;
-          best = gain > best.gain() ? new Candidate(activeIndex, 1, bin, gain, insideSum) : best;
-        }
+      Candidate candidate = findColumnSplit(activeIndex, histograms[activeIndex], sum, dispersion);
+      if (candidate.gain() > Math.max(best.gain(), rootGains[activeIndex])) {
+        best = candidate;
+      }
+      if (isRoot) {
+        rootGains[activeIndex] = candidate.gain();
+      }
+    }
+    return best;
+  }
+
+  private Candidate findColumnSplit(
+      int activeIndex, long[] histogram, long sum, double dispersion) {
+    Column column = columns.get(activeColumns[activeIndex]);
+    double penalty =
+        switch (column.input().kind()) {
+          case EVENT_TIME -> TIME_PENALTY;
+          case DERIVED_FEATURE -> DERIVED_FEATURE_PENALTY;
+          case FEATURE, MERCHANT -> 0;
+        };
+    double baseScore = computeScore(sum) + penalty * dispersion;
+    Candidate best = new Candidate(activeIndex, 0, 0, 0, 0);
+    long missingSum = histogram[0];
+    long prefixSum = 0;
+    for (int bin = 0; bin < histogram.length - 1; bin++) {
+      if (histogram[bin] == 0) {
+        continue;
+      }
+      prefixSum += histogram[bin];
+      long insideSum = column.categorical() ? histogram[bin] : prefixSum;
+      double gain = computeScore(insideSum) + computeScore(sum - insideSum) - baseScore;
+      if (gain > best.gain()) {
+        // Without missing values to learn from, they follow the larger side.
+        boolean missingInside = missingSum != 0 || 2 * getHessian(insideSum) > getHessian(sum);
+        int lowBin = column.categorical() ? bin : missingInside ? 0 : 1;
+        best = new Candidate(activeIndex, lowBin, bin, gain, insideSum);
+      }
+      if (missingSum != 0 && !column.categorical()) {
+        insideSum -= missingSum;
+        gain = computeScore(insideSum) + computeScore(sum - insideSum) - baseScore;
+        best = gain > best.gain() ? new Candidate(activeIndex, 1, bin, gain, insideSum) : best;
       }
     }
     return new Candidate(
-        best.activeIndex(),
-        best.lowBin(),
-        best.highBin(),
-        best.gain() / dispersion,
-        best.insideSum());
+        activeIndex, best.lowBin(), best.highBin(), best.gain() / dispersion, best.insideSum());
   }
 
   private double computeScore(long sum) {

@@ -92,11 +92,12 @@ final class CandidateUploader {
                 .filter(file -> !archivedNames.contains(file.getKey()))
                 .map(
                     file ->
-                        scope.retry(
+                        scope.storeFile(
                             "store a model file",
-                            () ->
-                                archive.put(
-                                    ModelFiles.ARCHIVE_DIRECTORY, file.getKey(), file.getValue())))
+                            archive,
+                            ModelFiles.ARCHIVE_DIRECTORY,
+                            file.getKey(),
+                            file.getValue()))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ -> {

@@ -99,9 +99,8 @@ final class CheckpointWriter {
   private void upload(CheckpointPointer pointer, byte[] bytes) {
     scope.onComplete(
         scope
-            .retry(
-                "store a checkpoint",
-                () -> archive.put(pointer.getDirectory(), pointer.getName(), bytes))
+            .storeFile(
+                "store a checkpoint", archive, pointer.getDirectory(), pointer.getName(), bytes)
             .thenCompose(
                 _ ->
                     scope.callController(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -249,6 +250,45 @@ class LearnerTest {
                   record.setString(1, "text0");
                 }))
         .isGreaterThan(0.2);
+  }
+
+  @Test
+  void learnsANewPatternsRateAndBoundsAndForgetsItAfterItEnds() {
+    ToDoubleFunction<PredictionRecord> baseRisk =
+        record -> StrictMath.pow(2, record.getBits(0) / 20.0) / 1000;
+    Consumer<PredictionRecord> moveInside =
+        record -> {
+          record.setBits(0, driver.random.nextInt(30));
+          record.setString(1, "text0");
+        };
+    driver.trainRound(driver.createChanges(40_000, baseRisk));
+    RoundResult result =
+        driver.trainRound(
+            driver.createChanges(
+                3000,
+                record ->
+                    record.getBits(0) < 30 && record.getString(1).equals("text0")
+                        ? 0.4
+                        : baseRisk.applyAsDouble(record)));
+
+    assertThat(driver.computeMeanScore(moveInside)).isCloseTo(0.4, within(0.1));
+    assertThat(driver.computeMeanScore(moveInside.andThen(record -> record.setBits(0, 40))))
+        .isLessThan(0.01);
+    assertThat(result.notes()).containsEntry("pattern_count", "1");
+
+    driver.trainRound(driver.createChanges(1000, baseRisk));
+    assertThat(driver.computeMeanScore(moveInside)).isLessThan(0.01);
+  }
+
+  @Test
+  void findsNoPatternInAStationaryStream() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(
+              driver
+                  .trainRound(driver.createChanges(3000, LearnerTest::computeThresholdRisk))
+                  .notes())
+          .containsEntry("pattern_count", "0");
+    }
   }
 
   @Test

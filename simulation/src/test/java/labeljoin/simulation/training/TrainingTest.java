@@ -71,6 +71,17 @@ class TrainingTest {
   }
 
   @Test
+  void aTrainerWhoseDiskStallsIsReplaced() {
+    TrainingFixture fixture = new TrainingFixture(2, 9);
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    String trainerId = fixture.getProgress().trainerNodeId();
+    fixture.simulator.getMachine(trainerId).getDisk().setSyncMicros(600_000_000L);
+
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    assertThat(fixture.getProgress().trainerNodeId()).isNotEqualTo(trainerId);
+  }
+
+  @Test
   void theManifestCountsExposeARepeatedRound() {
     TrainingFixture fixture = new TrainingFixture(3, 3);
     fixture.simulator.plantBug(PlantedBug.REPEATED_TRAINING_ROUND);

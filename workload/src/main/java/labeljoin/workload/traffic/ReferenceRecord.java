@@ -88,7 +88,12 @@ final class ReferenceRecord {
 
   /** Returns a rank in [0, size), from the continuous approximation of Zipf with exponent 1. */
   private static int getZipfRank(double quantile, int size, double logSizePlusOne) {
-    return Math.min(size, (int) StrictMath.exp(quantile * logSizePlusOne)) - 1;
+    double rank = Math.exp(quantile * logSizePlusOne);
+    // Math.exp is faster, but its last bit may vary between machines. That matters near an integer.
+    if (Math.abs(rank - Math.rint(rank)) < 1e-6) {
+      rank = StrictMath.exp(quantile * logSizePlusOne);
+    }
+    return Math.min(size, (int) rank) - 1;
   }
 
   private static String[] createVocabulary(int size, int meanLength) {

@@ -1,0 +1,111 @@
+package labeljoin.learning.learner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import labeljoin.learning.learner.Booster.Scope;
+
+/**
+ * Fits the model {@code odds = (exp(base trees) + patterns) * exp(correction trees)}.
+ *
+ * <p>A new attack adds its own fraud to a region, however safe the region's payments looked before.
+ * Trees multiply, so they would need many leaves, and many labels, to undo each other there; and
+ * trees that were fitted to the attack would misjudge all other payments. So an attack is a {@link
+ * FraudPattern}, with one parameter and a few bounds, and the base trees are fitted with its odds
+ * in place.
+ *
+ * <ol>
+ *   <li>{@link PatternSearch} looks for patterns, first without trees and then against a few. After
+ *       each find the trees start again, since they have absorbed part of it.
+ *   <li>The base trees are boosted until no significant split remains, while {@link PatternFit}
+ *       adjusts the patterns to them.
+ *   <li>Correction trees take what that form cannot express: a change in a recent period that is no
+ *       rise, variation within a pattern, and an interaction without marginal effects.
+ * </ol>
+ */
+final class EnsembleFit {
+  private static final Booster.Options OPTIONS = new Booster.Options(6, 0.35, 11);
+  private static final int PILOT_TREE_COUNT = 4;
+  private static final int TREE_COUNT_BEFORE_REFINEMENT = 16;
+  private static final int MAX_BASE_TREE_COUNT = 80;
+  private static final int MAX_TREE_COUNT = 100;
+  private static final int MAX_PATTERN_COUNT = 3;
+
+  private final List<Column> columns;
+  private final Observations observations;
+  private final double intercept;
+  private final TimeIndex times;
+  private final PatternFit patterns;
+  private final Booster booster;
+  private long workCount;
+
+  /** Every margin of {@code observations} is {@code intercept}. */
+  EnsembleFit(List<Column> columns, Observations observations, double intercept) {
+    this.columns = columns;
+    this.observations = observations;
+    this.intercept = intercept;
+    times = new TimeIndex(columns);
+    patterns = new PatternFit(columns, observations, times);
+    booster = new Booster(columns, observations, OPTIONS);
+  }
+
+  long getWorkCount() {
+    return workCount + booster.getWorkCount() + patterns.getWorkCount();
+  }
+
+  int getPatternCount() {
+    return patterns.getPatterns().size();
+  }
+
+  /** Returns the trees in their order of summation, and applies them to the margins. */
+  List<TreeNode> fitTrees() {
+    findPatterns();
+    booster.addTrees(Scope.ALL_ROWS, TREE_COUNT_BEFORE_REFINEMENT);
+    patterns.refinePatterns();
+    patterns.removeUnconfirmedPatterns();
+    booster.addTrees(Scope.ALL_ROWS, MAX_BASE_TREE_COUNT - booster.getTreeCount());
+    int baseTreeCount = booster.getTreeCount();
+    List<TreeNode> trees = new ArrayList<>(booster.finishTrees());
+    patterns.refinePatterns();
+    patterns.removeUnconfirmedPatterns();
+    patterns.getPatterns().forEach(pattern -> trees.add(pattern.createTree()));
+    observations.mergeAddedOdds();
+    booster.addTrees(Scope.PERIODS_AND_ROOTS, MAX_TREE_COUNT - baseTreeCount);
+    trees.addAll(booster.finishTrees());
+    return trees;
+  }
+
+  private void findPatterns() {
+    // A few trees can absorb a pattern that covers most of the sample, so one search precedes them.
+    tryAddPattern();
+    do {
+      booster.addTrees(Scope.WITHOUT_TIME, PILOT_TREE_COUNT - booster.getTreeCount());
+    } while (getPatternCount() < MAX_PATTERN_COUNT && tryAddPattern());
+  }
+
+  private boolean tryAddPattern() {
+    PatternSearch search = new PatternSearch(columns, observations, times);
+    List<FraudPattern.Condition> conditions = search.findConditions();
+    workCount += search.getWorkCount();
+    if (conditions == null) {
+      return false;
+    }
+    discardTrees();
+    patterns.addPattern(conditions);
+    // A refinement adds at most one condition, and the search may have missed several.
+    patterns.refinePatterns();
+    patterns.refinePatterns();
+    booster.addTrees(Scope.WITHOUT_TIME, PILOT_TREE_COUNT);
+    patterns.refinePatterns();
+    if (patterns.removeUnconfirmedPatterns()) {
+      discardTrees();
+      return false;
+    }
+    return true;
+  }
+
+  private void discardTrees() {
+    booster.discardTrees();
+    Arrays.fill(observations.margins, intercept);
+  }
+}

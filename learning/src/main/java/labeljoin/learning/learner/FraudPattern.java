@@ -1,0 +1,66 @@
+package labeljoin.learning.learner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A kind of fraud that began within the sample: rows that meet every condition get {@code
+ * addedOdds} on top of the odds that the trees give.
+ *
+ * @param conditions the first is on the event time
+ */
+record FraudPattern(List<Condition> conditions, double addedOdds) {
+  /** Holds for the rows whose bin in the column is in {@code [lowBin, highBin]}. */
+  record Condition(int columnIndex, int lowBin, int highBin) {
+    /** Returns those of {@code rows} that meet this condition, in their order. */
+    int[] filterRows(List<Column> columns, int[] rows) {
+      int[] kept = rows.clone();
+      int count =
+          columns
+              .get(columnIndex)
+              .partitionRows(kept, 0, kept.length, lowBin, highBin, new int[kept.length]);
+      return Arrays.copyOf(kept, count);
+    }
+  }
+
+  /** Returns the rows that meet every condition. */
+  int[] selectRows(List<Column> columns) {
+    int[] rows = IntStream.range(0, columns.getFirst().bins().length).toArray();
+    for (Condition condition : conditions) {
+      rows = condition.filterRows(columns, rows);
+    }
+    return rows;
+  }
+
+  FraudPattern withConditions(List<Condition> newConditions) {
+    return new FraudPattern(List.copyOf(newConditions), addedOdds);
+  }
+
+  FraudPattern withoutCondition(int index) {
+    List<Condition> remaining = new ArrayList<>(conditions);
+    remaining.remove(index);
+    return withConditions(remaining);
+  }
+
+  FraudPattern withCondition(int index, Condition condition) {
+    List<Condition> extended = new ArrayList<>(conditions);
+    extended.add(index, condition);
+    return withConditions(extended);
+  }
+
+  TreeNode createTree() {
+    TreeNode node = new TreeNode.AdditiveLeaf((float) StrictMath.log(addedOdds));
+    for (Condition condition : conditions.reversed()) {
+      node =
+          new TreeNode.Split(
+              condition.columnIndex(),
+              condition.lowBin(),
+              condition.highBin(),
+              node,
+              new TreeNode.Leaf(0));
+    }
+    return node;
+  }
+}
