@@ -1,5 +1,8 @@
 # The garbage collector
 
+The default was G1, then generational Shenandoah, and is G1 again. [The second round](#second-round-why-g1-paused) has the
+present choice.
+
 ## Problem
 
 With G1 and a pause goal of 8 ms, nodes paused for 10 to 74 ms, about once in two seconds each. A
@@ -29,7 +32,7 @@ compare within a row.
 The safepoints of three nodes added up to 380 to 1,210 ms in a run with G1, 3 to 6 ms with generational
 Shenandoah, and 2 to 200 ms with ZGC. ZGC's large sums are single waits for a thread to reach the safepoint.
 
-## Choice
+## First choice
 
 Generational Shenandoah. ZGC's latency is about the same, but its heap is shared memory, which gets no
 transparent huge pages under the usual `madvise` setting, and page faults are the largest CPU cost at high
@@ -57,3 +60,50 @@ rates ([roofline.md](roofline.md)).
 With huge pages, on 12 cores of a VM without other users, `--fault pause` gave 720 requests over 25 ms and 40 µs with G1 (one run),
 and 38 and 3,238 requests and 64 and 60 µs with Shenandoah. So the CPU cost at 40,000/s may be half, not a fifth, and
 the gain in latency is not established by these three runs. Three alternating runs of each are still due.
+
+## Second round: why G1 paused
+
+Shenandoah cost 15.9 µs per authorization at full rate against G1's 11.1, with a target of 12, and Oracle's JDK lacks it. So the
+question became why a young pause took 10 to 70 ms. `-Xlog:gc+phases=debug,gc+age=trace,gc+cpu,safepoint` showed three causes.
+Card scanning took about 1 ms, and the time to safepoint was usually under 1 ms.
+
+1. **Survivors were copied again and again.** One 18 ms pause copied 71 MB, of which 40 MB had been copied before.
+2. **Page faults.** With every survivor promoted at once, one node copied 25 MB in 5 ms and, seconds later, 8 MB in 40 ms, all of it
+   system time. A probe showed that the first write to 2 MB takes 9 ms on these VMs, with or without huge pages: the host allocates
+   memory on demand. The slow pauses were those that promoted into regions that had never been used.
+3. **Code unloading** took 21 ms of a 22 ms remark pause. A small heap has a remark every few seconds.
+
+`bench --pending 2400000 --seconds 21 --fault kill`, with three nodes and the client on one 8-core VM. One run each, on a shared host.
+The pauses are those over 1 ms of all nodes.
+
+| Options, each row adding to the one above | Pauses | Median, ms | 90th percentile | Longest |
+|---|---|---|---|---|
+| Young generation of 1 GB, default tenuring (16 cores of another VM, 30 s) | 13 | 21.5 | 51 | 54 |
+| 128 MB, `MaxTenuringThreshold=0` | 43 | 11.4 | 47 | 89 |
+| A heap that starts at 768 MB and is faulted in by `HeapPrefaulter`; 256 MB young | 25 | 11.0 | 28 | 35 |
+| **128 MB young, no class unloading** | 48 | 6.1 | 16 | 22 |
+
+The last row on 16 cores, with 20 million pending: 5.1, 9.4 and 17 ms. What remains is the copying of up to 35 MB while a joiner takes
+over, collector threads that wait for a core, and a remark that expands the heap (8 of 15 ms).
+
+**The load generator was the other half.** Requests that were slow with no pause on any node had been sent late, by up to 500 ms.
+`bench` ran on ZGC, whose heap gets no huge pages and kept growing into new memory. It now runs on G1 with a prefaulted heap. Together
+with the last row above and the [pacer's threshold](tail-latency.md), the worst second of a `pause` run fell from 225 to 23 ms; the
+three were not measured apart, but the late sends were gone.
+
+### Rejected
+
+| Option | Result |
+|---|---|
+| Shenandoah with `ShenandoahControlIntervalMin=10` and `Max=20` | Its control thread fell to 0.5 µs. On 16 cores a `kill` run had no request over 25 ms, as had G1 just before it. On 8 cores it had 2,671, and a 62 ms wait for a safepoint. The barriers' cost at full rate stays |
+| `MaxTenuringThreshold=1`, 256 MB young, regions of 1 MB | Median 13 ms, longest 70 ms, without prefaulting |
+| `-XX:+AlwaysPreTouch` | Not measured. At 4.5 ms per MB it would delay the start by seconds, and it touches an expansion inside the pause |
+| A 0.3 ms time slice for the collector's threads | Median 6.1 against 6.7 ms, and the same 90th percentile, alternating every 5 s within one run |
+| That, and nice 15 for compilers and background threads | Median 5.3 ms, the same 90th percentile |
+| One collector thread, for three nodes on two cores | No difference in three pairs of runs |
+
+### Costs
+
+- A node's resident memory includes its whole committed heap, at least 768 MB, from the start.
+- Compiled code is freed only by a full collection. A node generates no classes and recompilation is bounded, so the code cache should
+  stop growing, but no run was long enough to show it.

@@ -30,7 +30,7 @@ The warm-up now runs for up to 6 s on a machine that has not finished 400 rounds
 entries that change nothing through the real log. On two cores of a busy machine, one run each, the first request to each of the
 three nodes took 175, 96 and 40 ms before, and 35, 67 and 37 ms after. The two changes were not measured apart.
 
-## Not solved
+## Afterwards
 
-On two cores the first five seconds still have a p99 of 20 to 300 ms, while three JVMs compile. An ahead-of-time
-cache with method profiles was not tried.
+On two cores the first five seconds still had a p99 of 20 to 300 ms, while three JVMs compiled.
+[jit-compilers.md](jit-compilers.md) continues from there.
