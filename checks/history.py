@@ -156,6 +156,9 @@ class Call:
     def may_be_stored(self) -> bool:
         return not 400 <= self.status < 500
 
+    def overlaps(self, period: tuple[float, float]) -> bool:
+        return self.start <= period[1] and period[0] <= self.end
+
 
 @dataclass(frozen=True)
 class ScoreCall(Call):
@@ -233,9 +236,11 @@ class History:
     """Whether faults were injected, so that an old retry may get the newest version."""
     cut_off_periods: list[tuple[float, float]] = field(default_factory=list)
     """When scorers could reach no news of a version, and so could go on with an earlier one."""
+    controller_outages: list[tuple[float, float]] = field(default_factory=list)
+    """The same, but only for the versions that no scorer had served when the period began."""
 
     def was_cut_off(self, call: Call) -> bool:
-        return any(call.start <= end and start <= call.end for start, end in self.cut_off_periods)
+        return any(call.overlaps(period) for period in self.cut_off_periods + self.controller_outages)
 
 
 @dataclass

@@ -195,6 +195,12 @@ def serve_stale_version(history: History, _: Snapshot) -> None:
     history.scores.append(replace(call, model_version=0))
 
 
+@detected_by("version-choice")
+def forget_served_version_in_outage(history: History, snapshot: Snapshot) -> None:
+    serve_stale_version(history, snapshot)
+    history.controller_outages.append((history.scores[-1].start, history.scores[-1].end))
+
+
 @detected_by("retries")
 def change_score_on_retry(history: History, _: Snapshot) -> None:
     call = history.scores[-1]

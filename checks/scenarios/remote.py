@@ -25,7 +25,7 @@ def run_remote(session: Session, seconds: int, rate: int, partition_file: Path |
         wait_until_replicated(session)
         wait_for_new_model(session)
     if partition_file:
-        history.cut_off_periods += read_periods(partition_file)
+        history.controller_outages += read_periods(partition_file)
     session.verify_history()
 
 

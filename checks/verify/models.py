@@ -56,6 +56,7 @@ def check_manifest_counts(evidence: Evidence) -> Iterator[str]:
 def check_version_choice(evidence: Evidence) -> Iterator[str]:
     history = evidence.history
     get_version = _create_schedule(evidence)
+    served = StepFunction(((call.end, call.model_version) for call in history.scores if call.model_version), 0)
     for call in history.scores:
         if call.model_version is None:
             continue
@@ -69,7 +70,11 @@ def check_version_choice(evidence: Evidence) -> Iterator[str]:
         else:
             # A version is the newest from its commit, which precedes its effective_from.
             highest += 1
-        if call.model_version > highest or (call.model_version < lowest and not history.was_cut_off(call)):
+        for period in filter(call.overlaps, history.controller_outages):
+            lowest = min(lowest, int(served.get_maximum(period[0])))
+        if any(map(call.overlaps, history.cut_off_periods)):
+            lowest = 0
+        if not lowest <= call.model_version <= highest:
             yield f"expected a version from {lowest} to {highest}: {call}"
 
 
