@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
@@ -35,9 +36,7 @@ final class FakeNegativeLearner implements OnlineLearner {
 
   @Override
   public Model trainRound(
-      CutSummary cut,
-      JoinActivity activity,
-      java.util.function.IntFunction<List<TrainingChange>> readChanges) {
+      CutSummary cut, JoinActivity activity, IntFunction<List<TrainingChange>> readChanges) {
     Model biased =
         learner.trainRound(
             cut, activity, shift -> duplicatePositives(readChanges.apply(shift), cut));

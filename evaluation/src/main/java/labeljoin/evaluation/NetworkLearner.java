@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
@@ -80,9 +81,7 @@ final class NetworkLearner implements OnlineLearner {
 
   @Override
   public Model trainRound(
-      CutSummary cut,
-      JoinActivity activity,
-      java.util.function.IntFunction<List<TrainingChange>> readChanges) {
+      CutSummary cut, JoinActivity activity, IntFunction<List<TrainingChange>> readChanges) {
     int sampleShift =
         Math.clamp(
             Math.getExponent(activity.predictionCount() / MIN_SAMPLED_ROWS), 0, MAX_SAMPLE_SHIFT);

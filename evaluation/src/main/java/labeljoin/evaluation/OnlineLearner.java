@@ -1,6 +1,7 @@
 package labeljoin.evaluation;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.TrainingChange;
@@ -14,7 +15,5 @@ interface OnlineLearner {
    * @param readChanges returns the round's changes for a sample shift
    */
   Model trainRound(
-      CutSummary cut,
-      JoinActivity activity,
-      java.util.function.IntFunction<List<TrainingChange>> readChanges);
+      CutSummary cut, JoinActivity activity, IntFunction<List<TrainingChange>> readChanges);
 }

@@ -1,6 +1,7 @@
 package labeljoin.evaluation;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
@@ -47,9 +48,7 @@ final class ProductLearner implements OnlineLearner {
 
   @Override
   public Model trainRound(
-      CutSummary cut,
-      JoinActivity activity,
-      java.util.function.IntFunction<List<TrainingChange>> readChanges) {
+      CutSummary cut, JoinActivity activity, IntFunction<List<TrainingChange>> readChanges) {
     List<TrainingChange> changes = readChanges.apply(learner.chooseSampleShift(cut, activity));
     long startNanos = readThreadCpuNanos();
     learner.beginRound(cut, schema, activity);

@@ -143,7 +143,7 @@ final class FraudCounts {
   }
 
   /** Returns whether some window's fraud has grown markedly since {@link #markFit}. */
-  boolean hasOutgrownFit() {
+  boolean hasGrownSinceFit() {
     return IntStream.range(0, fraudCountsAtFit.length)
         .anyMatch(
             window -> fraudCounts[window] >= GROWTH_FACTOR * fraudCountsAtFit[window] + MIN_GROWTH);

@@ -224,7 +224,7 @@ public final class Learner {
    */
   public RoundResult finishRound() {
     boolean refitted =
-        fitOutdated && (workCredit >= 0 || idle || fraudCounts.hasOutgrownFit()) && fitForest();
+        fitOutdated && (workCredit >= 0 || idle || fraudCounts.hasGrownSinceFit()) && fitForest();
     List<RoundResult.Table> tables = merchants.updateTables(cutTime);
     RoundResult.Candidate candidate =
         fitState.refusalReason() != null
