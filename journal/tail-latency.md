@@ -40,4 +40,8 @@ the p99 of about 50 seconds each.
 | A hedge threshold of 1.25 times the recent latency instead of 2 | 20.2 | 19.5 |
 | Both of the last two | 19.7 | 19.5 |
 
-None helped. The guess had been that requests wait for a core, or behind checkpoint transfers. Machines of four cores have the same median.
+None helped. The guess had been that requests wait for a core, or behind checkpoint transfers.
+
+The second guess was that three live nodes hide such waits, since an append takes the faster of two peers. So both were repeated with one
+node down for good. The four scheduling options gave 26 to 33 ms against 27 without, on 2 cores. Pacing at 30 and 15 MB/s gave 18 and
+21 ms against 18, on 4 cores.

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.api.v1.ExamplesRequest;
+import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelBatch;
+import labeljoin.api.v1.LabelValue;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.ScoreRequest;
 import labeljoin.client.ScoreResult;
@@ -103,6 +106,27 @@ class JavaClientTest {
     assertThat(client.getStatistics().retriedCount()).isEqualTo(1);
     failing.log.outcome = CompletableFuture.completedFuture(true);
     waitUntilUsed(failing);
+  }
+
+  @Test
+  void waitsForTheReplyToALargeLabelBatchWhileScoring() {
+    client = createBuilder().setDiscoveryEnabled(false).connect();
+    scoreSequentially(1);
+    Label label =
+        Label.newBuilder()
+            .setRequestId("id0")
+            .setLabelTimeMs(System.currentTimeMillis())
+            .setValue(LabelValue.LABEL_VALUE_FRAUD)
+            .build();
+    LabelBatch batch =
+        LabelBatch.newBuilder()
+            .setSource("issuer")
+            .addAllLabels(Collections.nCopies(40_000, label))
+            .build();
+    long startNanos = System.nanoTime();
+    assertThat(client.sendLabels(batch).join()).isEqualTo(40_000);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(850));
   }
 
   @Test
