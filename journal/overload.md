@@ -37,3 +37,38 @@ The same three nodes on two cores of a VM without other users, while two benchma
 
 Both runs of each pair had the prebuilt refusal, whose own gain was not measured. The final rule gives quick refusals as long as the
 lane can read the offered load, and is worse beyond that. Refusing without decoding the HTTP head, or closing connections, was not tried.
+
+## Refusals that decode nothing
+
+The rule was sound, and refusals cost too much: each went through Netty's HTTP decoder, a copy of the body, a concatenated reply head
+and a buffer of its own. Now a repeated head is recognized by comparison (api-protocols.md), a refused body is skipped, and
+the replies of one read share a buffer. These were not measured apart. With the same rule, 250,000 requests a second
+on two cores got their 503s in 104 to 223 ms after the first second, while 36,000 to 65,000 were scored. The caller was rewritten to
+offer that much; it had needed a system call per request and a thread per connection.
+
+Closing connections was not tried: a caller that cannot pipeline is already bounded by its connection count.
+
+## gRPC streams
+
+The first measurement showed that a stream was never refused. At 750,000 payments a second on two cores, replies took 13 s and
+rose. Flow control keeps the backlog at the sender and Netty reads 1 MiB a turn, so turns never reached 250 ms. The code assumed that
+senders of batches limit what is outstanding, which holds for our client and not for a stock one.
+
+One run each, on two vCPUs of a VM that was busy on others. The nodes sustain about 120,000 a second.
+
+| Rule for a stream | Offered | p99 of refusals | Scored per second | At 120,000/s |
+|---|---|---|---|---|
+| None | 750,000/s | Almost none; scores take over 13 s | | No refusal |
+| A turn of 256 KiB is full. After 250 ms of those, refuse beyond that size, and the whole next turn | 750,000/s | 1.5 to 6.9 s, rising | 51,000 to 76,000 | Half refused |
+| Full is 768 KiB, for 500 ms. Refuse only after a full turn | 600,000/s | 0.7 to 8.5 s, rising | 59,000 to 91,000 | Up to a sixth |
+| **The same until four turns in a row are not full, and parse a batch only once it is admitted** | 500,000/s | 0.13 to 0.47 s, level | 83,000 to 145,000 | No refusal |
+
+The last run's nodes also had only the first JIT compiler, and the third's had a profiler, so the rows differ by more than the rule. The third's profile
+showed why it failed: a backlogged sender has short turns too, while it waits for a window update, and each one admitted a full turn. And protobuf
+parsing was 31% of the lane's time, against 13% for scoring.
+
+A scorer cannot tell a sender that is falling behind from a bulk load that saturates it on purpose, for which a refusal only means sending
+again. So a batch can set `wait_on_overload`, and the Java client does: it has `maxPendingCount` and deadlines of its own. Estimating the
+sender's delay from event times needs no field, but would misjudge a replay; it was not built.
+
+Unary gRPC calls were not measured. One connection carries at most 1,024, and the rest wait in the caller's library.
