@@ -23,10 +23,10 @@ final class ExampleLines implements PagedChunks.Renderer<ExampleColumns> {
 
   private final RecordWriter writer;
 
-  /** One stream takes at most half of {@code processorCount}. */
+  /** One stream leaves at least one of {@code processorCount} processors to other work. */
   ExampleLines(RecordWriter writer, int processorCount) {
     this.writer = writer;
-    buffers = new ByteWriter[Math.clamp(processorCount / 2, 1, MAX_THREAD_COUNT)];
+    buffers = new ByteWriter[Math.clamp(processorCount - 1, 1, MAX_THREAD_COUNT)];
     Arrays.setAll(buffers, _ -> new ByteWriter(0));
   }
 
