@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.Stream;
-import labeljoin.core.runtime.Clock;
 import org.junit.jupiter.api.Test;
 
 /** An open-loop sender, and an event loop that reads at most 1 MiB a turn. */
@@ -15,33 +14,20 @@ final class StreamAdmissionTest {
   private static final long SCORING_NANOS = 1_000_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
+  private final ManualClock clock = new ManualClock();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Long> arrivalTimes = new ArrayDeque<>();
-  private long nowNanos;
   private long refusalNanos = SCORING_NANOS / 20;
   private int scoredCount;
   private int refusedCount;
   private long maxWaitNanos;
   private final StreamAdmission admission =
-      new StreamAdmission(
-          new Clock() {
-            @Override
-            public long getMonotonicNanos() {
-              return nowNanos;
-            }
-
-            @Override
-            public long getWallMillis() {
-              return nowNanos / 1_000_000;
-            }
-          },
-          tasks::add,
-          () -> refusedCount++);
+      new StreamAdmission(clock, tasks::add, () -> refusedCount++);
 
   @Test
   void admitsALoadNearCapacityAndABurst() {
     runSecond(950);
-    Stream.generate(() -> nowNanos).limit(200).forEach(arrivalTimes::add);
+    Stream.generate(() -> clock.nowNanos).limit(200).forEach(arrivalTimes::add);
     runSecond(100);
     assertThat(refusedCount).isZero();
   }
@@ -70,27 +56,27 @@ final class StreamAdmissionTest {
     scoredCount = 0;
     refusedCount = 0;
     maxWaitNanos = 0;
-    long startNanos = nowNanos;
+    long startNanos = clock.nowNanos;
     for (int index = 0; index < batchCount; index++) {
       arrivalTimes.add(startNanos + index * SECOND_NANOS / batchCount);
     }
-    while (nowNanos < startNanos + SECOND_NANOS) {
+    while (clock.nowNanos < startNanos + SECOND_NANOS) {
       runTurn();
     }
   }
 
   private void runTurn() {
-    long readNanos = nowNanos;
-    nowNanos += refusalNanos;
+    long readNanos = clock.nowNanos;
+    clock.nowNanos += refusalNanos;
     for (int count = 0;
         count < MAX_BATCHES_PER_TURN
             && !arrivalTimes.isEmpty()
             && arrivalTimes.element() <= readNanos;
         count++) {
-      maxWaitNanos = Math.max(maxWaitNanos, nowNanos - arrivalTimes.remove());
+      maxWaitNanos = Math.max(maxWaitNanos, clock.nowNanos - arrivalTimes.remove());
       boolean admitted = admission.tryAdmit(BATCH_BYTES);
       scoredCount += admitted ? 1 : 0;
-      nowNanos += admitted ? SCORING_NANOS : refusalNanos;
+      clock.nowNanos += admitted ? SCORING_NANOS : refusalNanos;
     }
     while (!tasks.isEmpty()) {
       tasks.remove().run();
