@@ -9,6 +9,9 @@ from checks.values import Json, format_time, parse_optional_time, parse_time, ro
 Features = tuple[tuple[str, str], ...]
 """Names and the `repr` of their values, which tells -0.0 from 0.0 and True from 1."""
 
+NEWS_DELAY_SECONDS = 1
+"""How long a scorer may lack a version that the controller or another scorer knows."""
+
 ExampleKey = tuple[str, int, str]
 
 
@@ -237,7 +240,12 @@ class History:
     cut_off_periods: list[tuple[float, float]] = field(default_factory=list)
     """When scorers could reach no news of a version, and so could go on with an earlier one."""
     controller_outages: list[tuple[float, float]] = field(default_factory=list)
-    """The same, but only for the versions that no scorer had served when the period began."""
+    """When a controller may have committed a version that its successor had yet to announce."""
+
+    def add_controller_outage(self, start: float) -> None:
+        """Adds the period from `start` until the scorers have heard from a controller that completed a later flush."""
+        flush_end = min(read.end for read in self.cut_reads if read.is_flush and read.start > start)
+        self.controller_outages.append((start, flush_end + NEWS_DELAY_SECONDS))
 
     def was_cut_off(self, call: Call) -> bool:
         return any(call.overlaps(period) for period in self.cut_off_periods + self.controller_outages)

@@ -115,7 +115,8 @@ A planted scenario for full disks was dropped: the scenarios for full and stalle
 | `expiry`: 410 for a version | Its deadline came from the scenario's own steps, not from the contract or the docs | 30 s after the successor's `effective_from` plus `retention`. The product then failed that too: finding 4 |
 | `expiry`: the last model serves | After finding 3, it could score before the newest version's `effective_from` | It stops the heartbeats, waits for `retention` and 30 s, and then demands the newest version |
 | `process-faults-3`: 503 with one zone left | In the final round, a score that was sent as two zones died got no reply within the client's timeout of 3 s. The log fails a stalled append after 3 s, so the two raced; the calls beside it got 503 | That first score must get its 503 within 4 s, and a second one within 3 s |
-| `version-choice`, `retries` in `power-loss` | They failed 383 and 24 times in one run. The power was cut after the commit of version 8 and before any scorer had served it, and all three then served version 7 until a controller was back. Rule 2 allows that, and promise 5 forbids waiting | Until 1 s after the first flush, a scorer may lack a version, but only one that no scorer had served before the power loss |
+| `version-choice`, `retries` after a coordinator's failure | At a load average over 100 they failed in `power-loss`, `only-scorers` and `upgrade-stopped`. Each time the coordinators failed just after a version's commit, and every scorer served its parent until a controller was back: for 3 to 23 s. Rule 2 allows that, and promise 5 forbids waiting | From the fault until 1 s after the next flush, a scorer may lack a version, unless any scorer served it more than 1 s earlier. A planted fault tests that exception |
+| `version-choice` at the retry horizon | One call, 10.09 s old, got the version of its `event_time` and not the newest. Scorers extend the horizon by 250 ms, so that it holds under skew | Either version is accepted in those 250 ms |
 
 `reproduce_versions` first demanded that the previous release's models be reproduced bit for bit. A release that changes the learner cannot do that. It now accepts a
 409 that names the learner version, never another hash, and demands that a version from after the upgrade be reproduced.

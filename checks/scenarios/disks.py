@@ -87,13 +87,12 @@ def cut_power_repeatedly(session: Session, generator: random.Random) -> None:
     """Cuts every node's power, and each second time again during the recovery."""
     cluster = session.cluster
     for index in range(POWER_LOSS_COUNT):
-        with record_controller_outage(session):
+        cut_power(session, cluster.nodes)
+        if index % 2:
+            cluster.restart(cluster.nodes)
+            time.sleep(generator.uniform(1, 6))
             cut_power(session, cluster.nodes)
-            if index % 2:
-                cluster.restart(cluster.nodes)
-                time.sleep(generator.uniform(1, 6))
-                cut_power(session, cluster.nodes)
-            restart(session, cluster.nodes)
+        restart(session, cluster.nodes)
         wait_for_new_model(session)
         time.sleep(generator.uniform(0, 3))
 
@@ -105,10 +104,9 @@ def lose_zone_in_power_loss(session: Session, generator: random.Random) -> None:
     wait_until_replicated(session)
     cut_power(session, down)
     expect_progress(session, down)
-    with record_controller_outage(session):
-        cut_power(session, kept + lost)
-        cluster.wipe(lost)
-        restart(session, down + kept)
+    cut_power(session, kept + lost)
+    cluster.wipe(lost)
+    restart(session, down + kept)
     expect_progress(session, lost)
     restart(session, lost)
 
@@ -123,15 +121,6 @@ def lose_unsynced_writes(session: Session, _: random.Random) -> None:
     time.sleep(1)
     cut_power(session, cluster.nodes)
     restart(session, cluster.nodes)
-
-
-@contextlib.contextmanager
-def record_controller_outage(session: Session) -> Iterator[None]:
-    """A power loss can cut every scorer off from a committed version, until a controller is back."""
-    start = time.monotonic()
-    yield
-    wait_for_flush(session)
-    session.client.history.controller_outages.append((start, time.monotonic() + 1))
 
 
 @contextlib.contextmanager

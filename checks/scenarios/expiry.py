@@ -88,7 +88,10 @@ def check_after_expiry(session: Session, unmatched: Counter[Label]) -> None:
     session.expect_equal("a reused id", [(item.outcome.label, item.revision) for item in examples], [(0, 1), (0, 1)])
     session.cluster.kill(session.cluster.nodes)
     session.cluster.start()
-    session.expect("unmatched labels survive a restart", flush_and_read_unmatched(session) >= unmatched)
+    listed = flush_and_read_unmatched(session)
+    expiry_time = min(label.label_time for label in unmatched) + 2 * parse_duration(session.config.retention)
+    session.expect("the restart ended before the unmatched labels expired", client.get_now() < expiry_time)
+    session.expect("unmatched labels survive a restart", listed >= unmatched)
 
 
 def run_heartbeats(session: Session, until: int) -> None:

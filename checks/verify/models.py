@@ -4,9 +4,12 @@ import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from checks.history import ScoreCall, encode_features
+from checks.history import NEWS_DELAY_SECONDS, ScoreCall, encode_features
 from checks.values import Json, parse_optional_time, parse_time
 from checks.verify.evidence import Evidence, StepFunction
+
+# A scorer applies rule 2 this much longer, so that it holds despite the skew between scorers.
+HORIZON_SLACK_SECONDS = 0.25
 
 
 def check_manifests(evidence: Evidence) -> Iterator[str]:
@@ -70,8 +73,8 @@ def check_version_choice(evidence: Evidence) -> Iterator[str]:
         else:
             # A version is the newest from its commit, which precedes its effective_from.
             highest += 1
-        for period in filter(call.overlaps, history.controller_outages):
-            lowest = min(lowest, int(served.get_maximum(period[0])))
+        if any(map(call.overlaps, history.controller_outages)):
+            lowest = min(lowest, int(served.get_maximum(call.start - NEWS_DELAY_SECONDS)))
         if any(map(call.overlaps, history.cut_off_periods)):
             lowest = 0
         if not lowest <= call.model_version <= highest:
@@ -125,7 +128,8 @@ def _is_within_horizon(evidence: Evidence, call: ScoreCall) -> bool:
 
 
 def _is_beyond_horizon(evidence: Evidence, call: ScoreCall) -> bool:
-    return call.payment.event_time < evidence.history.clock.get_earliest(call.start) - evidence.config.retry_horizon_ms
+    earliest = evidence.history.clock.get_earliest(call.start - HORIZON_SLACK_SECONDS)
+    return call.payment.event_time < earliest - evidence.config.retry_horizon_ms
 
 
 def _may_repeat_logged_answer(evidence: Evidence, call: ScoreCall) -> bool:
