@@ -29,6 +29,11 @@ public enum Method {
     return title;
   }
 
+  /** Returns whether this is a design that the product did not take, rather than a baseline. */
+  boolean isAlternative() {
+    return this == TREES_FIT_WINDOWS || this == NETWORK_FIT_WINDOWS || this == NETWORK_DIFFERENCES;
+  }
+
   /** Returns {@code config} with the windows that this method trains on. */
   PipelineConfig selectWindows(PipelineConfig config) {
     List<PipelineConfig.Window> windows =

@@ -14,6 +14,11 @@ import java.util.stream.IntStream;
 record FraudPattern(List<Condition> conditions, double addedOdds) {
   /** Holds for the rows whose bin in the column is in {@code [lowBin, highBin]}. */
   record Condition(int columnIndex, int lowBin, int highBin) {
+    boolean containsRow(List<Column> columns, int row) {
+      int bin = columns.get(columnIndex).bins()[row] & 0xFF;
+      return bin >= lowBin && bin <= highBin;
+    }
+
     /** Returns those of {@code rows} that meet this condition, in their order. */
     int[] filterRows(List<Column> columns, int[] rows) {
       int[] kept = rows.clone();

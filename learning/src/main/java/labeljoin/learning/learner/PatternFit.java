@@ -2,6 +2,7 @@ package labeljoin.learning.learner;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import labeljoin.learning.learner.FraudPattern.Condition;
 
@@ -23,6 +24,7 @@ final class PatternFit {
   private static final double WIDENING_LOSS = 1;
   private static final double CONFIRMATION_MARGIN = 2;
   private static final double MIN_PERIOD_GAIN = 10;
+  private static final double MIN_COUNT_GAIN = 7;
 
   private static final double NARROWING_FACTOR = 2.5;
   private static final int WORK_PER_ROW = 60;
@@ -161,7 +163,32 @@ final class PatternFit {
             .reduce(CONFIRMATION_MARGIN, Double::sum);
     double gain = computeTotalGain(pattern);
     return gain >= penalty
-        && gain - computeTotalGain(pattern.withoutCondition(0)) >= MIN_PERIOD_GAIN;
+        && gain - computeTotalGain(pattern.withoutCondition(0)) >= MIN_PERIOD_GAIN
+        && hasMoreFraud(pattern);
+  }
+
+  /**
+   * Returns whether the region's fraud has risen relative to the other payments. Its fraud rate
+   * also rises when its legitimate payments pause, as some do at certain hours, and those will
+   * return.
+   */
+  private boolean hasMoreFraud(FraudPattern pattern) {
+
+    Condition period = pattern.conditions().getFirst();
+    PeriodHistogram histogram = new PeriodHistogram(columns.get(timeColumnIndex));
+    BitSet regionRows = new BitSet();
+    Arrays.stream(pattern.withoutCondition(0).selectRows(columns)).forEach(regionRows::set);
+    for (int row = 0; row < observations.getCount(); row++) {
+      boolean inRegion = regionRows.get(row);
+      histogram.addRow(
+          row,
+          period.containsRow(columns, row),
+          inRegion && observations.labels[row] ? 1 : 0,
+          inRegion ? 0 : observations.computeProbability(row, observations.margins[row]));
+    }
+    workCount += (long) WORK_PER_ROW * observations.getCount() / 2;
+    int binCount = histogram.accumulateCounts();
+    return histogram.computeStatistic(0, binCount - 1, 0) >= MIN_COUNT_GAIN;
   }
 
   private double computeTotalGain(FraudPattern pattern) {

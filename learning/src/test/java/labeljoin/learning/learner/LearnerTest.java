@@ -281,6 +281,24 @@ class LearnerTest {
   }
 
   @Test
+  void findsNoPatternWhereOnlyTheLegitimatePaymentsHavePaused() {
+    for (double legitimateShare : new double[] {0.2, 0}) {
+      RoundResult result =
+          driver.trainRound(
+              driver.createChanges(
+                  6000,
+                  record -> {
+                    double draw = driver.random.nextDouble();
+                    if (draw < 0.01 + legitimateShare) {
+                      record.setString(1, "periodic");
+                    }
+                    return draw < 0.01 ? 1 : 0.002;
+                  }));
+      assertThat(result.notes()).containsEntry("pattern_count", "0");
+    }
+  }
+
+  @Test
   void findsNoPatternInAStationaryStream() {
     for (int round = 0; round < 10; round++) {
       assertThat(
