@@ -43,7 +43,7 @@ public final class FileDisk implements Disk {
   }
 
   FileDisk(Path root, Consumer<Throwable> onSyncFailure, Executor reclaimExecutor) {
-    this.reclaimer = new SpaceReclaimer(reclaimExecutor);
+    this.reclaimer = new SpaceReclaimer(reclaimExecutor, root.toFile()::getUsableSpace);
     this.root = root;
     this.onSyncFailure = onSyncFailure;
   }

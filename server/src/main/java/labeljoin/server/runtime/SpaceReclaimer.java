@@ -1,5 +1,7 @@
 package labeljoin.server.runtime;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Deletes files, and frees the blocks of a large one in steps. Thread-safe.
  *
  * <p>A file system that discards freed blocks occupies the device meanwhile, and the log's fsyncs
- * wait: 17 ms for 64 MiB on a virtual disk (journal/disk-contention.md). So the name is removed at
+ * wait: 17 ms for 64 MiB on a virtual disk, whose writes stayed slow for 20 s after a few gigabytes (journal/disk-contention.md). So the name is removed at
  * once, while an open channel keeps the blocks, and a background thread truncates that channel. A
  * file that is still open in this process, or has another hard link, is never truncated.
  */
@@ -32,14 +34,21 @@ final class SpaceReclaimer {
   static final long STEP_BYTES = 4 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
-  private static final long STEP_INTERVAL_NANOS = 10_000_000;
-  private static final int MAX_QUEUED_FILE_COUNT = 256;
+  private static final long MIN_BYTES_PER_SECOND = 24 << 20;
 
-  private final Executor executor;
+/** The rate rises with the backlog, so that it keeps up with any rate of deletions. */
+private static final long BACKLOG_SECONDS = 60;
+
+/** With less free space than this, blocks are freed at once. */
+private static final long MIN_USABLE_BYTES = 1 << 30;
+
+
+  private static final int MAX_QUEUED_FILE_COUNT = 512;
+
+  private final Executor executor; private final LongSupplier usableBytes; private final AtomicLong backlogBytes = new AtomicLong();
   private final Map<Object, Integer> openCountsByFileKey = new ConcurrentHashMap<>();
 
-  SpaceReclaimer(Executor executor) {
-    this.executor = executor;
+  SpaceReclaimer(Executor executor, LongSupplier usableBytes) { this.executor = executor; this.usableBytes = usableBytes;
   }
 
   /** Returns an executor with a bounded queue, and one thread while it has work. */
@@ -69,7 +78,7 @@ final class SpaceReclaimer {
     } catch (NoSuchFileException e) {
       return;
     }
-    if ((long) Objects.requireNonNull(attributes.get("size")) <= STEP_BYTES
+    long size = (long) Objects.requireNonNull(attributes.get("size")); if (size <= STEP_BYTES
         || !Objects.equals(attributes.get("nlink"), 1)) {
       Files.deleteIfExists(path);
       return;
@@ -83,30 +92,23 @@ final class SpaceReclaimer {
       return;
     }
     Object fileKey = Objects.requireNonNull(attributes.get("fileKey"));
-    try {
-      Files.deleteIfExists(path);
-      executor.execute(() -> freeBlocks(channel, fileKey, syncDeletion));
-    } catch (RejectedExecutionException queueFull) {
-      channel.close();
-    } catch (IOException e) {
-      channel.close();
-      throw e;
-    }
+    try { Files.deleteIfExists(path); } catch (IOException e) { channel.close(); throw e; }
+backlogBytes.addAndGet(size);
+try { executor.execute(() -> freeBlocks(channel, size, fileKey, syncDeletion)); } catch (RejectedExecutionException queueFull) { backlogBytes.addAndGet(-size); channel.close(); }
   }
 
-  private void freeBlocks(FileChannel channel, Object fileKey, Runnable syncDeletion) {
+  private void freeBlocks(FileChannel channel, long size, Object fileKey, Runnable syncDeletion) {
     try (channel) {
       if (openCountsByFileKey.containsKey(fileKey)) {
         return;
       }
       // Otherwise a power loss could bring the name back, with a part of the content.
       syncDeletion.run();
-      for (long size = channel.size() - STEP_BYTES; size > 0; size -= STEP_BYTES) {
-        channel.truncate(size);
-        LockSupport.parkNanos(STEP_INTERVAL_NANOS);
-      }
+      for (long end = size; end > 0 && usableBytes.getAsLong() >= MIN_USABLE_BYTES; end -= STEP_BYTES) {
+long stepBytes = Math.min(end, STEP_BYTES);
+channel.truncate(end - stepBytes);
+long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, backlogBytes.get() / BACKLOG_SECONDS);
+LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond); }
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("cannot truncate a deleted file: {}", e.getMessage());
-    }
-  }
+      LOG.warn("cannot truncate a deleted file: {}", e.getMessage()); } finally { backlogBytes.addAndGet(-size); } }
 }

@@ -29,15 +29,14 @@ class FileDiskTest {
   }
 
   @Test
-  void deletesTheNameAtOnceAndTruncatesInTheBackground() throws IOException {
-    FileDisk disk = createDiskWithFile(reclaimTasks::add);
+  void deletesTheNameAtOnceAndTruncatesInTheBackground() throws IOException { FileDisk disk = createDiskWithFile(reclaimTasks::add);
+SpaceReclaimer reclaimer = new SpaceReclaimer(reclaimTasks::add, () -> Long.MAX_VALUE);
     try (FileChannel observer = FileChannel.open(root.resolve("file"))) {
-      disk.delete("file");
-      assertThat(disk.list("")).isEmpty();
+      reclaimer.deleteFile(root.resolve("file"), () -> {}); assertThat(disk.list("")).isEmpty();
       assertThat(observer.size()).isEqualTo(FILE_BYTES);
 
       reclaimTasks.forEach(Runnable::run);
-      assertThat(observer.size()).isEqualTo(SpaceReclaimer.STEP_BYTES);
+      assertThat(observer.size()).isZero();
     }
   }
 

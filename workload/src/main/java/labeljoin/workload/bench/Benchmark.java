@@ -171,7 +171,7 @@ public final class Benchmark {
   }
 
   private void loadHistory(TrafficRun run) throws InterruptedException {
-    double lowestLag = Double.MAX_VALUE;
+    double previousLag = Double.MAX_VALUE;
     int stalledCount = 0;
     long previousCount = 0;
     while (!run.waitUntil(
@@ -181,8 +181,8 @@ public final class Benchmark {
       previousCount = count;
       double lag = getLagSeconds(run);
       report("history: %,d loaded, %,d/s, %.0f s behind the clock", count, rate, lag);
-      stalledCount = lag < lowestLag ? 0 : stalledCount + 1;
-      lowestLag = Math.min(lowestLag, lag);
+      stalledCount = lag < previousLag ? 0 : stalledCount + 1;
+      previousLag = lag;
       if (stalledCount == STALLED_INTERVAL_COUNT) {
         throw new ClusterException(
             0,
