@@ -142,7 +142,7 @@ final class FileFetcher {
     }
     try {
       if (fetch.output == null) {
-        fetch.output = disk.create(getPartialPath(fetch));
+        fetch.output = disk.createForOverwrite(getPartialPath(fetch), fetch.file.size());
       }
       fetch.output.write(position, ByteBuffer.wrap(piece));
       if ((position + piece.length) / SYNC_INTERVAL_BYTES > position / SYNC_INTERVAL_BYTES) {

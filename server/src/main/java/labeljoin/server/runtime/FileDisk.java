@@ -39,11 +39,11 @@ public final class FileDisk implements Disk {
    * dirty pages.
    */
   public FileDisk(Path root, Consumer<Throwable> onSyncFailure) {
-    this(root, onSyncFailure, SpaceReclaimer.createExecutor());
+    this(root, onSyncFailure, SpaceReclaimer.createExpiryExecutor());
   }
 
-  FileDisk(Path root, Consumer<Throwable> onSyncFailure, Executor reclaimExecutor) {
-    this.reclaimer = new SpaceReclaimer(reclaimExecutor, root.toFile()::getUsableSpace);
+  FileDisk(Path root, Consumer<Throwable> onSyncFailure, Executor expiryExecutor) {
+    this.reclaimer = new SpaceReclaimer(expiryExecutor, root.toFile()::getUsableSpace);
     this.root = root;
     this.onSyncFailure = onSyncFailure;
   }
@@ -58,7 +58,12 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public DiskFile open(String path) {
+public DiskFile createForOverwrite(String path, long size) {
+  Runnable syncParent = () -> syncDirectory(Disk.getParent(path));
+return runUnchecked(() -> reclaimer.tryReuseSpare(resolve(path), size, syncParent)) ? open(path) : create(path);
+}
+
+@Override public DiskFile open(String path) {
     return openFile(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
@@ -72,12 +77,9 @@ public final class FileDisk implements Disk {
     if (!Files.isDirectory(resolve(directory))) {
       return List.of();
     }
-    return runUnchecked(
-        () -> {
-          try (Stream<Path> paths = Files.list(resolve(directory))) {
-            return paths.map(path -> String.valueOf(path.getFileName())).sorted().toList();
-          }
-        });
+    return runUnchecked( () -> { List<Path> paths; try (Stream<Path> listing = Files.list(resolve(directory))) { paths = listing.toList(); }
+for (Path path : paths) { reclaimer.adoptIfAbandoned(path, () -> syncDirectory(directory)); }
+return paths.stream().filter(path -> !SpaceReclaimer.isSpare(path)).map(path -> String.valueOf(path.getFileName())).sorted().toList(); });
   }
 
   @Override

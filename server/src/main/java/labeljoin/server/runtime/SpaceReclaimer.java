@@ -1,68 +1,92 @@
 package labeljoin.server.runtime;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes files, and frees the blocks of a large one in steps. Thread-safe.
+ * Deletes files without freeing many blocks at once. Thread-safe.
  *
  * <p>A file system that discards freed blocks occupies the device meanwhile, and the log's fsyncs
- * wait: 17 ms for 64 MiB on a virtual disk, whose writes stayed slow for 20 s after a few gigabytes (journal/disk-contention.md). So the name is removed at
- * once, while an open channel keeps the blocks, and a background thread truncates that channel. A
- * file that is still open in this process, or has another hard link, is never truncated.
+ * wait: 17 ms for 64 MiB on a virtual disk, which stayed slow for 20 s after a gigabyte
+ * (journal/disk-contention.md). So a large file is only renamed, to a <em>spare</em> that a new
+ * file in its directory may overwrite. A background thread truncates each unused spare in steps. A
+ * file that is still open in this process, or has another hard link, is never changed.
  */
 final class SpaceReclaimer {
   static final long STEP_BYTES = 4 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
+  private static final String SPARE_PREFIX = ".spare-";
+  private static final long SPARE_LIFETIME_SECONDS = 45;
+  private static final int MAX_SPARE_COUNT = 512;
+  private static final int USABLE_BYTES_PER_SPARE_BYTE = 8;
   private static final long MIN_BYTES_PER_SECOND = 24 << 20;
 
-/** The rate rises with the backlog, so that it keeps up with any rate of deletions. */
-private static final long BACKLOG_SECONDS = 60;
+  /** The rate rises with the backlog, so that it keeps up with any rate of deletions. */
+  private static final long BACKLOG_SECONDS = 120;
 
-/** With less free space than this, blocks are freed at once. */
-private static final long MIN_USABLE_BYTES = 1 << 30;
+  private record Spare(Path path, long size, Object fileKey) {}
 
-
-  private static final int MAX_QUEUED_FILE_COUNT = 512;
-
-  private final Executor executor; private final LongSupplier usableBytes; private final AtomicLong backlogBytes = new AtomicLong();
+  private final String ownPrefix = SPARE_PREFIX + UUID.randomUUID() + "-";
+  private final Executor expiryExecutor;
+  private final LongSupplier usableBytes;
   private final Map<Object, Integer> openCountsByFileKey = new ConcurrentHashMap<>();
+  private final AtomicLong createdCount = new AtomicLong();
 
-  SpaceReclaimer(Executor executor, LongSupplier usableBytes) { this.executor = executor; this.usableBytes = usableBytes;
+  /** The size of the spares, including one that is being truncated. */
+  private final AtomicLong backlogBytes = new AtomicLong();
+
+  /** Removing a spare from this set gives the exclusive right to its file. */
+  private final Set<Spare> spares = ConcurrentHashMap.newKeySet();
+
+  /** {@code expiryExecutor} runs each task at the end of a spare's lifetime. */
+  SpaceReclaimer(Executor expiryExecutor, LongSupplier usableBytes) {
+    this.expiryExecutor = expiryExecutor;
+    this.usableBytes = usableBytes;
   }
 
-  /** Returns an executor with a bounded queue, and one thread while it has work. */
-  static Executor createExecutor() {
-    return new ThreadPoolExecutor(
-        0,
-        1,
-        1,
-        TimeUnit.MINUTES,
-        new ArrayBlockingQueue<>(MAX_QUEUED_FILE_COUNT),
-        Thread.ofPlatform().name("space-reclaimer").daemon().factory());
+  static Executor createExpiryExecutor() {
+    return CompletableFuture.delayedExecutor(
+        SPARE_LIFETIME_SECONDS,
+        TimeUnit.SECONDS,
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("space-reclaimer").daemon().factory()));
   }
 
-  /** Protects the file from truncation until the returned action runs. Call it before opening. */
+  static boolean isSpare(Path path) {
+    return String.valueOf(path.getFileName()).startsWith(SPARE_PREFIX);
+  }
+
+  /** Takes over the file if it is a spare that an earlier process has left. */
+  void adoptIfAbandoned(Path path, Runnable syncDirectory) throws IOException {
+    if (isSpare(path) && !String.valueOf(path.getFileName()).startsWith(ownPrefix)) {
+      deleteFile(path, syncDirectory);
+    }
+  }
+
+  /** Protects the file's content until the returned action runs. Call it before opening. */
   Runnable pinFile(Path path) throws IOException {
     Object fileKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     openCountsByFileKey.merge(fileKey, 1, Integer::sum);
@@ -70,45 +94,89 @@ private static final long MIN_USABLE_BYTES = 1 << 30;
         openCountsByFileKey.computeIfPresent(fileKey, (_, count) -> count == 1 ? null : count - 1);
   }
 
-  /** Deletes the file if it exists. {@code syncDeletion} must make that durable. */
-  void deleteFile(Path path, Runnable syncDeletion) throws IOException {
-    Map<String, Object> attributes;
-    try {
-      attributes = Files.readAttributes(path, "unix:size,nlink,fileKey");
-    } catch (NoSuchFileException e) {
-      return;
-    }
-    long size = (long) Objects.requireNonNull(attributes.get("size")); if (size <= STEP_BYTES
-        || !Objects.equals(attributes.get("nlink"), 1)) {
+  /** Deletes the file if it exists. {@code syncDirectory} must sync its directory. */
+  void deleteFile(Path path, Runnable syncDirectory) throws IOException {
+    Spare spare = tryRenameToSpare(path);
+    if (spare == null) {
       Files.deleteIfExists(path);
       return;
     }
-    FileChannel channel;
-    try {
-      channel = FileChannel.open(path, StandardOpenOption.WRITE);
-    } catch (IOException e) {
-      // A deletion must not depend on a free file descriptor.
-      Files.deleteIfExists(path);
-      return;
-    }
-    Object fileKey = Objects.requireNonNull(attributes.get("fileKey"));
-    try { Files.deleteIfExists(path); } catch (IOException e) { channel.close(); throw e; }
-backlogBytes.addAndGet(size);
-try { executor.execute(() -> freeBlocks(channel, size, fileKey, syncDeletion)); } catch (RejectedExecutionException queueFull) { backlogBytes.addAndGet(-size); channel.close(); }
+    backlogBytes.addAndGet(spare.size);
+    spares.add(spare);
+    expiryExecutor.execute(() -> freeSpare(spare, syncDirectory));
   }
 
-  private void freeBlocks(FileChannel channel, long size, Object fileKey, Runnable syncDeletion) {
-    try (channel) {
-      if (openCountsByFileKey.containsKey(fileKey)) {
-        return;
+  /**
+   * Turns a spare into {@code target} with at most {@code size} bytes, or returns false.
+   */
+  boolean tryReuseSpare(Path target, long size, Runnable syncDirectory) throws IOException {
+    Spare spare =
+        spares.stream()
+            .filter(candidate -> candidate.size <= 2 * size && !isOpen(candidate))
+            .filter(candidate -> target.resolveSibling(candidate.path.getFileName()).equals(candidate.path))
+            .min(Comparator.comparingLong(candidate -> Math.abs(candidate.size - size)))
+            .orElse(null);
+    if (spare == null || !spares.remove(spare)) {
+      return false;
+    }
+    backlogBytes.addAndGet(-spare.size);
+    Files.move(spare.path, target, StandardCopyOption.ATOMIC_MOVE);
+// Otherwise a power loss could bring the deleted name back, with other content.
+syncDirectory.run();
+try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) { channel.truncate(size); }
+return true;
+  }
+
+  /** Returns null if the file must simply be unlinked. */
+  private @Nullable Spare tryRenameToSpare(Path path) {
+    try {
+      Map<String, Object> attributes = Files.readAttributes(path, "unix:size,nlink,fileKey");
+      long size = (long) Objects.requireNonNull(attributes.get("size"));
+      if (size <= STEP_BYTES
+          || !Objects.equals(attributes.get("nlink"), 1)
+          || spares.size() >= MAX_SPARE_COUNT
+          || backlogBytes.get() + size > usableBytes.getAsLong() / USABLE_BYTES_PER_SPARE_BYTE) {
+        return null;
       }
-      // Otherwise a power loss could bring the name back, with a part of the content.
-      syncDeletion.run();
-      for (long end = size; end > 0 && usableBytes.getAsLong() >= MIN_USABLE_BYTES; end -= STEP_BYTES) {
-long stepBytes = Math.min(end, STEP_BYTES);
-channel.truncate(end - stepBytes);
-long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, backlogBytes.get() / BACKLOG_SECONDS);
-LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond); }
+      Path sparePath = path.resolveSibling(ownPrefix + createdCount.incrementAndGet());
+      Files.move(path, sparePath, StandardCopyOption.ATOMIC_MOVE);
+      return new Spare(sparePath, size, Objects.requireNonNull(attributes.get("fileKey")));
+    } catch (IOException absentOrDiskFull) {
+      return null;
+    }
+  }
+
+  private boolean isOpen(Spare spare) {
+    return openCountsByFileKey.containsKey(spare.fileKey);
+  }
+
+  private void freeSpare(Spare spare, Runnable syncDirectory) {
+    if (!spares.remove(spare)) {
+      return;
+    }
+    try {
+      try {
+        if (!isOpen(spare)) {
+          syncDirectory.run();
+          truncateInSteps(spare);
+        }
+      } finally {
+        backlogBytes.addAndGet(-spare.size);
+        Files.deleteIfExists(spare.path);
+      }
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("cannot truncate a deleted file: {}", e.getMessage()); } finally { backlogBytes.addAndGet(-size); } }
+      LOG.warn("cannot free {}: {}", spare.path, e.toString());
+    }
+  }
+
+  private void truncateInSteps(Spare spare) throws IOException {
+    try (FileChannel channel = FileChannel.open(spare.path, StandardOpenOption.WRITE)) {
+      for (long end = spare.size; end > 0; end -= STEP_BYTES) {
+        long stepBytes = Math.min(end, STEP_BYTES);
+        channel.truncate(end - stepBytes);
+        long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, backlogBytes.get() / BACKLOG_SECONDS);
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond);
+      }
+    }
+  }
 }

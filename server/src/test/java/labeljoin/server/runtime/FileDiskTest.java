@@ -10,8 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.Arrays;
 import labeljoin.core.runtime.DiskFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,36 +18,58 @@ import org.junit.jupiter.api.io.TempDir;
 class FileDiskTest {
   private static final int FILE_BYTES = 3 * (int) SpaceReclaimer.STEP_BYTES;
 
-  private final List<Runnable> reclaimTasks = new ArrayList<>();
+  private final List<Runnable> expiryTasks = new ArrayList<>();
   private final byte[] content = new byte[FILE_BYTES];
   private final Path root;
+  private final FileDisk disk;
 
   FileDiskTest(@TempDir Path root) {
     this.root = root;
     new Random(1).nextBytes(content);
+    disk = new FileDisk(root, _ -> {}, expiryTasks::add);
+    try (DiskFile file = disk.create("file")) {
+      file.write(0, ByteBuffer.wrap(content));
+    }
   }
 
   @Test
-  void deletesTheNameAtOnceAndTruncatesInTheBackground() throws IOException { FileDisk disk = createDiskWithFile(reclaimTasks::add);
-SpaceReclaimer reclaimer = new SpaceReclaimer(reclaimTasks::add, () -> Long.MAX_VALUE);
+  void deletesTheNameAtOnceAndFreesTheBlocksLater() throws IOException {
     try (FileChannel observer = FileChannel.open(root.resolve("file"))) {
-      reclaimer.deleteFile(root.resolve("file"), () -> {}); assertThat(disk.list("")).isEmpty();
+      disk.delete("file");
+      assertThat(disk.list("")).isEmpty();
       assertThat(observer.size()).isEqualTo(FILE_BYTES);
 
-      reclaimTasks.forEach(Runnable::run);
+      expiryTasks.forEach(Runnable::run);
       assertThat(observer.size()).isZero();
+      assertThat(root).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void reusesADeletedFileOnceAndCutsItToSize() {
+    disk.delete("file");
+    disk.createForOverwrite("much-smaller", FILE_BYTES / 4).close();
+    disk.createForOverwrite("other/directory", FILE_BYTES).close();
+    disk.createForOverwrite("first", FILE_BYTES - 1).close();
+    disk.createForOverwrite("second", FILE_BYTES).close();
+    expiryTasks.forEach(Runnable::run);
+
+    assertThat(disk.readAll("first")).isEqualTo(Arrays.copyOf(content, FILE_BYTES - 1));
+    for (String path : List.of("much-smaller", "other/directory", "second")) {
+      assertThat(disk.readAll(path)).isEmpty();
     }
   }
 
   @Test
   void keepsAnOpenFileReadableAfterARenameAndADeletion() {
-    FileDisk disk = createDiskWithFile(Runnable::run);
     try (DiskFile reader = disk.open("file")) {
       DiskFile closedTwice = disk.open("file");
       closedTwice.close();
       closedTwice.close();
       disk.rename("file", "renamed");
       disk.delete("renamed");
+      disk.createForOverwrite("new", FILE_BYTES - 1).close();
+      expiryTasks.forEach(Runnable::run);
 
       byte[] actual = new byte[FILE_BYTES];
       reader.read(0, ByteBuffer.wrap(actual));
@@ -58,30 +79,26 @@ SpaceReclaimer reclaimer = new SpaceReclaimer(reclaimTasks::add, () -> Long.MAX_
 
   @Test
   void keepsTheContentOfAnotherHardLink() throws IOException {
-    FileDisk disk = createDiskWithFile(Runnable::run);
     Files.createLink(root.resolve("backup"), root.resolve("file"));
     disk.delete("file");
+    expiryTasks.forEach(Runnable::run);
 
     assertThat(disk.readAll("backup")).isEqualTo(content);
   }
 
   @Test
-  void deletesWhileTheQueueIsFull() {
-    FileDisk disk =
-        createDiskWithFile(
-            _ -> {
-              throw new RejectedExecutionException();
-            });
+  void freesTheSparesOfAnEarlierProcess() {
     disk.delete("file");
+    assertThat(root).isNotEmptyDirectory();
 
-    assertThat(disk.exists("file")).isFalse();
+    assertThat(new FileDisk(root, _ -> {}, Runnable::run).list("")).isEmpty();
+    assertThat(root).isEmptyDirectory();
   }
 
-  private FileDisk createDiskWithFile(Executor reclaimExecutor) {
-    FileDisk disk = new FileDisk(root, _ -> {}, reclaimExecutor);
-    try (DiskFile file = disk.create("file")) {
-      file.write(0, ByteBuffer.wrap(content));
-    }
-    return disk;
+  @Test
+  void unlinksAtOnceOnANearlyFullDisk() throws IOException {
+    new SpaceReclaimer(expiryTasks::add, () -> FILE_BYTES).deleteFile(root.resolve("file"), () -> {});
+
+    assertThat(root).isEmptyDirectory();
   }
 }
