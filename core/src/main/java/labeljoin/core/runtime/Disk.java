@@ -17,11 +17,13 @@ public interface Disk {
    */
   DiskFile create(String path);
 
-/**
- * Like {@link #create}, for a caller that will write all {@code size} bytes. Until then the file may hold
- * the content of a deleted one, whose blocks it reuses.
- */
-default DiskFile createForOverwrite(String path, long size) { return create(path); }
+  /**
+   * Like {@link #create}, for a caller that will write all {@code size} bytes. Until then the file
+   * may hold the content of a deleted one, whose blocks it reuses.
+   */
+  default DiskFile createForOverwrite(String path, long size) {
+    return create(path);
+  }
 
   /** Opens an existing file for reading and writing. It stays readable after it is deleted. */
   DiskFile open(String path);

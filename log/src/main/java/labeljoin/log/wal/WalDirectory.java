@@ -149,7 +149,7 @@ public final class WalDirectory {
     FreeFile oldest = freeFiles.peekFirst();
     long ageMillis = oldest == null ? 0 : clock.getMonotonicMillis() - oldest.releasedMillis();
     // The retained log varies with the checkpoints, so a busy one keeps files for its next peak.
-if (freeFiles.size() > files.size() / 2 && ageMillis > FREE_FILE_LIFETIME_MILLIS) {
+    if (freeFiles.size() > files.size() / 2 && ageMillis > FREE_FILE_LIFETIME_MILLIS) {
       WalFileId id = freeFiles.removeFirst().id();
       maintenanceLoop.execute(() -> deleteFile(id));
     }

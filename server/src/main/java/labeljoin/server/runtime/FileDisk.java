@@ -58,12 +58,15 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-public DiskFile createForOverwrite(String path, long size) {
-  Runnable syncParent = () -> syncDirectory(Disk.getParent(path));
-return runUnchecked(() -> reclaimer.tryReuseSpare(resolve(path), size, syncParent)) ? open(path) : create(path);
-}
+  public DiskFile createForOverwrite(String path, long size) {
+    Runnable syncParent = () -> syncDirectory(Disk.getParent(path));
+    return runUnchecked(() -> reclaimer.tryReuseSpare(resolve(path), size, syncParent))
+        ? open(path)
+        : create(path);
+  }
 
-@Override public DiskFile open(String path) {
+  @Override
+  public DiskFile open(String path) {
     return openFile(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
@@ -77,9 +80,21 @@ return runUnchecked(() -> reclaimer.tryReuseSpare(resolve(path), size, syncParen
     if (!Files.isDirectory(resolve(directory))) {
       return List.of();
     }
-    return runUnchecked( () -> { List<Path> paths; try (Stream<Path> listing = Files.list(resolve(directory))) { paths = listing.toList(); }
-for (Path path : paths) { reclaimer.adoptIfAbandoned(path, () -> syncDirectory(directory)); }
-return paths.stream().filter(path -> !SpaceReclaimer.isSpare(path)).map(path -> String.valueOf(path.getFileName())).sorted().toList(); });
+    return runUnchecked(
+        () -> {
+          List<Path> paths;
+          try (Stream<Path> listing = Files.list(resolve(directory))) {
+            paths = listing.toList();
+          }
+          for (Path path : paths) {
+            reclaimer.adoptIfAbandoned(path, () -> syncDirectory(directory));
+          }
+          return paths.stream()
+              .filter(path -> !SpaceReclaimer.isSpare(path))
+              .map(path -> String.valueOf(path.getFileName()))
+              .sorted()
+              .toList();
+        });
   }
 
   @Override

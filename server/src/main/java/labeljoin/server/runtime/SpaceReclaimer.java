@@ -29,10 +29,10 @@ import org.slf4j.LoggerFactory;
  * Deletes files without freeing many blocks at once. Thread-safe.
  *
  * <p>A file system that discards freed blocks occupies the device meanwhile, and the log's fsyncs
- * wait: 17 ms for 64 MiB on a virtual disk, which stayed slow for 20 s after a gigabyte
- * (journal/disk-contention.md). So a large file is only renamed, to a <em>spare</em> that a new
- * file in its directory may overwrite. A background thread truncates each unused spare in steps. A
- * file that is still open in this process, or has another hard link, is never changed.
+ * wait: 17 ms for 64 MiB on a virtual disk (journal/disk-contention.md). So a large file is only
+ * renamed, to a <em>spare</em> that a new file in its directory may overwrite. A background thread
+ * truncates each unused spare in steps. A file that is still open in this process, or has another
+ * hard link, is never changed.
  */
 final class SpaceReclaimer {
   static final long STEP_BYTES = 4 << 20;
@@ -106,14 +106,14 @@ final class SpaceReclaimer {
     expiryExecutor.execute(() -> freeSpare(spare, syncDirectory));
   }
 
-  /**
-   * Turns a spare into {@code target} with at most {@code size} bytes, or returns false.
-   */
+  /** Turns a spare into {@code target} with at most {@code size} bytes, or returns false. */
   boolean tryReuseSpare(Path target, long size, Runnable syncDirectory) throws IOException {
     Spare spare =
         spares.stream()
             .filter(candidate -> candidate.size <= 2 * size && !isOpen(candidate))
-            .filter(candidate -> target.resolveSibling(candidate.path.getFileName()).equals(candidate.path))
+            .filter(
+                candidate ->
+                    target.resolveSibling(candidate.path.getFileName()).equals(candidate.path))
             .min(Comparator.comparingLong(candidate -> Math.abs(candidate.size - size)))
             .orElse(null);
     if (spare == null || !spares.remove(spare)) {
@@ -121,10 +121,12 @@ final class SpaceReclaimer {
     }
     backlogBytes.addAndGet(-spare.size);
     Files.move(spare.path, target, StandardCopyOption.ATOMIC_MOVE);
-// Otherwise a power loss could bring the deleted name back, with other content.
-syncDirectory.run();
-try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) { channel.truncate(size); }
-return true;
+    // Otherwise a power loss could bring the deleted name back, with other content.
+    syncDirectory.run();
+    try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
+      channel.truncate(size);
+    }
+    return true;
   }
 
   /** Returns null if the file must simply be unlinked. */

@@ -8,9 +8,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.Arrays;
 import labeljoin.core.runtime.DiskFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,7 +97,8 @@ class FileDiskTest {
 
   @Test
   void unlinksAtOnceOnANearlyFullDisk() throws IOException {
-    new SpaceReclaimer(expiryTasks::add, () -> FILE_BYTES).deleteFile(root.resolve("file"), () -> {});
+    new SpaceReclaimer(expiryTasks::add, () -> FILE_BYTES)
+        .deleteFile(root.resolve("file"), () -> {});
 
     assertThat(root).isEmptyDirectory();
   }

@@ -31,7 +31,7 @@ import labeljoin.workload.audit.History;
 
 /** Scores and reads over gRPC, at the addresses that the cluster's status lists. */
 final class GrpcTransport implements Transport {
-  private static final int REQUESTS_PER_THREAD = 150_000;
+  private static final int REQUESTS_PER_THREAD = 200_000;
   private static final Duration LIVE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
   private static final Set<Status.Code> RETRIABLE_CODES =

@@ -69,9 +69,11 @@ public final class BlockStore {
     files =
         new RunSet<>(
             directory,
-            // At high rates a checkpoint's file is large already. Merging those would write and delete
-// every row once more, so it waits until the partition has many; see journal/disk-contention.md.
-new RunSet.Policy(12, maxBytes >> 10, maxBytes / 2, 32, config.retentionMillis() / 8),
+            // At high rates a checkpoint's file is large already. Merging those would write and
+            // delete
+            // every row once more, so it waits until the partition has many; see
+            // journal/disk-contention.md.
+            new RunSet.Policy(12, maxBytes >> 10, maxBytes / 2, 32, config.retentionMillis() / 8),
             inputs -> new BlockFileMerge(inputs, createFile(FILE_EXTENSION)));
     Arrays.setAll(openBlocks, series -> new OpenBlock(series, options.range(), options.hasher()));
     state.files.forEach(file -> files.restoreRun(new BlockFile(directory, file)));
