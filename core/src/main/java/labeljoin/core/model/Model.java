@@ -11,6 +11,14 @@ public interface Model {
   void deriveFeatures(PredictionRecord record);
 
   /**
+   * Loads what {@link #deriveFeatures} will read for a batch into the CPU's cache, so that the
+   * misses overlap.
+   *
+   * @param offsets where each merchant id starts in {@code merchantIds}, and where the last ends
+   */
+  default void prefetchMerchants(byte[] merchantIds, int[] offsets) {}
+
+  /**
    * Returns the fraud probability from the record's merchant id, features and derived features
    * alone.
    */

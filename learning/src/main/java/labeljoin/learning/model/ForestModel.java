@@ -15,6 +15,10 @@ final class ForestModel implements Model {
   private final ServingForest forest;
   private final MerchantTable[] tables;
 
+  /** Keeps the compiler from removing the prefetching loads. Threads may race on it. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
+
   ForestModel(Forest forest, List<MerchantTable> tables) {
     this.forest = new ServingForest(forest);
     this.tables = tables.toArray(MerchantTable[]::new);
@@ -32,6 +36,17 @@ final class ForestModel implements Model {
       code = tables[index].findCode(merchantHash);
     }
     MerchantCodes.decode(code == MerchantTable.ABSENT ? 0 : code, record.derivedFeatures);
+  }
+
+  @Override
+  public void prefetchMerchants(byte[] merchantIds, int[] offsets) {
+    int[] hashes = new int[offsets.length - 1];
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = Input.hashMerchant(merchantIds, offsets[row], offsets[row + 1] - offsets[row]);
+    }
+    for (MerchantTable table : tables) {
+      prefetchSum += table.touchBuckets(hashes);
+    }
   }
 
   @Override

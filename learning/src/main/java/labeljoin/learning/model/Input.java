@@ -27,7 +27,11 @@ public record Input(Kind kind, int index, @Nullable RiskTable riskTable) {
   }
 
   public static int hashMerchant(PredictionRecord record) {
-    return (int) HASHER.hashBytesToLong(record.merchantId, 0, record.merchantIdLength);
+    return hashMerchant(record.merchantId, 0, record.merchantIdLength);
+  }
+
+  static int hashMerchant(byte[] array, int offset, int length) {
+    return (int) HASHER.hashBytesToLong(array, offset, length);
   }
 
   /** Returns the key of {@code record}, taking {@code eventTime} as its time. */

@@ -98,6 +98,17 @@ public final class MerchantTable {
     return ABSENT;
   }
 
+  /** Loads the start of each hash's bucket, and returns a meaningless sum. */
+  int touchBuckets(int[] merchantHashes) {
+    int sum = 0;
+    for (int hash : merchantHashes) {
+      int firstIndex = ByteReader.getInt(bytes, DIRECTORY_OFFSET + 4 * getBucket(hash, bucketBits));
+      // The checksum follows the entries, so an empty last bucket is within the array too.
+      sum += bytes[entriesOffset + 4 * firstIndex];
+    }
+    return sum;
+  }
+
   private static int getBucket(int hash, int bucketBits) {
     return (hash ^ Integer.MIN_VALUE) >>> (32 - bucketBits);
   }

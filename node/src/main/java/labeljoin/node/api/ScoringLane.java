@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader.RecordKey;
+import labeljoin.core.model.Model;
 import labeljoin.core.model.ServedModels.Version;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.PredictionRecord;
@@ -157,6 +158,11 @@ public final class ScoringLane {
           .refresh()
           .whenComplete((_, failure) -> executor.execute(() -> finishRefresh(failure == null)));
     }
+  }
+
+  /** Prepares the newest model for a batch; see {@link Model#prefetchMerchants}. */
+  public void prefetchMerchants(byte[] merchantIds, int[] offsets) {
+    service.models.getNewest().model().prefetchMerchants(merchantIds, offsets);
   }
 
   private void finishRefresh(boolean refreshed) {

@@ -100,6 +100,10 @@ final class PaymentBatchReader {
     return finite;
   }
 
+  StringColumnReader getMerchantIds() {
+    return merchantIds;
+  }
+
   int getRowCount() {
     return rowCount;
   }

@@ -110,6 +110,7 @@ final class ScoreStream implements StreamObserver<EncodedBatch> {
 
   private void submitRows(long batchId, PaymentBatchReader reader) {
     PendingReply reply = new PendingReply(batchId, reader.getRowCount());
+    lane.prefetchMerchants(reader.getMerchantIds().data, reader.getMerchantIds().offsets);
     for (int row = 0; row < reader.getRowCount(); row++) {
       try {
         PredictionRecord record = lane.resetRecord();

@@ -8,8 +8,8 @@ import labeljoin.node.api.RequestRules;
 /** Reads the rows of a {@link StringColumn}. */
 final class StringColumnReader {
   final byte[] data;
+  final int[] offsets;
   private final String field;
-  private final int[] offsets;
   private final boolean ascii;
 
   /** Refuses a column whose lengths do not match {@code rowCount} or its data. */
