@@ -1,7 +1,6 @@
 package labeljoin.learning.model;
 
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.record.PredictionRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Forest} at the present time, laid out for scoring. It returns the same bits as {@link
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * itself. Splits on time are resolved in advance, and inputs that no split reads are not computed.
  */
 final class ServingForest {
-  /** A node is its low key, ~(high key - low key), and (first child << 32 | key index). */
+  /** A node is its low key, its high key minus that, and (first child << 32 | key index). */
   private static final int NODE_WORD_COUNT = 3;
 
   /** Holds nothing between calls. */
@@ -33,28 +31,8 @@ final class ServingForest {
 
   private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
 
-  /** An input without its risk table, and that table as a hash map. */
-  private record KeySource(Input input, @Nullable Int2IntOpenHashMap riskLevels) {
-    static KeySource of(Input input) {
-      RiskTable table = input.riskTable();
-      if (table == null) {
-        return new KeySource(input, null);
-      }
-      var levels = new Int2IntOpenHashMap(table.hashes().length, 0.25f);
-      for (int hash : table.hashes()) {
-        levels.put(hash, table.findLevel(hash));
-      }
-      return new KeySource(new Input(input.kind(), input.index(), null), levels);
-    }
-
-    long computeKey(PredictionRecord record) {
-      long key = input.computeKey(record, Long.MAX_VALUE);
-      return riskLevels == null || key == Input.MISSING ? key : riskLevels.get((int) key);
-    }
-  }
-
   private final double intercept;
-  private final KeySource[] inputs;
+  private final Input[] inputs;
   private final long[] nodeWords;
   private final float[] values;
   private final boolean[] additive;
@@ -87,7 +65,7 @@ final class ServingForest {
       Arrays.fill(treeCountsByLevel, 0, depths[root], index + 1);
     }
     intercept = forest.intercept();
-    inputs = layout.inputs.stream().map(KeySource::of).toArray(KeySource[]::new);
+    inputs = layout.inputs.toArray(Input[]::new);
     nodeWords = layout.words.toLongArray();
     values = layout.values.toFloatArray();
     additive = new boolean[values.length];
@@ -106,7 +84,7 @@ final class ServingForest {
     long[] keys = buffers.keys;
     int[] nodes = buffers.nodes;
     for (int index = 0; index < inputs.length; index++) {
-      keys[index] = inputs[index].computeKey(record);
+      keys[index] = inputs[index].computeKey(record, Long.MAX_VALUE);
     }
     System.arraycopy(sortedRoots, 0, nodes, 0, sortedRoots.length);
     for (int treeCount : treeCountsByLevel) {
@@ -125,11 +103,10 @@ final class ServingForest {
     for (int tree = 0; tree < treeCount; tree++) {
       int offset = nodes[tree] * NODE_WORD_COUNT;
       long link = words[offset + 2];
-      long complement = words[offset + 1];
+      long span = words[offset + 1];
       long distance = keys[(int) link] - words[offset];
-      // The carry of their unsigned sum: 1 exactly if the key is outside the node's range.
-
-      long outside = ((distance & complement) + ((distance ^ complement) >>> 1)) >>> 63;
+      // The borrow of span - distance: 1 exactly if the key is outside the node's range.
+      long outside = ((~span & distance) | (~(span ^ distance) & (span - distance))) >>> 63;
       nodes[tree] = (int) ((link >>> 32) + outside);
     }
   }
@@ -210,7 +187,7 @@ final class ServingForest {
 
     private void addNode(long lowKey, long span, int child, int keyIndex, float value) {
       words.add(lowKey);
-      words.add(~span);
+      words.add(span);
       words.add((long) child << 32 | keyIndex);
       values.add(value);
     }
