@@ -51,4 +51,12 @@ class SimulatedDiskTest {
       assertThat(machine.start().getDisk().readAll("file")).isIn(new byte[] {1}, CONTENT);
     }
   }
+
+  @Test
+  void aFileThatIsSyncedInPiecesIsWholeAfterAPowerLoss() {
+    SimulatedMachine machine = new Simulator(1, TestClusters.createSpec(3)).getMachine("n1");
+    machine.start().getDisk().writeAtomically("file", CONTENT, 3);
+    machine.losePower();
+    assertThat(machine.start().getDisk().readAll("file")).isEqualTo(CONTENT);
+  }
 }

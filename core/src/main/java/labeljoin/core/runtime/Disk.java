@@ -56,10 +56,22 @@ public interface Disk {
 
   /** Replaces the file durably. After a power loss it has the old or the new content, whole. */
   default void writeAtomically(String path, byte[] content) {
+    writeAtomically(path, content, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Syncs after every {@code maxUnsyncedBytes}, since one long sync delays those of other files.
+   */
+  default void writeAtomically(String path, byte[] content, int maxUnsyncedBytes) {
     String temporaryPath = path + ".tmp";
     try (DiskFile file = create(temporaryPath)) {
-      file.write(0, ByteBuffer.wrap(content));
-      file.sync();
+      int offset = 0;
+      do {
+        int length = Math.min(maxUnsyncedBytes, content.length - offset);
+        file.write(offset, ByteBuffer.wrap(content, offset, length));
+        file.sync();
+        offset += length;
+      } while (offset < content.length);
     }
     rename(temporaryPath, path);
     syncDirectory(getParent(path));

@@ -42,6 +42,9 @@ final class ModelDirectory {
   private static final String SCHEDULE_PATH = "models/schedule";
   private static final String FILE_DIRECTORY = "models/files";
 
+  /** One sync of a whole merchant table would stall the log, which shares the disk. */
+  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+
   private final Disk disk;
   private final EventLoop writerLoop;
   private final AtomicReference<@Nullable Update> pendingUpdate = new AtomicReference<>();
@@ -118,7 +121,7 @@ final class ModelDirectory {
         .forEach(
             (hash, content) -> {
               if (!intactHashes.contains(hash)) {
-                disk.writeAtomically(FILE_DIRECTORY + "/" + hash, content);
+                disk.writeAtomically(FILE_DIRECTORY + "/" + hash, content, MAX_UNSYNCED_BYTES);
                 intactHashes.add(hash);
               }
             });
