@@ -32,9 +32,21 @@ overrides and declined payments. Seed 1, 50,000 payments a day, rate 0.02, 16 bi
 Differences follow a change better, since the first form counts an early label once in every window.
 The differences sum to q(K) - y(K) at the newest window K. With a stored sample that sum can be
 evaluated directly at the current model, so the product trains each row on its newest window alone.
-The first form was not built for the trees.
+`EveryWindowLearner` gives the trees the first form: each window's example is a row of its own. `evaluate --alternatives` runs it,
+and `CalibrationTest` checks all four combinations with as many false alarms as frauds, reversed or overridden, and a fifth declined.
 
-The final `evaluate` runs, on two unused seeds, agree on calibration and not on log loss. In the first
+| Default settings, seeds 101 and 102 | Predicted / true | Slowest labels | First 10 days of a pattern | Gap closed |
+|---|---|---|---|---|
+| Trees, newest window alone (the product) | 1.022, 1.002 | 1.024, 1.001 | 1.003, 0.992 | 95%, 95% |
+| Trees, fit to each window | 0.963, 0.962 | 0.925, 0.935 | 0.851, 0.933 | 31%, 31% |
+| Network, fit to each window | 1.021, 1.089 | 0.894, 0.950 | 0.836, 0.841 | -38%, -29% |
+| Network, step on differences | 1.026, 1.059 | 0.918, 0.951 | 0.890, 0.872 | -74%, -58% |
+
+The first form was not tuned, and has two handicaps here: up to five rows of one payment share the sample's capacity, and the
+significance tests take them for independent. Its run also takes about twice as long.
+
+
+Earlier `evaluate` runs of the network, on two unused seeds, agree on calibration and not on log loss. In the first
 10 days of a pattern, differences gave 0.965 and 0.890, against 0.848 and 0.823. But their log loss was
 higher: 8,392 and 8,566, against 8,271 and 8,398. The two forms share one learning rate, and the first
 takes larger total steps, which may explain it. Calibration was the deciding aim.
@@ -118,3 +130,14 @@ The new prior exposed a failure that the old prior of 1 had hidden. With 5% of t
 first 50 closed frauds was, the share became 0.0005, and the young rows' 20 frauds gave a ratio of 14.8
 for a day. Shrinking the closed rows' early count toward the rate of all rows, with a weight of at most
 20 frauds, gave 0.89.
+
+A longer horizon does not help. Means of 8 seeds:
+
+| Horizon, in multiples of the cluster's age | 2 (kept) | 3 | 5 |
+|---|---|---|---|
+| Half of the fraud 10 to 55 days late, days 10 to 60 | 0.77 | 0.77 | 0.77 |
+| 70% of it 1 to 6 days late, days 1 to 7 | 0.61 | 0.62 | 0.62 |
+| 70% of it 1 to 9 days late, days 7 to 30 | 1.14 | 1.17 | 1.17 |
+
+The rate at which late reports arrive now would show whether they are ending. That was not built, since it means nothing when a
+history is loaded in one burst. Instead the status says when the level rests on the prior, and `demo` loads history first.

@@ -65,5 +65,11 @@ trees then estimate it in pieces. Comparing with the root's gain tells it from a
 | 0.66 | A pattern was taken to have ended after a quiet two hours | An end must gain 11 nats, not 6. That raised the figure after a true end from 1.00 to 1.20 |
 | 1.46 | A split on the last 6 hours. The time column now has 254 bins, not 24 | A time split's penalty is 14, not 8 |
 
-The quality gate passed all three: a change in the newest hours has almost no held-out rows. With the guards, nine further
+- **The generator hid one more.** On the real ULB sample, log loss rose sixfold and average precision fell to 0.60. One region evidently had
+  many legitimate payments at night and only fraud by day, so its rate had "risen" since morning, and the next night was scored at
+  odds of 12. A pattern must now also have more fraud relative to the other payments. In memory, average precision over five hash seeds
+  was 0.18 to 0.51 before that and 0.75 to 0.78 after; the earlier learner had 0.73 to 0.75. The first form of that test compared with all
+  payments, the region's own included, which repeats the mistake; its unit test caught that.
+
+The quality gate passed the three bad rounds: a change in the newest hours has almost no held-out rows. With the guards, nine further
 runs of the product had no round outside 0.78 to 1.22 after day 80, other than in a pattern's first days.

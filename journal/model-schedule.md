@@ -43,3 +43,10 @@ A controller that dies between a version's commit and its announcement leaves a 
 successor announces too late. The successor could move `effective_from` if no reachable scorer knew
 the version, but an unreachable one might have shown the manifest, and manifests must never change.
 A late announcement is the lesser fault: records name the version that scored them.
+
+## Loading a large table
+
+In one process, loading a 52 MB table did not lengthen any collector pause, and was taken to be free. On running scorers it was
+not: each of six loads gave a second with a p99 of 32 to 72 ms, against about 14. The collector's log had no long pause then. The
+spikes followed the table's write to disk, whose one sync held up those of the log. With a sync after each MiB, four loads gave at
+most 13.3 ms, against about 9. The two runs were on different VMs, each with three scorers on one disk.

@@ -28,6 +28,29 @@ Three nodes, speed 480, 5,000 payments a second, on a machine with a load averag
 | Mean time between versions | 2.24 s in the first run, where the quality gate refused 8 rounds and left a gap of 14.7 s; 1.87 s in the second |
 | Planted repeated round | Detected by 27 of 60 simulator seeds with random faults; it needs a trainer failover |
 
+## Long backlogs
+
+After a billion rows, one round took minutes. The reader discarded a full buffer for each half that it kept, reading and training
+took turns, and the sample's thinning walked a tree map several times.
+
+| Change | Gain by itself |
+|---|---|
+| Size each range by the density of the one before, and read it during training | Under 1.2 times the changes are read (`SortedChangeReaderTest`), against about 3 by arithmetic |
+| Sample in an array with a hash index, thinned in one pass; decode only a record's header | 0.7 to 0.9 µs a change, against 1.6 to 2.0 on another machine |
+| Both, on a cluster: 335,000 changes from 20 million payments, 1.5 GB heaps | 5.7 and 5.5 s, against 6.2 and 5.8 s on the same two VMs |
+| The same with 600 MB heaps, so more ranges | 4.2 against 7.1 s on one VM; 6.9 s on another, where the old code was not timed |
+
+So the gain is small until a round spans many buffers, and the billion-row case was not run again. What the remaining
+time consists of was not profiled; at a shift of 6 the join still reads 1 row in 16.
+
+Splitting a backlog into several rounds, to publish along the way, was not built. After a hold or a pause it would publish
+labels that have since been corrected, and a history whose watermarks come last is one cut anyway.
+
+## A stalled disk
+
+A trainer whose disk froze kept reporting, and was never replaced: its archive loop was blocked, so the write neither failed nor
+timed out. The trainer now counts a write as failed once the archive's own time limit has passed.
+
 ## Wrong guesses
 
 - "Publish only after a round that changed an example" was wrong. The learner postpones fits to limit
