@@ -27,7 +27,7 @@ class SimulationTest {
    * denied a member. In the third, a new write failed with the expired ones of its stream.
    */
   @ParameterizedTest
-  @ValueSource(longs = {242_020, 251_096, 278_187})
+  @ValueSource(longs = {242_020, 251_096, 278_187, 543_765})
   void passesASeedThatOnceFailed(long seed) {
     new Simulation(seed, message -> {}).run();
   }

@@ -60,6 +60,7 @@ public final class StatusService {
   private static final long TIMEOUT_MILLIS = 1000;
   private static final long PEER_TIMEOUT_MILLIS = 500;
   private static final long POLL_INTERVAL_MILLIS = 2;
+  private static final long RECOVERY_INTERVAL_MILLIS = 500;
   private static final int MAX_RECENT_CUT_COUNT = 64;
   private static final JoinProgress NO_JOIN_PROGRESS = new JoinProgress(0, 0, 0, 0, 0);
   private static final TrainingProgress NO_TRAINING_PROGRESS =
@@ -77,6 +78,9 @@ public final class StatusService {
   private final TreeMap<Long, CutSummary> recentCuts = new TreeMap<>();
   private @Nullable CutSummary joinedCut;
 
+  /** Whether {@link #joinedCut} also covers the cuts that this node returned before it started. */
+  private boolean coversEarlierRuns;
+
   public StatusService(NodeContext context, ClusterState state, Cuts cuts, ServedModels models) {
     this.context = context;
     this.state = state;
@@ -90,9 +94,26 @@ public final class StatusService {
             GET_KNOWN_CUT,
             loop,
             (_, _) -> {
+              if (!coversEarlierRuns) {
+                return CompletableFuture.failedFuture(
+                    ServiceException.unavailable("this scorer has read no cut since it started"));
+              }
               advanceToPublishedProgress();
               return CompletableFuture.completedFuture(new KnownCut(joinedCut));
             });
+    loop.execute(this::recoverJoinedCut);
+  }
+
+  private void recoverJoinedCut() {
+    loop.onComplete(
+        cuts.readJoinedCut(),
+        this::acceptNewestJoinedCut,
+        _ -> loop.scheduleMillis(RECOVERY_INTERVAL_MILLIS, this::recoverJoinedCut));
+  }
+
+  private void acceptNewestJoinedCut(CutSummary cut) {
+    advanceJoinedCut(cut);
+    coversEarlierRuns = true;
   }
 
   /** Notes a joined cut that this scorer is about to return. */
@@ -126,7 +147,7 @@ public final class StatusService {
           loop.onComplete(
               cuts.readJoinedCut(),
               cut -> {
-                advanceJoinedCut(cut);
+                acceptNewestJoinedCut(cut);
                 completeAfterProgress(cut, result, timeout);
               },
               _ -> {
@@ -171,7 +192,7 @@ public final class StatusService {
 
   /**
    * Callers learn cuts from scorers alone, so no caller has seen a later cut than the highest that
-   * any scorer knows.
+   * any scorer knows, unless a scorer has restarted and has not reached a controller since.
    */
   private void completeFromScorers(CompletableFuture<Status> result) {
     if (result.isDone()) {
@@ -200,7 +221,7 @@ public final class StatusService {
         CompletableFuture.allOf(answers),
         _ ->
             result.complete(
-                buildStatus(joinedCut, /* stale= */ true, /* mayBeBehind= */ joinedCut == null)),
+                buildStatus(joinedCut, /* stale= */ true, /* mayBeBehind= */ !coversEarlierRuns)),
         _ -> result.complete(buildStatus(joinedCut, /* stale= */ true, /* mayBeBehind= */ true)));
   }
 
