@@ -74,23 +74,27 @@ At 40,000/s with 4 threads, `send` was 25% of the API's CPU, `epoll_wait` 16%, J
 
 ## HTTP at 40,000/s
 
-The threads that serve HTTP took 46 µs of a request's 96.5. Their profile had `send` at 27%, `recv` and `epoll_wait` at 11%, Jackson's parser at
-about 20%, Netty's decoder at 7% and building the reply at about 8%. Each thread serves only 7 requests per wake-up, so all of this runs on cold
-caches, at several times its cost in a loop. The floor is the three system calls, about 10 µs, and 4 for the model.
+The threads that serve HTTP took 46 µs of a request's 96.5. Their profile had `send` at 27%, `recv` and `epoll_wait` at 11%, parsing the body at
+17%, Netty's decoder and routing at 8% and building the reply at 6%. Each thread serves only 7 requests per wake-up, so all of this runs on cold
+caches, at several times its cost in a loop. The floor is the three system calls, about 12 µs, and 4 for the model.
+
+The first three rows are `bin/benchmark api http 7000` with that one change off, in three alternating runs on a busy VM. With all on, it took
+39.3, 40.0 and 38.2 µs. That benchmark does not coalesce polls, so its totals are higher than a cluster's.
 
 | Change | Its own gain | How it was measured |
 |---|---|---|
-| A head that repeats the connection's last one, but for its length, is not decoded (`KnownHead`) | Netty's decoder fell from 7% to 2% | Profiles |
-| A parser for plain bodies that predicts the next feature's name, and gives up on all else (`PlainScoreParser`) | About 10 µs to 5 | Profiles |
-| Replies are written without Jackson or string concatenation, and flushed together after the turn | `send` fell from 27% to under 10% | Profiles |
-| Those three together | 49.3 to 36.2 µs in these threads | One run each, with a profiler, on a busy VM |
+| A head that repeats the connection's last one, but for its length, is not decoded (`KnownHead`) | 3 µs | Off: 41.7, 44.9, 40.1 |
+| A parser for plain bodies that predicts the next feature's name, and gives up on all else (`PlainScoreParser`) | 5 µs | Off: 46.8, 44.4, 41.1 |
+| Replies are flushed together after the turn | None that could be measured | Off: 39.4, 38.1, 39.9. Kept, since it removes a branch |
+| Replies are written without Jackson or string concatenation | From 6% of these threads to 1% | Profiles |
+| Those four together | 49.3 to 36.2 µs in these threads | A cluster, one run each, with a profiler, on a busy VM |
 | Netty's leak detector is off | 3% of these threads | Profile |
 | A thread with over 5,000 events a second polls every 2 ms instead of 1 | 29.5, 30.6, 31.3 µs to 26.5, 28.4, 26.4; the pipeline from 66.6, 72.0, 70.6 to 62.7, 67.6, 66.3 | Alternating, on a dedicated VM |
 
 The longer interval costs latency: the median rose from 4.8 to 5.1 ms, the p99 from 8.7 to 9.3 ms to 9.5 to 10.0, and the hedged share from 0.4% to 0.9%.
 
-The earlier conclusion that a faster parser could gain at most 4 µs was about right, but it hid that the flush order mattered more. Consecutive
-`send` calls probably find the kernel's code cached and the client's thread awake; the two causes were not separated.
+A profile seemed to show that flushing together had cut `send` from 27% to 6%. Its share in fact moved between 2% and 35% from one interval to
+the next, probably because the profiler's 4 ms timer beat against the log's 4 ms commits. Shares of periodic work need another interval.
 
 Both fast paths accept only a subset, and leave the rest and every error to the general decoders. A caller whose headers change with each
 request, as with a trace id, takes Netty's decoder. One that escapes characters or sends non-ASCII text takes Jackson.
