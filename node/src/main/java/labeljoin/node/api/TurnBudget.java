@@ -9,7 +9,7 @@ import labeljoin.core.runtime.Clock;
  * <p>Such an overload queues in the socket buffers, where no limit on accepted requests sees it.
  * Refusing the rest of a long turn before it is decoded drains them. The first limit is generous,
  * so that a burst is answered. Once thousands of separate calls have exceeded it, turns stay short
- * until a second passes without a refusal; otherwise the buffers would fill again in every turn.
+ * until a second passes with few refusals; otherwise the buffers would fill again in every turn.
  * Batches alone never shorten the turns, since flow control bounds them; see {@link
  * StreamAdmission}. journal/overload.md has the measurements.
  */
@@ -25,12 +25,18 @@ final class TurnBudget {
   /** If refusals alone make the turns long, scoring still gets a quarter of each. */
   static final int SCORING_SHARE_DIVISOR = 4;
 
+  /** Short turns alone refuse a few percent of a light load, which must not prolong them. */
+  static final int RECOVERED_SHARE_DIVISOR = 5;
+
   private final Clock clock;
   private long turnStartNanos;
   private int requestCount;
   private int callCount;
   private boolean overloaded;
   private long lastRefusalNanos;
+  private long intervalStartNanos;
+  private long intervalCallCount;
+  private long intervalRefusalCount;
   private long overloadedBudgetNanos = OVERLOADED_NANOS;
 
   TurnBudget(Clock clock) {
@@ -40,6 +46,7 @@ final class TurnBudget {
   /** Returns whether this turn can take another call, which is one request or one batch. */
   boolean admitCall() {
     callCount += requestCount > 0 ? 1 : 0;
+    intervalCallCount++;
     if (overloaded ? callCount < OVERLOADED_CALL_COUNT : requestCount <= BURST_REQUEST_COUNT) {
       return true;
     }
@@ -47,7 +54,11 @@ final class TurnBudget {
     if (nowNanos - turnStartNanos <= (overloaded ? overloadedBudgetNanos : BURST_NANOS)) {
       return true;
     }
-    overloaded |= callCount > BURST_REQUEST_COUNT;
+    if (!overloaded && callCount > BURST_REQUEST_COUNT) {
+      overloaded = true;
+      startInterval(nowNanos);
+    }
+    intervalRefusalCount++;
     lastRefusalNanos = nowNanos;
     return false;
   }
@@ -58,8 +69,19 @@ final class TurnBudget {
       return false;
     }
     turnStartNanos = clock.getMonotonicNanos();
-    overloaded &= turnStartNanos - lastRefusalNanos < RECOVERY_NANOS;
+    if (overloaded && turnStartNanos - intervalStartNanos >= RECOVERY_NANOS) {
+      overloaded =
+          turnStartNanos - lastRefusalNanos < RECOVERY_NANOS
+              && intervalRefusalCount > intervalCallCount / RECOVERED_SHARE_DIVISOR;
+      startInterval(turnStartNanos);
+    }
     return true;
+  }
+
+  private void startInterval(long nowNanos) {
+    intervalStartNanos = nowNanos;
+    intervalCallCount = 0;
+    intervalRefusalCount = 0;
   }
 
   void endTurn() {

@@ -28,6 +28,16 @@ final class TurnBudgetTest {
   }
 
   @Test
+  void recoversAlthoughShortTurnsRefuseAFewCalls() {
+    runTurn(10_000, 1);
+    long endNanos = clock.nowNanos + 3 * TurnBudget.RECOVERY_NANOS;
+    while (clock.nowNanos < endNanos) {
+      runTurn(220, 1);
+    }
+    assertThat(runTurn(220, 1)).isEqualTo(220);
+  }
+
+  @Test
   void keepsScoringWhenRefusalsAreSlow() {
     refusalNanos = REQUEST_NANOS;
     runTurn(10_000, 1);
