@@ -46,6 +46,11 @@ the replies of one read share a buffer. These were not measured apart. With the 
 on two cores got their 503s in 104 to 223 ms after the first second, while 36,000 to 65,000 were scored. The caller was rewritten to
 offer that much; it had needed a system call per request and a thread per connection.
 
+The first tests of recovery dropped to 6,000/s, and it took a second. At 20,000/s it did not finish: in two runs, 0.3 to 6% were still refused
+in each of the 5 s that followed. On busy cores a 10 ms turn refuses a little of any load, and each refusal renewed the overloaded state. That
+state now ends after a second in which under a fifth of the calls were refused, and refusals ended after 2 s in three runs of three.
+In the worse of the two earlier runs, the p99 of the refusals also reached 1.0 s in the fourth second of the overload; the cause was not traced.
+
 Closing connections was not tried: a caller that cannot pipeline is already bounded by its connection count.
 
 ## gRPC streams
@@ -54,7 +59,7 @@ The first measurement showed that a stream was never refused. At 750,000 payment
 rose. Flow control keeps the backlog at the sender and Netty reads 1 MiB a turn, so turns never reached 250 ms. The code assumed that
 senders of batches limit what is outstanding, which holds for our client and not for a stock one.
 
-One run each, on two vCPUs of a VM that was busy on others. The nodes sustain about 120,000 a second.
+One run each, on two vCPUs of a VM that was busy on others. The nodes sustain 110,000 to 120,000 a second.
 
 | Rule for a stream | Offered | p99 of refusals | Scored per second | At 120,000/s |
 |---|---|---|---|---|

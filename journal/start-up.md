@@ -31,9 +31,10 @@ interprets 8,500 classes, of which the JDK's own archive holds 1,400. No single 
 | Build picocli's model of the named subcommand only | Below the noise | Kept; it loads fewer classes in every command |
 | Only the first JIT compiler in `labeljoin cluster` | Below the noise | Kept |
 | JDK 25's AOT cache, with method profiles | A fifth, and a third on two cores | Not the default |
+| Only the first JIT compiler on nodes that have less than a core each | 19 to 26 s became 13 to 16 on two cores, together with a smaller initial heap | Kept; the table above predates it |
 | A shorter warm-up | Not tried; it would move the time into the first requests | |
 
-The AOT cache is the only large gain, but it cannot simply be on:
+With enough cores the AOT cache is the only clear gain, but it cannot simply be on:
 
 - Its 71 MB need a training run of a whole cluster and 9 s of assembly, 23 s in all, after every build. That exceeds the gain of 15 starts.
 - It fits one JDK, one set of jars, and one layout of references. A local cluster's 8 GiB heap has compressed references, and
