@@ -40,6 +40,10 @@ payments as future ones. So two clocks that disagree give no reference, and the 
 
 The simulation's audit had allowed for the whole 3 s of a clock step. It now allows 1 s, and passed seeds 2,000 to 2,799.
 
+A longer sweep then failed about 1 seed in 5,000, such as 502,104: a flushed cut lacked an acknowledged watermark. In all seven, the controller had
+two clocks, one 2.4 to 2.8 s slow. Scorers kept the right time, but the controller's clamp followed the lower median and reduced correct watermarks.
+The 3 s allowance had hidden that. Among two clocks the clamp now uses the later one. Cut time still uses the earlier, so no window closes early.
+
 ## Storage
 
 ZooKeeper's data must stay bounded while all joiners are down, yet they need every cut after their checkpoint.

@@ -137,7 +137,12 @@ public final class Controller {
       continueAfter(current, start, () -> {});
     }
     CutLoop cutLoop =
-        new CutLoop(current, cuts, collector, FrontierPlanner.create(current, joinReader, archive));
+        new CutLoop(
+            current,
+            current.getMedianClock(),
+            cuts,
+            collector,
+            FrontierPlanner.create(current, joinReader, archive));
     new CutService(current, cuts, cutLoop).serveEndpoints();
     current.serve(ClockProtocol.MEDIAN_TIME, (_, _) -> current.getMedianClock().readWallTime());
     new CutArchiver(current, cuts, archive).start();

@@ -207,6 +207,23 @@ class WatermarkScenarioTest {
         .isCloseTo(simulator.getEventTime(), within(MAX_ERROR_MILLIS));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void aSlowClockAmongTwoLiveNodesLosesNoWatermark(int slowIndex, int correctIndex) {
+    scorePayment();
+    simulator.runForMillis(2000);
+    List<SimulatedMachine> machines = simulator.getMachines();
+    machines.get(0).kill();
+    simulator.runForMillis(5000);
+    machines.get(slowIndex).setWallOffsetMillis(-3000);
+    simulator.runForMillis(10_000);
+    long watermark = simulator.getEventTime();
+
+    sendBatchTo(machines.get(correctIndex), new LabelBatch("issuer", 0, List.of(), watermark));
+
+    assertThat(cluster.flush().watermarks()[1]).isEqualTo(watermark);
+  }
+
   private static long readTime(SimulatedMachine machine) {
     return machine.getProcess().getClusterClock().getEventTime();
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import labeljoin.control.completeness.FrontierPlanner;
+import labeljoin.control.term.MedianClock;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
@@ -66,6 +67,7 @@ public final class CutLoop {
   }
 
   private final ControllerTerm term;
+  private final MedianClock medianClock;
   private final CutStore store;
   private final LogCollector collector;
   private final FrontierPlanner planner;
@@ -82,8 +84,13 @@ public final class CutLoop {
   private EventLoop.@Nullable Timer nextRoundTimer;
 
   public CutLoop(
-      ControllerTerm term, CutStore store, LogCollector collector, FrontierPlanner planner) {
+      ControllerTerm term,
+      MedianClock medianClock,
+      CutStore store,
+      LogCollector collector,
+      FrontierPlanner planner) {
     this.term = term;
+    this.medianClock = medianClock;
     this.store = store;
     this.collector = collector;
     this.planner = planner;
@@ -147,7 +154,8 @@ public final class CutLoop {
     CutSummary previous = store.getNewestSummary();
     long time = term.getEventTime();
     long skew = term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
-    WatermarkClamp clamp = store.getWatermarkClamp().addReport(proposal.watermarks(), time + skew);
+    long upperBound = medianClock.getLatestPossibleTime() + skew;
+    WatermarkClamp clamp = store.getWatermarkClamp().addReport(proposal.watermarks(), upperBound);
     long[] watermarks = clamp.getWatermarks(time);
     List<Flush> dueFlushes = takeDueFlushes(proposal.coveredRound(), clamp, time);
     FrontierPlanner.Plan plan =

@@ -12,7 +12,8 @@ import labeljoin.core.config.Times;
  * <p>Scorers clamp watermarks to the same median, so this is the second defense: without a
  * controller, two with equally fast clocks can log one from the future. It is clamped once, when it
  * is first reported: if it rose with the clock afterwards, silence would advance it. The bound
- * allows for ordinary skew, and a cut still shows no watermark after its own time.
+ * allows for ordinary skew and for a slow clock among two, and a cut still shows no watermark after
+ * its own time.
  *
  * @param reported the highest watermarks that the log has reported
  * @param accepted what counts of them

@@ -23,6 +23,7 @@ public final class MedianClock {
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private boolean medianStale;
   private long medianOffsetMillis;
+  private long latestOffsetMillis;
   private long highestTime = Times.NONE;
 
   MedianClock(NodeContext context) {
@@ -66,6 +67,16 @@ public final class MedianClock {
         new ClockProtocol.WallTime(context.getClock().getMonotonicMillis() + offsetMillis));
   }
 
+  /**
+   * Returns the latest event time that a correct clock may read. It is the median, except among two
+   * clocks: either may be the wrong one, so it is the later one.
+   */
+  public long getLatestPossibleTime() {
+    long time = getEventTime();
+    long wallMillis = context.getClock().getMonotonicMillis() + latestOffsetMillis;
+    return Math.max(time, context.getClusterClock().toEventTime(wallMillis));
+  }
+
   long getEventTime() {
     if (!ready.isDone()) {
       throw new IllegalStateException(
@@ -86,6 +97,7 @@ public final class MedianClock {
             .sorted()
             .toArray();
     medianOffsetMillis = offsets[(offsets.length - 1) / 2];
+    latestOffsetMillis = offsets.length == 2 ? offsets[1] : medianOffsetMillis;
     medianStale = false;
   }
 }
