@@ -50,8 +50,11 @@ The last bug needs a wipe while the only other holder is unreachable, so `Plante
 |---|---|---|
 | 116b5a2 | 100,000 to 199,999 | 0 |
 | ca86fe6 | 200,000 to 299,999 | 3 |
+| d0a0873 | 8,000 from 440,000 | 0 |
+| 9de88f2 | Over 37,500 from 500,000; stopped for the fixes | 9 |
+| 139687c | 600,000 to 699,999 | running |
 
-None of the three lost data or changed an example.
+No failure lost data or changed an example.
 
 - **242020:** a flushed cut lacked an acknowledged watermark. By the trace, the controller had been paused while two nodes restarted, so
   their first clock samples were 3 s old, the true ones counted as a step, and the slow median clamped an honest watermark. A higher sample
@@ -61,16 +64,28 @@ None of the three lost data or changed an example.
 - **278187:** a 503 for a write sent at the moment of healing. A stream that had stalled for 3 s was closed with all its batches, however
   new. Each batch now has its own timeout, and the stream stays open, without taking new batches, until its last one ends.
   `WriterTest` heals a partition at seven offsets around that timeout.
+- **Eight seeds at 9de88f2,** such as 502104: the controller clamped a correct watermark to the slower of two clocks
+  ([cut-time-and-storage.md](cut-time-and-storage.md)). They appeared once the audit allowed 1 s of skew instead of 3 s.
+- **543765:** [the status went back](#a-status-that-went-back).
 
-All three are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses.
+All are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses. The other fixes also have a direct test.
 
 On nine separate 2-core machines with TLS, at commit 7e62d1b, `chaos --url` sent 1,000 payments a second for 21 minutes. The faults were
 power loss on nodes, zones and every node at once, wiped disks, a zone destroyed and replaced, pauses, partitions (one way too), disks at 20
 operations a second and 20% packet loss. The audit passed on 6.2 million examples, with stale versions allowed. 8,192 of 1,260,000 payments timed
 out, and 66,450 took over 25 ms; the run included two total outages.
 
+That run was repeated at dae4f5b, over HTTP and gRPC, on three scorers of 2 cores and six other machines of 1. The faults took the last 18 of its 21
+minutes: power loss on nodes, on zones and twice everywhere; two zones wiped and one rolled back, in turn; pauses; six partitions, one of them one way; disks at 10 and 20
+operations a second; and packet loss, duplication and reordering. The audit passed on 6.2 million examples, with stale versions allowed. 12,288 of 1,260,000
+payments timed out, and 71,524 took over 25 ms.
+
 ## A status that went back
 
 `/v1/status` first answered from the scorer's cache when the controller was down. A restarted or isolated scorer could then report an
 older cut than a caller had seen, against rule 1. Answering 503 always would take the status away when an operator needs it most. Now the
 scorers are asked for the highest cut that any of them has returned; only if one is silent is the reply 503, and `allow_stale=true` lifts that.
+
+That argument forgot restarts. In seed 543765 two scorers restarted while the third was cut off, and all three answered: cut 29, after a caller had seen 35. A scorer
+now vouches only once it has read the joined cut from a controller since its start. Two designs would keep the status available in that state, and
+were not built: an fsync before each new cut is returned, which makes reads depend on the scorer's disk, or a peer's acknowledgement, which makes them need a second scorer.

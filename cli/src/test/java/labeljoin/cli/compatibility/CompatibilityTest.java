@@ -18,13 +18,15 @@ import labeljoin.cli.cluster.LocalNode;
 import labeljoin.server.identity.JsonFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Data that a release wrote opens, whole, in every later one. See {@link StoredCluster}. */
 class CompatibilityTest {
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void opensAStoredClusterAndGoesOn(String release, @TempDir Path directory) throws Exception {
+  @CsvSource({"0.1.0, 9, false", "0.2.0, 10, true"})
+  void opensAStoredClusterAndGoesOn(
+      String release, int answerCount, boolean hasCurrentLearner, @TempDir Path directory)
+      throws Exception {
     try (FileSystem zip =
         FileSystems.newFileSystem(Path.of("src/test/fixtures/cluster-" + release + ".zip"))) {
       StoredCluster.copyFiles(zip.getPath("/"), directory);
@@ -35,7 +37,7 @@ class CompatibilityTest {
       ApiCaller api = new ApiCaller(cluster);
       JsonNode answers =
           JsonFiles.read(directory.resolve(StoredCluster.ANSWERS_FILE), JsonNode.class);
-      assertThat(answers).hasSize(9);
+      assertThat(answers).hasSize(answerCount);
       answers.forEachEntry(
           (path, lines) ->
               assertThat(StoredCluster.readLines(api, path))
@@ -54,11 +56,17 @@ class CompatibilityTest {
 
       StoredCluster.sendPayments(api, 330, 360);
       assertThat(api.getLines("/v1/examples?window=1h")).hasSize(360);
-      HttpResponse<byte[]> refusal = api.send("/v1/admin/models/1/reproduce", Map.of());
-      assertThat(refusal.statusCode()).isEqualTo(409);
-      assertThat(refusal.body()).asString(UTF_8).contains("which learner version 0 trained");
+      if (hasCurrentLearner) {
+        assertThat(reproducesVersion(api, 1)).isTrue();
+      } else {
+        HttpResponse<byte[]> refusal = api.send("/v1/admin/models/1/reproduce", Map.of());
+        assertThat(refusal.statusCode()).isEqualTo(409);
+        assertThat(refusal.body()).asString(UTF_8).contains("which learner version 0 trained");
+      }
       StoredCluster.sendPayments(api, 360, 370);
-      ApiCaller.waitUntil("the newest version is reproduced", () -> reproducesNewestVersion(api));
+      ApiCaller.waitUntil(
+          "the newest version is reproduced",
+          () -> reproducesVersion(api, api.get("/v1/status").get("model_version").asInt()));
       for (LocalNode node : cluster.getNodes()) {
         assertThat(Files.readString(cluster.getLogFile(node.id())))
             .doesNotContainIgnoringCase("suspect", "damaged", "corrupt");
@@ -68,8 +76,7 @@ class CompatibilityTest {
     }
   }
 
-  private static boolean reproducesNewestVersion(ApiCaller api) {
-    int version = api.get("/v1/status").get("model_version").asInt();
+  private static boolean reproducesVersion(ApiCaller api, int version) {
     String path = "/v1/admin/models/" + version + "/reproduce";
     if (api.send(path, Map.of()).statusCode() == 409) {
       return false;

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.LocalCluster;
@@ -55,6 +56,15 @@ final class StoredCluster {
           List.of(
               ApiCaller.createLabel("held", START, "fraud", 0),
               ApiCaller.createLabel("r0", START.plus(Duration.ofDays(2)), "legit", 1)));
+      // The events of an id with so many are stored apart.
+      api.sendLabels(
+          "issuer",
+          IntStream.range(1, 100)
+              .mapToObj(
+                  revision ->
+                      ApiCaller.createLabel(
+                          "r10", START.plus(Duration.ofDays(3)), "fraud", revision))
+              .toList());
       Thread.sleep(CHECKPOINT_DELAY);
       // These are in the log alone.
       sendPayments(api, 300, 330);
@@ -123,6 +133,7 @@ final class StoredCluster {
             "/v1/examples?window=1h&cut=" + cut,
             "/v1/examples?window=7d&cut=" + cut,
             "/v1/predictions/r0",
+            "/v1/predictions/r10",
             "/v1/predictions/r329",
             "/v1/predictions/held",
             "/v1/models?limit=1")
