@@ -24,7 +24,8 @@ The changes were measured together; each one's effect on the messages is from th
 | A report no longer scans all partitions, nor a poll's reply all groups | Not visible at 60 nodes. Both were quadratic |
 
 Two pairs of runs, at load averages of 50 to 130: 17.5% to 10.1% (before the last changes), and 18.5% to 8.4%. A pair under load starved on its six cores, and
-was discarded. docs/scale.md has the figures at 300 nodes, and under load on 150 machines.
+was discarded. At 300 nodes, 15 s after the start as before, the controller went from 44% to 14.6%, and the other coordinators from about 5% to 2.8 and 3.3%. On 150 machines at
+1,000,000/s it went from 0.65 to 0.31 cores, on smaller VMs and with that day's other changes. The coordinators' resident memory at 300 nodes rose from 237 to 306 MiB; that was not traced.
 
 A node is still down 1.5 s after its last heartbeat. The longer hold only narrows the margin for a late one, from 1.2 s to 0.9 s. The simulator's clusters
 have at most 15 nodes, so 400 seeds were also run with the threshold of 24 set to 3; all passed.

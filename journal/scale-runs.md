@@ -37,6 +37,33 @@ Commit `45ceee6` on the same kinds of VM. The p99 is the range over the clients 
 In the last column the 48 machines published no model: the trainer was in one catch-up round for over 4 minutes, after a
 `feed_silent` hold that an aborted run had caused.
 
+## Second series
+
+Commit `58d980f`, with 2-core joiners, 8-core coordinators, 39 clients on 150 machines, and a hedge delay of 10 ms:
+
+| Machines | Rate | CPU, µs | p99, ms |
+|---|---|---|---|
+| 3 | 50,000 | 43.3 | 43.8 |
+| 12 | 130,000 | 36.4 | 26.2 |
+| 48 | 340,000 | 46.8 | 24.8 |
+| 150 | 300,000; 650,000; 1,000,000 | 122.8; 67.8; 48.8 | 20.5; 23.4; 31.4 |
+
+At 1,000,000/s the controller's node used 0.65 cores and received 1,750 heartbeats a second; 300 idle local nodes cost it 44% of a core.
+
+## Third series
+
+Commit `6b0bdf6`; `docs/scale.md` has it. The controller's node used 0.31 cores at the same rate ([controller-cost.md](controller-cost.md)).
+
+- **The spread of CPU was the machines.** Work counters were within 1.02 of the median, and a probe with a fixed task correlated at 0.93 with the scorers' CPU time.
+  The probe wakes, makes system calls and computes during the run, because a node's time is mostly of that kind and a neighbour's load changes.
+- **Longer client batches were a wrong guess.** On 9 machines with the same load per scorer and client, 2 ms gave a p99 of 10.5 ms, so fewer packets seemed the way. On 150,
+  1, 2 and 4 ms gave 25.9, 26.5 and 29.1 ms. The longest saves a fifth of the CPU.
+- **The tail grows with the cluster**, at equal load per scorer: 10 to 15 ms on 9 machines, 19 on 48, 26 on 150. A hedge waits for twice the recent latency, about 18 ms, and then needs
+  8 ms more, so the p99 cannot fall below that while over 1% of the batches are hedged; 2 to 3% were. A threshold from a percentile is the next thing to try.
+- **The join fell behind during the zone's refill**, by 16 s. The lag began with the first handovers, each of which replays the log since a checkpoint, on 1-core joiners
+  that were also copying 45 MB/s. That is a guess: nothing was profiled. Holding handovers until the new owner has finished copying would test it.
+- **Twelve machines and a second rate on 48 were dropped**, after a run that failed to launch left the 150 idle for 90 s. That pause gave the idle figures.
+
 ## Failures and wrong guesses
 
 - **Two failed audits at 48 machines were the harness.** One of 12 clients had exited because it was not caught up at
@@ -58,6 +85,6 @@ In the last column the 48 machines published no model: the trainer was in one ca
   sends again after each ten hedge delays. `BatchDispatcherTest` fails without that, but the VM run was not repeated.
 - **The returning zone refilled unevenly.** After 60 s its joiners are ineligible, and keep their replicas only for lack of a
   replacement. The first to return is that replacement. At least four joiners copied over 4 GB each, against a fair 0.8 GB, and it seems that the limit on
-  concurrent moves then delayed the return of ownership. A joiner should take others' replicas only after it has been stable for some seconds. Not built.
+  concurrent moves then delayed the return of ownership. [join-checkpoints-and-failover.md](join-checkpoints-and-failover.md#a-zone-that-returns) has the fix.
 - **On one machine, 300 nodes do not bear load.** At 100 requests a second the shuffle's fixed cost, on 300 cold JVMs beside other jobs, took the
   load average past 300. That run was stopped before its audit.
