@@ -44,6 +44,11 @@ A longer sweep then failed about 1 seed in 5,000, such as 502,104: a flushed cut
 two clocks, one 2.4 to 2.8 s slow. Scorers kept the right time, but the controller's clamp followed the lower median and reduced correct watermarks.
 The 3 s allowance had hidden that. Among two clocks the clamp now uses the later one. Cut time still uses the earlier, so no window closes early.
 
+The next sweep failed three seeds in the same check, now at the scorers. In 665,294 no clock was wrong: a deposed controller resumed, took its
+median from queued heartbeats, and set its own scorer back by 4 s. A sample that would step a confirmed clock must now be repeated. In 670,808 and 672,854 a
+scorer kept a wall clock that was 1.1 and 1.4 s slow, evidently because a reference from two clocks could be 1 s off, and the wall clock 1 s off that. The two allowances
+are now 250 and 750 ms. An asymmetric round trip can still add to them.
+
 ## Storage
 
 ZooKeeper's data must stay bounded while all joiners are down, yet they need every cut after their checkpoint.

@@ -31,6 +31,9 @@ import labeljoin.core.runtime.NodeContext;
  * <p>The reference is the controller's median of all clocks. Without a controller it is the median
  * of one scorer's clock per zone, this scorer's included. If neither is available, the previous
  * reference stays.
+ *
+ * <p>A controller that has just been paused computes its median from queued heartbeats. So a sample
+ * that disagrees with a confirmed clock counts only if the next round's does too.
  */
 public final class ClockSynchronizer {
   private static final String HEALTH_COMPONENT = "control.clock";
@@ -50,6 +53,10 @@ public final class ClockSynchronizer {
   private final RandomGenerator random;
   private boolean controllerAnswers;
   private long nextRefreshMillis = Long.MIN_VALUE;
+  private long round;
+
+  /** The last round with a sample that was not used, or -1 if a later one has been. */
+  private long disagreeingRound = -1;
 
   private ClockSynchronizer(NodeContext context, ClusterState state, EventLoop loop) {
     this.context = context;
@@ -79,8 +86,10 @@ public final class ClockSynchronizer {
     if (!confirmed
         || skewed
         || !controllerAnswers
+        || disagreeingRound >= 0
         || clock.getMonotonicMillis() >= nextRefreshMillis) {
       nextRefreshMillis = clock.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
+      round++;
       sampleController();
       if (!controllerAnswers) {
         samplePeers();
@@ -94,7 +103,7 @@ public final class ClockSynchronizer {
   private Health describeSkew() {
     String reason =
         "node %s ignores its wall clock, which is more than %d ms off the cluster's"
-            .formatted(context.getSelf().id(), ClusterClock.MAX_SKEW_MILLIS);
+            .formatted(context.getSelf().id(), ClusterClock.MAX_DEVIATION_MILLIS);
     return new Health(0, List.of(reason), List.of());
   }
 
@@ -157,6 +166,12 @@ public final class ClockSynchronizer {
 
   /** Readings that the controller had not confirmed may have been wrong, and are not retained. */
   private void setReference(long offsetMillis) {
+    if (clusterClock.disagreesWith(offsetMillis)
+        && (disagreeingRound < 0 || disagreeingRound == round)) {
+      disagreeingRound = round;
+      return;
+    }
+    disagreeingRound = -1;
     clusterClock.setReference(offsetMillis, /* correctsReadings= */ !controllerAnswers);
   }
 }

@@ -25,13 +25,15 @@ class SimulationTest {
   /**
    * In the first, queued heartbeats set the cut time back. In the second, a deposed controller
    * denied a member. In the third, a new write failed with the expired ones of its stream. In the
-   * next eight, the controller clamped a correct watermark to the slower of two clocks.
+   * next eight, the controller clamped a correct watermark to the slower of two clocks. In the
+   * next, the status went back after restarts. In the last three, a scorer followed a wrong
+   * reference time.
    */
   @ParameterizedTest
   @ValueSource(
       longs = {
         242_020, 251_096, 278_187, 500_697, 500_798, 502_104, 502_662, 515_449, 518_653, 519_987,
-        538_749, 543_765
+        538_749, 543_765, 665_294, 670_808, 672_854
       })
   void passesASeedThatOnceFailed(long seed) {
     new Simulation(seed, message -> {}).run();

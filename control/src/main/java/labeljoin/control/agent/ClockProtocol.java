@@ -20,6 +20,10 @@ public final class ClockProtocol {
   public static final Endpoint<Empty, WallTime> NODE_TIME =
       new Endpoint<>("agent.wall-time", 1, Empty.class, WallTime.class, Lane.CONTROL);
 
+  /** The error of a reference from two clocks is at most their difference. */
+  private static final long MAX_PAIR_DIFFERENCE_MILLIS =
+      ClusterClock.MAX_SKEW_MILLIS - ClusterClock.MAX_DEVIATION_MILLIS;
+
   private ClockProtocol() {}
 
   /**
@@ -30,7 +34,7 @@ public final class ClockProtocol {
     long[] sorted = offsetsMillis.stream().mapToLong(Long::longValue).sorted().toArray();
     boolean conclusive =
         sorted.length > 2
-            || (sorted.length == 2 && sorted[1] - sorted[0] <= ClusterClock.MAX_SKEW_MILLIS);
+            || (sorted.length == 2 && sorted[1] - sorted[0] <= MAX_PAIR_DIFFERENCE_MILLIS);
     return conclusive ? OptionalLong.of(sorted[(sorted.length - 1) / 2]) : OptionalLong.empty();
   }
 }

@@ -6,13 +6,16 @@ import labeljoin.core.config.ClusterSpec;
 /**
  * Event time as this node reads it, in milliseconds since the epoch. Thread-safe.
  *
- * <p>It follows the node's wall clock while that is within {@link #MAX_SKEW_MILLIS} of a
+ * <p>It follows the node's wall clock while that is within {@link #MAX_DEVIATION_MILLIS} of a
  * <em>reference</em> from other nodes, and the reference otherwise. The reference is an offset from
  * monotonic time, so a step of the wall clock is noticed at the first reading after it.
  */
 public final class ClusterClock {
   /** The difference between two wall clocks that counts as ordinary skew. */
   public static final long MAX_SKEW_MILLIS = 1000;
+
+  /** Leaves the rest of {@link #MAX_SKEW_MILLIS} for the error of the reference. */
+  public static final long MAX_DEVIATION_MILLIS = 750;
 
   private static final long NO_REFERENCE = Long.MIN_VALUE;
 
@@ -45,6 +48,18 @@ public final class ClusterClock {
   }
 
   /**
+   * Returns whether a reference of {@code offsetMillis} would step this clock, once it is
+   * confirmed, away from its wall clock.
+   */
+  public boolean disagreesWith(long offsetMillis) {
+    long wallMillis = clock.getWallMillis();
+    long referenceMillis = clock.getMonotonicMillis() + offsetMillis;
+    return isConfirmed()
+        && Math.abs(referenceMillis - wallMillis) > MAX_DEVIATION_MILLIS
+        && Math.abs(referenceMillis - correctWallMillis(wallMillis)) > MAX_DEVIATION_MILLIS;
+  }
+
+  /**
    * Sets the reference.
    *
    * @param offsetMillis the cluster's wall time less this node's monotonic time
@@ -65,7 +80,9 @@ public final class ClusterClock {
       return wallMillis;
     }
     long referenceMillis = clock.getMonotonicMillis() + offsetMillis;
-    return Math.abs(wallMillis - referenceMillis) > MAX_SKEW_MILLIS ? referenceMillis : wallMillis;
+    return Math.abs(wallMillis - referenceMillis) > MAX_DEVIATION_MILLIS
+        ? referenceMillis
+        : wallMillis;
   }
 
   /** Returns what the cluster clock reads at {@code wallMillis}. */
