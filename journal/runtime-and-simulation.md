@@ -52,7 +52,8 @@ The last bug needs a wipe while the only other holder is unreachable, so `Plante
 | ca86fe6 | 200,000 to 299,999 | 3 |
 | d0a0873 | 8,000 from 440,000 | 0 |
 | 9de88f2 | Over 37,500 from 500,000; stopped for the fixes | 9 |
-| 139687c | 600,000 to 699,999 | running |
+| 139687c | 600,000 to 699,999 | 3 |
+| ce7cccb | 24,000 from 704,000 | 0 |
 
 No failure lost data or changed an example.
 
@@ -67,8 +68,9 @@ No failure lost data or changed an example.
 - **Eight seeds at 9de88f2,** such as 502104: the controller clamped a correct watermark to the slower of two clocks
   ([cut-time-and-storage.md](cut-time-and-storage.md)). They appeared once the audit allowed 1 s of skew instead of 3 s.
 - **543765:** [the status went back](#a-status-that-went-back).
+- **665294, 670808, 672854:** a scorer followed a wrong time, and clamped a correct watermark ([cut-time-and-storage.md](cut-time-and-storage.md)).
 
-All are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses. The other fixes also have a direct test.
+All are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses. The other fixes also have a direct test, but for the last, which changes no trace until a clock disagrees.
 
 On nine separate 2-core machines with TLS, at commit 7e62d1b, `chaos --url` sent 1,000 payments a second for 21 minutes. The faults were
 power loss on nodes, zones and every node at once, wiped disks, a zone destroyed and replaced, pauses, partitions (one way too), disks at 20
