@@ -70,7 +70,7 @@ No failure lost data or changed an example.
 - **543765:** [the status went back](#a-status-that-went-back).
 - **665294, 670808, 672854:** a scorer followed a wrong time, and clamped a correct watermark ([cut-time-and-storage.md](cut-time-and-storage.md)).
 
-All are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses. The other fixes also have a direct test, but for the last, which changes no trace until a clock disagrees.
+All are regression tests and pass. Any change shifts a seed's trace, so that alone is weak evidence for the first two diagnoses. The other fixes also have a direct test, except that only its seed covers the repeated clock sample.
 
 On nine separate 2-core machines with TLS, at commit 7e62d1b, `chaos --url` sent 1,000 payments a second for 21 minutes. The faults were
 power loss on nodes, zones and every node at once, wiped disks, a zone destroyed and replaced, pauses, partitions (one way too), disks at 20
