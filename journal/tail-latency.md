@@ -45,3 +45,9 @@ None helped. The guess had been that requests wait for a core, or behind checkpo
 The second guess was that three live nodes hide such waits, since an append takes the faster of two peers. So both were repeated with one
 node down for good. The four scheduling options gave 26 to 33 ms against 27 without, on 2 cores. Pacing at 30 and 15 MB/s gave 18 and
 21 ms against 18, on 4 cores.
+
+## Final runs
+
+docs/latency.md lists all of them. Both machines used for the one-machine runs were noisy, and the probes were off, so the one slow second
+of `kill` n3 (38 ms) is not explained. `bench`'s wait for the last checkpoint, which follows the measurement and only serves the disk
+figure, was cut to 1 s in most runs. The host's wait for vCPUs predicted the result better than the fault did.
