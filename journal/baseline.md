@@ -23,3 +23,17 @@ One otherwise idle 32-vCPU EPYC VM, alternately, in this order. Both versions us
   waiting for an idle partition's checkpoint, which had cost earlier runs their disk figure. `bench` now waits long enough for that.
 - These figures are far above those of docs/performance.md because the rate is low and the state small. Fixed costs are spread over half as
   many requests, and with so little history the learner reads every row and may use more of a core: it took 36 µs here.
+
+## After the second round
+
+Alternately, on 16 cores of a VM whose other 16 cores and disk were heavily loaded. Every run passed its audit. The first two rows use the command above, and
+the others `bench --rate 40000 --pending 4000000 --warmup-seconds 25 --seconds 20`, over gRPC.
+
+| Commit | CPU per authorization, µs | p99, ms | Worst second, ms | Disk per prediction, B |
+|---|---|---|---|---|
+| baseline, HTTP | 229, 229, 219 | 14.4, 10.8, 13.4 | 28.0, 17.8, 24.2 | 84.8, 84.8, 84.5 |
+| 6b0bdf6, HTTP | 183, 142, 191 | 108, 8.3, 16.3 | 135, 9.5, 21.2 | 81.4, 81.2, 81.4 |
+| 8af6476, gRPC | 68.8, 67.9, 65.7 | 13.9, 12.3, 14.3 | 15.9, 16.1, 17.9 | 83.8, 82.2, 83.8 |
+| 6b0bdf6, gRPC | 49.3, 48.9, 49.6 | 9.5, 21.8, 9.7 | 13.0, 137, 14.3 | 83.1, 83.5, 82.7 |
+
+The new version has one run with a bad second in each pair of rows, and the old ones have none. The disk was shared with test suites, and the cause was not traced.

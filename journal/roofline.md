@@ -32,7 +32,7 @@ The measured column is commit ad4d869, 30 s after the start. Its threads are spl
 At 40,000/s the fixed costs dominate: 750 fsyncs a second are 3.8 µs, and about 2,500 messages 6.3 µs. With training at 1.5 µs and the 3.9 µs of
 work per record, the floor there is about 15 µs.
 
-## Changes, and what each gained
+## The first round of changes
 
 | Change | Its own gain | How it was measured |
 |---|---|---|
@@ -51,20 +51,41 @@ work per record, the floor there is about 15 µs.
 The later runs also had a longer warm-up, which by itself lowers the compiler's and the learner's share. Together: 14.1 to 11.1 µs with G1,
 2.5 times the floor.
 
+## The second round
+
+The default collector had become Shenandoah, at 15.9 µs and 44.8 at 40,000/s. It is G1 again (garbage-collector.md), which is most of the
+gain. A dedicated VM was too scarce to time each change apart, so most rows are profiles of `bench` on a shared VM, one run each, whose totals vary
+by a fifth between runs. They are stated beside a frame that the change did not touch.
+
+| Change | Its own gain | How it was measured |
+|---|---|---|
+| Training and activity cursors skip tiles by their cached extents | Scans from 1.94 to 1.20 µs, while `log-commit` rose from 4.7 to 5.9 | Profile at 40,000/s and 4 million pending. With 20 million pending they take 1.6 |
+| The shuffle splits entries in the reader's buffer | `log-read` and `shuffle` from 0.64 to 0.59 µs, and 870 B less garbage | Threads at 600,000/s, dedicated VMs |
+| Labels linger 4 ms while predictions flow | Within the noise: `peer` from 2.64 to 2.48 µs. 1.5 µs were expected | Threads at 40,000/s |
+| A batch's merchant buckets are prefetched | Look-ups from 0.50 to 0.33 of the time of the tree walk, prefetch included: about 0.1 µs | Profile at 200,000/s |
+| Strings of up to 16 bytes are copied as two words | Encoding from 148, 142, 142 ns to 135, 196, 124 | Loop over reference records; the 196 shared its core |
+| An append of over 32 KiB is a chunk by itself | One copy and 290 B of garbage less; not timed | Allocation profile |
+| Four histograms in one pass | From 0.58 to 0.34 µs | Profile at 40,000/s; the learner changed in between |
+| Less inlining (jit-compilers.md) | C2 from 5.6 to 3.9 µs | Threads at 40,000/s, with `FreqInlineSize=100` |
+| Small syncs, and reuse of deleted files | Latency, not CPU | disk-contention.md |
+
+Together, on one dedicated VM: 10.6 and 11.6 µs at 600,000/s (17.4 in a run whose disk stalled), against 12.9 in one run of 8af6476; and 30.7, 45.0 and 32.1 µs at
+40,000/s, against 40.9. That is 2.5 times the floor at full rate, and twice at 40,000/s.
+
+**At full rate the changes in this table gained nothing net.** 8af6476 with G1 took 13.1 and 10.3 µs. The small young generation, less inlining and the more
+frequent syncs, all chosen for latency or for low rates, probably cost what the changes saved.
+
 ## The largest gaps that remain
 
-- **The default collector.** The figures above are G1's. With Shenandoah (garbage-collector.md) one run each gave 15.9 µs at full rate and
-  44.8 at 40,000/s. Its control and regulator threads alone take 3.2 µs there, about 4% of a core per node at any rate. Raising
-  `ShenandoahControlIntervalMin` and `ShenandoahControlIntervalMax` may remove that; it was not tried.
-- **Latency at 600,000/s** rose in the last 3 or 4 seconds of both long runs, at about 50 million stored predictions. In the worse run `join-files`
-  took 1.9 µs instead of 0.5, so large merges and their copies on the shared disk are the first suspect. It was not profiled.
-- **At 40,000/s**, of 36.9 µs: the JIT compiler still takes 5.3 a minute after the start, and the learner 3.5. `join-store` takes 5.6 against
-  2.5 at full rate. A round reads the keys of whole blocks at each window's edge, and checkpoints come by age, so both cost the same at any rate.
-  Four cuts a second and the gossip take about 5 more. Two cuts a second would save an estimated 2; it was not tried, since it adds to the model's age.
-- **A consumer** costs about 4 µs an example, and there are five per authorization. A stored row is decoded into a record, copied to the
-  scorer, decoded again and split into columns. Sending the blocks' columns as they are would remove most of that. It was not built.
-- **HTTP** pays a read, a write and the client's wake-up per request. The write alone was 12 µs, and parsing the JSON 9.
-- **Appends are CBOR**, encoded once per peer: about 0.4 µs at full rate.
+- **Wake-ups at 40,000/s.** A batch passes about 20 of them on three nodes, and `peer-scoring`, `log-commit` and `peer` together take a third of the CPU. A
+  longer batch interval would cut that in proportion, but the p99 is already at its target of 10 ms.
+- **Two cuts a second** instead of four saved about 1.3 µs at 40,000/s (one run each, scaled by `log-commit`). **Checkpoints every 24 s** instead of 12 would save an
+  estimated 1.1. Both lengthen a failover, and the first adds to the model's age, so neither was adopted.
+- **The join's files at 40,000/s**: about ten small files a checkpoint, each created, synced and copied twice, and a tail that encodes its rows again. One file for all would save about 1.5 µs.
+- **Parsing** takes 0.8 µs and 800 B of garbage through protobuf's objects. Reading the columns in place would halve that.
+- **Scoring** takes 1.0 µs, a row at a time. Comparing a whole column with each split would vectorize, but needs the incubating Vector API and a second path for small batches.
+- **Five clock readings a row** take 0.2 µs. One per batch would do.
+- **The log entry** has 290 B where 190 would do (disk-contention.md). That is the limit on the rate, and a third of the copying.
 
 ## What failed, and wrong guesses
 
@@ -76,3 +97,9 @@ The later runs also had a longer warm-up, which by itself lowers the compiler's 
 - **Generational Shenandoah** took 17.2 µs against G1's 14.1 at 600,000/s, with the same p99 (one run each; its host was more contended).
 - **Running four variants at once** to save time overloaded the machine and doubled their CPU figures. They need separate runs.
 - **Profiles on the shared VM** were taken at load averages of 50 to 400. Their proportions held on the dedicated one; their totals did not.
+- **Complete subtrees of three levels**, walked one tree at a time without branches, were slower than level by level: 756 and 712 ns against 620, on a trained
+  forest. The dependent loads fill the scheduler before the next tree starts. Level by level in that layout gave 605. Neither was kept.
+- **Hash maps for the risk tables** gained 20 ns in a loop and nothing in a node, where they miss the cache instead.
+- **A fast path for floats that are integers**, and branch-free word masks, took the block encoder from 398 and 410 ns a row to 391 and 397. The same code takes 800 in a node,
+  so its cost there is the cache and the core's other thread, not instructions.
+- **Lower compile thresholds**, to finish compiling before the measurement, left C2 at 3.8 µs.
