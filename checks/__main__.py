@@ -1,6 +1,7 @@
 """The command line: `python3 -m checks --help`."""
 
 import argparse
+import gc
 import math
 import shutil
 import sys
@@ -62,6 +63,9 @@ def parse_arguments() -> argparse.Namespace:
 def run_reported(
     name: str, directory: Path, run: Callable[[Report], None], expected_violations: Sequence[str] = ()
 ) -> bool:
+    # A full collection stops every client thread, which would count as the cluster's latency.
+    gc.disable()
+    gc.collect()
     report = Report(name)
     try:
         run(report)

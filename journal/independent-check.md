@@ -89,10 +89,11 @@ Scorers now check their clocks against the cluster's median.
 
 In `stalled-disks` one node's file system is frozen while its process goes on sending heartbeats. If it was the active trainer, it trained round after round
 but published nothing for 120 s, and was not replaced. Its join partitions moved away after 15 s and back 5 s later, without end, so no checkpoint committed.
+An unanswered archive write now counts as the trainer's failure, and such a joiner does not get its partitions back.
 
 ### 8. `cluster start` of a new release started the old one
 
-It reused the command in `cluster.json`, which names the jars. This was found by reading, while writing the upgrade scenarios.
+It reused the command in `cluster.json`, which names the jars. This was found by reading, while writing the upgrade scenarios, and is fixed.
 
 ## Injecting faults on one machine
 
@@ -106,6 +107,7 @@ It reused the command in `cluster.json`, which names the jars. This was found by
 To show that power loss drops writes, `planted-no-fsync` first ran the whole fault under libeatmydata. The cluster did not come back, so the scenario
 only timed out, which proves little. It now syncs the paused nodes once, lets them run for a second and cuts the power. Ten checks then fail, `records-durable` among them.
 A planted scenario for full disks was dropped: the scenarios for full and stalled disks and for clocks all failed on the released code, which is better evidence.
+`upgrade-stopped` failed `scores-reproducible` 234 times on a build whose version 0 scored 0.0051 instead of 0.005.
 
 ## Checks that were wrong
 
@@ -117,6 +119,8 @@ A planted scenario for full disks was dropped: the scenarios for full and stalle
 | `process-faults-3`: 503 with one zone left | In the final round, a score that was sent as two zones died got no reply within the client's timeout of 3 s. The log fails a stalled append after 3 s, so the two raced; the calls beside it got 503 | That first score must get its 503 within 4 s, and a second one within 3 s |
 | `version-choice`, `retries` after a coordinator's failure | At a load average over 100 they failed in `power-loss`, `only-scorers` and `upgrade-stopped`. Each time the coordinators failed just after a version's commit, and every scorer served its parent until a controller was back: for 3 to 23 s. Rule 2 allows that, and promise 5 forbids waiting | From the fault until 1 s after the next flush, a scorer may lack a version, unless any scorer served it more than 1 s earlier. A planted fault tests that exception |
 | `version-choice` at the retry horizon | One call, 10.09 s old, got the version of its `event_time` and not the newest. Scorers extend the horizon by 250 ms, so that it holds under skew | Either version is accepted in those 250 ms |
+| The 2 s limit of a probe | One probe of `damage-3` took 2.33 s at a load average of 120. For 2.28 s no call of any kind began or ended, with only 5 scores in flight, so the checker itself had stopped. The likely cause is Python's collector | The limit stays. The collector is off during a scenario, which costs about 2 GB in a run of 10 minutes |
+| `expiry`: unmatched labels survive a restart | On the overloaded machine it failed once, probably because the restart outlasted the 20 s for which they are listed | It also asserts that the restart ended in time, so that the two causes differ |
 
 `reproduce_versions` first demanded that the previous release's models be reproduced bit for bit. A release that changes the learner cannot do that. It now accepts a
 409 that names the learner version, never another hash, and demands that a version from after the upgrade be reproduced.
@@ -127,13 +131,18 @@ A planted scenario for full disks was dropped: the scenarios for full and stalle
 |---|---|---|
 | `RedeliveryTest` | The heartbeats stop before the replay, since a moving frontier now publishes a version | Its assertions are unchanged, and the new label at its end shows that training still runs. But nothing replayed a feed under moving frontiers any more. A third case now does, and passes |
 | `WatermarkScenarioTest` | A fast scorer refuses the watermark that it used to accept | As strict: it asserts the 400, and keeps its assertions for a watermark within the limit. `FrontierTest` still covers the controller's clamp |
+| `JoinFixture` | It checks every published progress, not a sample | Stricter |
+| `StatusTest` | A restarted scorer without a controller now gives 503, where the test demanded 200 | Stricter: that 200 could name an older cut. The earlier cases remain |
+| Every other changed test | Read for removed assertions and changed numbers | None is looser. `RandomFaultTest` draws from one more fault, which changes each seed's trace |
+
+A further model reviewed this round's exception for an unannounced version, and approved it.
 
 ## Not explained
 
 Twice within 3 s, `cluster start` failed before it had created its directory. The checker's own `cluster stop` hid the message, which it no longer does.
 The likely cause is a port that another test on the machine had taken. It did not recur.
 
-## Results
+## Results for 0.1.0
 
 The final round ran on commit 8724076, after the four fixes.
 
@@ -148,9 +157,31 @@ the data directories' unsynced writes, but not the identity directories'.
 
 A second model read the first three replaced checks and the change to `TrainingTest`, and found none looser than the contract.
 
+## Results for 0.2.0
+
+The local runs had seed 1, and ran up to four at a time on 16 cores of a shared VM, at load averages of 35 to over 300. Upgrades start from 8af6476.
+
+| Commit | Run | Result |
+|---|---|---|
+| 6b0bdf6 | 41 scenarios, all but `latency`: 234,208 recorded score calls, and twice the 240,000 payments of `bulk` | 40 passed. `damage-3` failed on the stopped checker above, and on nothing else |
+| 139687c, after fixes of the status, overload and the watermark clamp | `clock-*`, `only-scorers`, `guest-writes`, `damage-3`, `process-faults-3`, `steady`, `inputs`, `grpc` | Passed |
+| 139687c | `remote --seconds 575` on nine 2-core VMs with TLS: 38,028 score calls, of which 7,607 failed; 77,421 example revisions, 3,442 cuts, 520 models | Passed. No node stopped itself |
+| ce7cccb, after one more clock fix | `clock-*`, `only-scorers`, `process-faults-3`, `steady`, `upgrade-rolling-3`, `latency` | Passed |
+| ce7cccb | `remote --seconds 215` on the same VMs: 15,478 score calls, 27,339 example revisions | Passed. No node stopped itself |
+
+The first VM run had three power losses everywhere, one with a zone 30 s late and one during a partition; a zone cut off; a one-way partition; all zones apart; a zone's
+power loss and return on empty disks; a zone's clocks at +15 s, at -120 s, and at +2 hours through a power loss; a slow, a full and a paused zone; and lost, reordered and
+repeated packets. Power loss included the identity directories. The second repeated the clock faults, the one-way partition, the wipe and two total power losses.
+
+On 16 cores of its own, `latency` had a p99 of 6.1 to 8.4 ms in its nine phases, and 92 ms with planted pauses. An earlier run, while the machine's other half was
+overloaded, failed three phases with 25.5 to 47 ms; the probe's own p99 lag was then 5 to 12 ms. `failover` took 1.5 to 1.7 s for a joiner and 2.2 to 3.4 s for a trainer.
+It failed once too, with 7.2 s for a joiner, at a load average over 130.
+
 ## Not covered
 
-- Latency, rate and size: the load is about 70 scores a second.
-- Under `--partitions`, any scorer may serve an earlier version throughout the run, so the VM run does not test rule 2's lower bound.
-- Clock skew and full disks, which only the simulator injects.
+- Rate and size: the load is about 70 scores a second, 270 in `latency`. No scenario is meant to reach the 4 MiB from which a deleted file's blocks are reused.
+- Overload, and partitions on one machine.
+- Promise 5 says that a scorer needs one live peer in another zone. With more than one scorer per zone, that peer must be in its replica group, or else it needs
+  two of [another group](../docs/log.md#guests). `guest-writes` tests only that weaker statement.
+- Wrong clocks in one zone while another is down, which only the simulator injects.
 - A feed whose labels stop while its watermark advances holds training by design, so no scenario stops its labels and then expects a model.
