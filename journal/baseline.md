@@ -37,3 +37,12 @@ the others `bench --rate 40000 --pending 4000000 --warmup-seconds 25 --seconds 2
 | 6b0bdf6, gRPC | 49.3, 48.9, 49.6 | 9.5, 21.8, 9.7 | 13.0, 137, 14.3 | 83.1, 83.5, 82.7 |
 
 The new version has one run with a bad second in each pair of rows, and the old ones have none. The disk was shared with test suites, and the cause was not traced.
+
+Alternately on an otherwise idle 32-vCPU VM, with `bench --seconds 20 --audit-examples 100000` and 20 million pending. Every audit passed.
+
+| Commit | CPU per authorization, µs | p99, ms | Worst second, ms | Predicted over true fraud rate |
+|---|---|---|---|---|
+| 8af6476 | 47.2, 45.6, 49.8 | 9.5, 16.5, 9.8 | 10.9, 102, 12.7 | 1.01, 0.95, 1.05 |
+| 2a81b41 | 36.0, 37.3, 31.4 | 18.4, 9.0, 8.3 | 75.8, 10.3, 23.4 | 0.98, 0.97, 1.01 |
+
+Here each version had one such second, so the new one did not introduce them. The old version's vCPUs waited longer for the host: 19 to 163 s against 2 to 6.
