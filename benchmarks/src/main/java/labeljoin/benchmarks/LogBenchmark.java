@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -92,6 +93,7 @@ public final class LogBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     startNodes();
+    waitUntilReplicasServe();
     Thread generator = Thread.ofPlatform().name("generator").daemon().start(this::generateLoad);
     runCuts(WARMUP_SECONDS);
     latencyMicros.reset();
@@ -193,6 +195,27 @@ public final class LogBenchmark implements Callable<Integer> {
       acknowledgedBytes.add((long) recordsPerCall * RECORD_BYTES);
     } else {
       failedCallCount.increment();
+    }
+  }
+
+  /** A replica serves only once it has opened its files. */
+  private void waitUntilReplicasServe() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    NodeContext context = nodes.values().iterator().next().context();
+    EventLoop loop = context.createLoop("start");
+    LogProtocol.PollRequest request = new LogProtocol.PollRequest(List.of());
+    while (true) {
+      try {
+        for (String nodeId : nodes.keySet()) {
+          context.getNetwork().call(nodeId, LogProtocol.POLL, request, 5000, loop).join();
+        }
+        return;
+      } catch (CompletionException notServing) {
+        if (System.nanoTime() > deadlineNanos) {
+          throw notServing;
+        }
+        Thread.sleep(50);
+      }
     }
   }
 
