@@ -165,7 +165,10 @@ public final class SourceRegistry {
     if (retiredStream != null) {
       setPartitionCount(sourceIndex, countRemainingPartitions(sourceIndex, retiredStream), puts);
     }
-    for (int partition = 0; partition < state.getPartitionCount(); partition++) {
+    // A partition that a resize removed keeps its positions, and may return.
+    int maxCount =
+        state.partitionCounts().stream().mapToInt(PartitionCount::count).max().orElseThrow();
+    for (int partition = 0; partition < maxCount; partition++) {
       PartitionProgress progress = getProgress(sourceIndex, partition);
       putProgress(
           sourceIndex,

@@ -31,7 +31,7 @@ class SourceWatermarkTest {
       clock: {origin: 2026-01-02T00:00:00Z}
       features: []
       windows: [1h]
-      label_sources: [{name: burst}, {name: held}, {name: mixed}, {name: uneven, partitions: 2}, {name: split}, {name: shared}, {name: aliased}, {name: resized}, {name: moved}, {name: upgraded}, {name: narrowed}, {name: spread, partitions: 4}]
+      label_sources: [{name: burst}, {name: held}, {name: mixed}, {name: uneven, partitions: 2}, {name: split}, {name: shared}, {name: aliased}, {name: resized}, {name: moved}, {name: upgraded}, {name: narrowed}, {name: regrown}, {name: spread, partitions: 4}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
   private static final Instant LATER_TIME = TIME.plusSeconds(7200);
@@ -197,6 +197,22 @@ class SourceWatermarkTest {
       }
     }
     assertThat(readWatermark(cluster, "upgraded")).isEqualTo(LATER_TIME);
+  }
+
+  @Test
+  void aTopicThatIsRetiredAfterAResizeHoldsNoPartitionThatReturns() throws Exception {
+    ApiCaller api = new ApiCaller(cluster.get());
+    LabelBatch.Builder retired = createBatch("regrown", "retired", 0, 1, TIME).setPartition(1);
+    retired.getRangeBuilder().setPartitionCount(2);
+    sendBatch(cluster, retired);
+    api.post("/v1/admin/sources/regrown/resize", Map.of("partitions", 1));
+    api.post("/v1/admin/sources/regrown/resume?retire_topic=retired", Map.of());
+
+    LabelBatch.Builder batch = createBatch("regrown", "topic", 0, 1, LATER_TIME);
+    batch.getRangeBuilder().setPartitionCount(2);
+    sendBatch(cluster, batch);
+    sendBatch(cluster, batch.setPartition(1));
+    assertThat(readWatermark(cluster, "regrown")).isEqualTo(LATER_TIME);
   }
 
   @Test
