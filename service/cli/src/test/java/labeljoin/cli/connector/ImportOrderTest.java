@@ -1,5 +1,6 @@
 package labeljoin.cli.connector;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Server;
@@ -13,8 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
 import labeljoin.api.v1.Discovery;
@@ -25,6 +26,8 @@ import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.api.v1.NodeInfo;
+import labeljoin.api.v1.PaymentBatch;
+import labeljoin.api.v1.ScoreBatch;
 import labeljoin.api.v1.SourceInfo;
 import labeljoin.cli.CommandRunner;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the order of an import's calls, against a scorer that refuses flushes and payments. */
 class ImportOrderTest {
+  private static final Instant START_TIME = Instant.parse("2026-02-01T00:00:00Z");
+  private static final Duration RETENTION = Duration.ofDays(180);
+
   private Server server;
 
   @Test
@@ -43,6 +49,24 @@ class ImportOrderTest {
             request_id,event_time,merchant_id,amount,label,label_time,label_source
             p,2026-01-05 10:00,m,1,fraud,2026-01-06 10:00,issuer
             """);
+    assertThatThrownBy(() -> importPayments(file)).hasMessageContaining("flush after 1 labels");
+  }
+
+  /** While deletion lags, as after a restore, a scorer refuses such a payment as unavailable. */
+  @Test
+  void skipsAPaymentThatExpiresAfterItsCheck(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("history.csv"),
+            """
+            request_id,event_time,merchant_id,amount,label,label_time,label_source
+            p,%s,m,1,,,
+            """
+                .formatted(START_TIME.minus(RETENTION)));
+    assertThat(importPayments(file, "--skip-expired")).contains("Imported 0 payments");
+  }
+
+  private String importPayments(Path file, String... options) throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(new FakeScorer())
@@ -50,11 +74,11 @@ class ImportOrderTest {
             .start();
     String url = "http://127.0.0.1:" + (server.getPort() - 1);
     try {
-      assertThatThrownBy(
-              () ->
-                  CommandRunner.runCommand(
-                      List.of("payments", "import", file.toString(), "--url", url)))
-          .hasMessageContaining("flush after 1 labels");
+      return CommandRunner.runCommand(
+          Stream.concat(
+                  Stream.of("payments", "import", file.toString(), "--url", url),
+                  Stream.of(options))
+              .toList());
     } finally {
       server.shutdownNow();
     }
@@ -62,6 +86,34 @@ class ImportOrderTest {
 
   private final class FakeScorer extends LabeljoinGrpc.LabeljoinImplBase {
     private final AtomicInteger labelCount = new AtomicInteger();
+    private volatile Instant time = START_TIME;
+
+    @Override
+    public StreamObserver<PaymentBatch> scoreBatches(StreamObserver<ScoreBatch> replies) {
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(PaymentBatch batch) {
+          ScoreBatch.Builder reply = ScoreBatch.newBuilder().setBatchId(batch.getBatchId());
+          if (batch.getEventTimesMsCount() > 0) {
+            time = START_TIME.plusSeconds(1);
+            reply
+                .addRowErrorsBuilder()
+                .addRows(0)
+                .getErrorBuilder()
+                .setCode(Status.Code.UNAVAILABLE.value());
+          }
+          replies.onNext(reply.build());
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {
+          replies.onCompleted();
+        }
+      };
+    }
 
     @Override
     public void discover(DiscoverRequest request, StreamObserver<Discovery> reply) {
@@ -73,8 +125,8 @@ class ImportOrderTest {
                       .setName("amount")
                       .setKind(FeatureKind.FEATURE_KIND_FLOAT32))
               .addSources(SourceInfo.newBuilder().setName("issuer").setPartitionCount(1))
-              .setNowMs(Instant.parse("2026-02-01T00:00:00Z").toEpochMilli())
-              .setRetentionMs(Duration.ofDays(180).toMillis())
+              .setNowMs(time.toEpochMilli())
+              .setRetentionMs(RETENTION.toMillis())
               .setSpeed(1)
               .build());
       reply.onCompleted();

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.Label;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.LabeljoinException;
@@ -155,8 +156,8 @@ public final class PaymentImport {
   }
 
   private Counts sendChunk(List<Payment> chunk) {
-    List<Payment> live =
-        chunk.stream().filter(payment -> payment.eventTime() >= range.minTime()).toList();
+    long minTime = fetchMinTime();
+    List<Payment> live = chunk.stream().filter(payment -> payment.eventTime() >= minTime).toList();
     long labelCount = sendLabels(live);
     if (labelCount > 0) {
       flushLabels();
@@ -168,6 +169,17 @@ public final class PaymentImport {
       paymentCount += awaitReply(replies.get(index), live.get(index)) ? 1 : 0;
     }
     return new Counts(paymentCount, labelCount, chunk.size() - paymentCount);
+  }
+
+  /** Returns the event time before which a payment is skipped now. */
+  private long fetchMinTime() {
+    if (!settings.skipsExpired) {
+      return range.minTime();
+    }
+    Discovery cluster = LabelSink.await(client.getDiscovery());
+    return cluster.getClockUnconfirmed()
+        ? range.minTime()
+        : Math.max(range.minTime(), cluster.getNowMs() - cluster.getRetentionMs());
   }
 
   /**
@@ -225,6 +237,10 @@ public final class PaymentImport {
       if (!(e.getCause() instanceof LabeljoinException failure)) {
         throw e;
       } else if (failure.getCode() != Status.Code.INVALID_ARGUMENT) {
+        // While deletion lags, as after a restore, the refusal of an expired payment is retryable.
+        if (payment.eventTime() < fetchMinTime()) {
+          return false;
+        }
         throw failure;
       } else if (settings.skipsExpired
           && String.valueOf(failure.getMessage()).contains("older than the retention")) {
