@@ -89,14 +89,22 @@ class RoleFailureTest {
     assertThatThrownBy(() -> scenario.simulator.await(pendingCall, 500))
         .hasMessageContaining("-client of this node has failed");
     var retry = scenario.cluster.score("n1", request, 3000);
+    var unlogged =
+        scenario.cluster.score(
+            "n1", new ScoreRequest("unlogged", oldTime, "m0", Map.of(), 0), 3000);
     scenario.probeScorer("n1");
     assertThat(scenario.simulator.await(retry, 4000)).isEqualTo(first);
+    assertThat(scenario.simulator.await(unlogged, 2000).modelVersion())
+        .isGreaterThan(first.modelVersion());
 
     scenario.simulator.runForMillis(2000);
     scenario.cluster.flush();
-    var history =
-        scenario.cluster.call("n1", 2000, scorer -> scorer.reads().readHistory("old", 1 << 20));
-    assertThat(scenario.simulator.await(history, 2000).records()).hasSize(1);
+    for (String requestId : new String[] {"old", "unlogged"}) {
+      var history =
+          scenario.cluster.call(
+              "n1", 2000, scorer -> scorer.reads().readHistory(requestId, 1 << 20));
+      assertThat(scenario.simulator.await(history, 2000).records()).hasSize(1);
+    }
   }
 
   private void throwRepeatedly(SimulatedProcess process, String loopName) {

@@ -149,6 +149,7 @@ class MembershipTest {
 
     List<Schema.Feature> features = cluster.getNode(otherScorerId).agent().getSchema().features();
     long retirementTime = features.getFirst().changeTimes().getFirst();
+    assertThat(retirementTime).isLessThanOrEqualTo(simulator.getEventTime());
     assertThat(features)
         .containsExactly(
             new Schema.Feature("amount", FeatureType.FLOAT32, true, false, List.of(retirementTime)),

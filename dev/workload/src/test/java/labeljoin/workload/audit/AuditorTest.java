@@ -26,6 +26,7 @@ import labeljoin.workload.traffic.LabelFeeds;
 import labeljoin.workload.traffic.TrafficGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs generated traffic through a correct fake cluster, and then plants one fault at a time. */
@@ -157,6 +158,22 @@ class AuditorTest {
     score(createRequest("ordered", START, 2, 0));
     Collections.reverse(cluster.records.get("ordered"));
     assertThat(audit().getFailedChecks()).contains(Check.FEATURES_AS_SERVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void anExampleMustCarryAnAttemptUnlessItIsLate(boolean isLate, boolean isOmitted) {
+    AuditOptions options = AuditOptions.createStrict(1);
+    long margin = 2 * options.getEventTimeTolerance() + 1;
+    cluster.omitsAttempts = isOmitted;
+    runTraffic();
+    score(createRequest("id", START, 1, 0));
+    flush();
+    cluster.now += PIPELINE.dedupeWindowMillis() + (isLate ? margin : -margin);
+    score(createRequest("id", START, 2, 1));
+
+    AuditReport report = Auditor.audit(PIPELINE, history, cluster, options);
+    assertThat(report.isPassed()).as(report.toString()).isEqualTo(isLate == isOmitted);
   }
 
   @ParameterizedTest

@@ -42,6 +42,9 @@ class FakeCluster implements ClusterReader {
   /** Added to each frontier that the watermarks allow. */
   long frontierOffset;
 
+  /** Whether every attempt after a prediction's first record counts as late. */
+  boolean omitsAttempts;
+
   private final Pipeline pipeline;
   private final long[][] watermarks;
   private final Map<Key, Example> examples = new HashMap<>();
@@ -109,7 +112,7 @@ class FakeCluster implements ClusterReader {
         (requestId, idRecords) -> {
           var predictions =
               NaiveJoin.groupAttempts(
-                  idRecords, ServedRecord::request, pipeline.dedupeWindowMillis());
+                  idRecords, ServedRecord::request, pipeline.dedupeWindowMillis(), (_, _) -> omitsAttempts);
           List<SourcedLabel> events = labels.getOrDefault(requestId, List.of());
           predictions.forEach(
               (time, record) ->

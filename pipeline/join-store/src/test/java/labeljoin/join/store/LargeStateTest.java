@@ -156,8 +156,6 @@ class LargeStateTest {
             .getFirst()
             .readExamples(query, fixture.getLayout(), StoreFixture.BATCH_BYTES);
     fixture.advanceTime(ORIGIN + 400 * DAY);
-    // Cut 2 emits examples of these rows, which the change feed has while it is recent.
-    fixture.advanceTime(ORIGIN + 402 * DAY);
     fixture.stores.getFirst().writeCheckpoint();
     fixture.finishMaintenance(0);
     assertThat(describeTraining(fixture)).isNotEmpty().isEqualTo(expected);
@@ -184,6 +182,37 @@ class LargeStateTest {
     fixture.finishMaintenance(fixture.cut);
 
     assertThatThrownBy(() -> fixture.readAll(store -> store.readTrainingChanges(query)))
+        .isInstanceOfSatisfying(
+            ServiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.EXPIRED));
+  }
+
+  @Test
+  void aStaleTrainingScanIsCompleteUntilItIsRefused() {
+    fixture.setTime(ORIGIN + 61 * DAY);
+    fixture.applyCut(List.of());
+    fixture.applyCut(
+        List.of(
+            fixture.createRecord("old", ORIGIN, 0, 1),
+            fixture.createRecord("old", ORIGIN, 1, 2),
+            fixture.createRecord("young", ORIGIN + 60 * DAY, 0, 1)));
+    var query = new TrainingQuery(1, 2, Long.MIN_VALUE, Long.MAX_VALUE, 0);
+    fixture.finishMaintenance(fixture.cut);
+    List<String> expected =
+        fixture.readAll(store -> store.readTrainingChanges(query)).stream()
+            .map(Descriptions::describe)
+            .toList();
+    assertThat(expected).hasSize(2);
+
+    assertThatThrownBy(
+            () -> {
+              for (long age = 180 * DAY + HOUR; age < 200 * DAY; age += HOUR) {
+                fixture.advanceTime(ORIGIN + age);
+                fixture.finishMaintenance(fixture.cut);
+                assertThat(fixture.readAll(store -> store.readTrainingChanges(query)))
+                    .map(Descriptions::describe)
+                    .containsExactlyInAnyOrderElementsOf(expected);
+              }
+            })
         .isInstanceOfSatisfying(
             ServiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.EXPIRED));
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -62,7 +63,7 @@ class KafkaConnectorTest {
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: grouped, partitions: 2}]
+      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: grouped, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -83,7 +84,7 @@ class KafkaConnectorTest {
   private String acceptedTopicId;
   private String groupSuffix = "";
   private LabelMapping mapping;
-  private Map<String, Object> kafkaProperties = broker.getProperties();
+  private Map<String, Object> kafkaProperties = broker.getConnectorProperties();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Running> connectors = new ArrayList<>();
 
@@ -700,7 +701,7 @@ class KafkaConnectorTest {
                       new NewTopic("lagging", Map.of(0, List.of(1, 2), 1, List.of(1, 2))),
                       new NewTopic("lagging.rejected", Map.of(0, List.of(1)))))
               .all());
-      Map<String, Object> properties = new HashMap<>(kafkaProperties);
+      Map<String, Object> properties = new HashMap<>(broker.getProperties());
       properties.put("acks", "1");
       Instant time = sendCurrentLabel(properties, "lagging", 0);
       startConnector("lagging", 0L);
@@ -752,6 +753,31 @@ class KafkaConnectorTest {
           producer.send(new ProducerRecord<>("delayed", "not json"));
           return readCommittedOffsets("delayed").stream().anyMatch(offset -> offset > 1);
         });
+  }
+
+  /** Records the properties of the producer that uses it. */
+  public static final class RecordingPartitioner extends RoundRobinPartitioner {
+    private static final CompletableFuture<Map<String, ?>> PROPERTIES = new CompletableFuture<>();
+
+    @Override
+    public void configure(Map<String, ?> properties) {
+      PROPERTIES.complete(properties);
+    }
+  }
+
+  /** With more, a new topic of rejected messages can refuse the first for good (KAFKA-15591). */
+  @Test
+  void keepsOneWriteOfRejectedMessagesInFlight() throws Exception {
+    join(admin.createTopics(List.of(new NewTopic("ordered", 1, (short) 1))).all());
+    kafkaProperties = new HashMap<>(kafkaProperties);
+    kafkaProperties.put("partitioner.class", RecordingPartitioner.class);
+    producer.send(new ProducerRecord<>("ordered", "not json")).get();
+    startConnector("ordered", null);
+    Object inFlightCount =
+        RecordingPartitioner.PROPERTIES
+            .get(90, TimeUnit.SECONDS)
+            .get("max.in.flight.requests.per.connection");
+    assertThat(inFlightCount).hasToString("1");
   }
 
   @Test

@@ -31,7 +31,7 @@ class SourceWatermarkTest {
       clock: {origin: 2026-01-02T00:00:00Z}
       features: []
       windows: [1h]
-      label_sources: [{name: burst}, {name: held}, {name: mixed}, {name: uneven, partitions: 2}, {name: split}, {name: shared}, {name: aliased}, {name: resized}, {name: moved}, {name: upgraded}, {name: narrowed}, {name: regrown}, {name: spread, partitions: 4}]
+      label_sources: [{name: burst}, {name: held}, {name: mixed}, {name: uneven, partitions: 2}, {name: split}, {name: shared}, {name: aliased}, {name: resized}, {name: moved}, {name: upgraded}, {name: narrowed}, {name: regrown}, {name: diluted, partitions: 5}, {name: spread, partitions: 4}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
   private static final Instant LATER_TIME = TIME.plusSeconds(7200);
@@ -70,6 +70,21 @@ class SourceWatermarkTest {
     }
     assertThat(readWatermark(cluster, "spread", 1)).isEqualTo(TIME);
     assertThat(readWatermark(cluster, "spread", 0)).isBefore(TIME);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients-25b: a backlog dilutes a run with under three messages a partition",
+      withExceptions = AssertionError.class)
+  void aRunOfRejectionsHoldsItsSourceWithTwoInEachPartition() throws Exception {
+    for (int partition = 4; partition >= 0; partition--) {
+      LabelBatch.Builder batch =
+          createBatch("diluted", "topic", 0, 1000, TIME).setPartition(partition);
+      addLabels(batch, 998);
+      batch.getRangeBuilder().setPartitionCount(5).addAllRejectedOffsets(List.of(500L, 501L));
+      sendBatch(cluster, batch);
+    }
+    assertThat(readWatermark(cluster, "diluted")).isBefore(TIME);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import labeljoin.server.runtime.LoopbackPorts;
@@ -86,15 +87,16 @@ final class TestBroker implements AutoCloseable {
     return Files.exists(directory.resolve("data").resolve(topic + "-" + partition));
   }
 
+  Map<String, Object> getConnectorProperties() {
+    return Map.of("bootstrap.servers", "127.0.0.1:" + port, "heartbeat.interval.ms", "300");
+  }
+
+  /** Returns the properties of a test's own clients. */
   Map<String, Object> getProperties() {
+    Map<String, Object> properties = new HashMap<>(getConnectorProperties());
     // With several requests in flight, a new partition can skip a producer's first (KAFKA-15591).
-    return Map.of(
-        "bootstrap.servers",
-        "127.0.0.1:" + port,
-        "heartbeat.interval.ms",
-        "300",
-        "max.in.flight.requests.per.connection",
-        "1");
+    properties.put("max.in.flight.requests.per.connection", "1");
+    return properties;
   }
 
   @Override
