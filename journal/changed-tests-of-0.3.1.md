@@ -11,3 +11,14 @@ A model that wrote none of them compared the tests of be8a5b1 and 12c7e18, by re
 | `RollbackTest` | It deletes a replica group, and checks 42 records | Stricter. Unlike the script of operator-9, it has no drain and no separate roles |
 | `FeedMonitorTest` | One case covers only sources that neither decline nor override, after learning-3 | Narrower: no test has the first quiet weekend of the others |
 | `ExpiryBoundaryTest` | Two cases use 60 days instead of 7 | Narrower: none asserts that the default wait for a frontier lasts 8 days |
+
+Another such model compared 71227c6 with be8a5b1, and 12c7e18 with 3e57350, by reading and by running the old tests where it had doubts. Six were weaker.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `RoleFailureTest` | An old payment that was never logged. Its timeout rose from 500 to 3,000 ms | It sends one again. The timeout stays: the answer takes 1.1 to 1.5 s, which is K15's cost |
+| `LargeStateTest` | Two deadlines were later | One is back. The other cannot be, since attempts are kept longer, so a new case checks each hour from the old deadline |
+| `MembershipTest` | That a confirmed retirement is in effect | It asserts that |
+| The auditor | It allowed for late attempts, untested | `AuditorTest` plants a fault on each side of the limit |
+| `TestBroker` | It gave the connector the setting of ci-1's fix | It does not |
+| `NaiveJoin` of the store | It follows five changed rules, and the old model fails against them | See the store's tests |

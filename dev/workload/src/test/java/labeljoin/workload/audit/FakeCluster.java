@@ -112,7 +112,10 @@ class FakeCluster implements ClusterReader {
         (requestId, idRecords) -> {
           var predictions =
               NaiveJoin.groupAttempts(
-                  idRecords, ServedRecord::request, pipeline.dedupeWindowMillis(), (_, _) -> omitsAttempts);
+                  idRecords,
+                  ServedRecord::request,
+                  pipeline.dedupeWindowMillis(),
+                  (_, _) -> omitsAttempts);
           List<SourcedLabel> events = labels.getOrDefault(requestId, List.of());
           predictions.forEach(
               (time, record) ->
