@@ -359,6 +359,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}, example: issuer}
         - {name: retire_topic, in: query, description: Only end the wait for this Kafka topic., schema: {type: string}, example: old-reports}
+        - {name: accept_rejected, in: query, description: "Without it, a source that has both holds gets 409.", schema: {type: boolean}, example: true}
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/tokens:
     get:

@@ -93,9 +93,11 @@ public final class AdminClient {
   }
 
   /** Ends the holds of a source's watermarks, or only their wait for {@code retiredStream}. */
-  public CompletableFuture<?> resumeSource(int sourceIndex, @Nullable String retiredStream) {
+  public CompletableFuture<?> resumeSource(
+      int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {
     return sendCommand(
-        SourceProtocol.RESUME, new SourceProtocol.Resume(sourceIndex, retiredStream));
+        SourceProtocol.RESUME,
+        new SourceProtocol.Resume(sourceIndex, retiredStream, acceptsRejected));
   }
 
   /** Completes when the live nodes accept the token whose SHA-256 is {@code hash}. */

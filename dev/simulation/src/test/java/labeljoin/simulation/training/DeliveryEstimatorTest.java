@@ -35,6 +35,7 @@ import labeljoin.workload.traffic.ScheduledLabel;
 import labeljoin.workload.traffic.TrafficGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import labeljoin.core.cluster.SourceStates;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
@@ -132,7 +133,7 @@ class DeliveryEstimatorTest {
 
     assertThat(restored.encode().length).isLessThan(earlierSize * 11 / 10);
     long time = run.cut.time() + DAY;
-    DeliveryPlanner successor = new DeliveryPlanner(CONFIG, restored);
+    DeliveryPlanner successor = new DeliveryPlanner(CONFIG, restored, () -> SourceStates.createInitial(CONFIG));
     successor.planFrontiers(run.cut, run.cut.time(), run.cut.watermarks(), false);
     FrontierPlanner.Plan plan = successor.planFrontiers(run.cut, time, run.cut.watermarks(), true);
     assertThat(plan)
@@ -245,7 +246,7 @@ class DeliveryEstimatorTest {
 
   private static final class Run {
     final DeliveryHistory history = new DeliveryHistory(CONFIG);
-    final DeliveryPlanner planner = new DeliveryPlanner(CONFIG, history);
+    final DeliveryPlanner planner = new DeliveryPlanner(CONFIG, history, () -> SourceStates.createInitial(CONFIG));
     final LabelFeeds feeds;
     final EffectTracker tracker;
     CutSummary cut;

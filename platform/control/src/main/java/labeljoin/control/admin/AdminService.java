@@ -107,7 +107,9 @@ public final class AdminService {
         term,
         SourceProtocol.RESUME,
         (_, resume) ->
-            deliver.apply(sources.resumeSource(resume.sourceIndex(), resume.retiredStream())));
+            deliver.apply(
+                sources.resumeSource(
+                    resume.sourceIndex(), resume.retiredStream(), resume.acceptsRejected())));
     TimedCommand.serveEndpoint(
         term, ADD_TOKEN, (_, added) -> deliver.apply(tokens.addToken(added.hash(), added.token())));
     TimedCommand.serveEndpoint(

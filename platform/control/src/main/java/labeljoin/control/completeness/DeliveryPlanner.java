@@ -3,7 +3,9 @@ package labeljoin.control.completeness;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -24,12 +26,15 @@ public final class DeliveryPlanner implements FrontierPlanner {
   private final PipelineConfig config;
   private final WatermarkPlanner watermarkPlanner;
   private final DeliveryHistory history;
+  private final Supplier<SourceStates> sources;
   private final long lagMillis;
   private boolean lagging;
   private long highestWatermark = Times.NONE;
   private long highestWatermarkTime;
 
-  public DeliveryPlanner(PipelineConfig config, DeliveryHistory history) {
+  public DeliveryPlanner(
+      PipelineConfig config, DeliveryHistory history, Supplier<SourceStates> sources) {
+    this.sources = sources;
     this.config = config;
     this.history = history;
     watermarkPlanner = new WatermarkPlanner(config);
@@ -66,7 +71,8 @@ public final class DeliveryPlanner implements FrontierPlanner {
   /**
    * Returns the higher of two estimates. One takes the whole history, in which a label may belong
    * to any partition of its source. The other takes only the cohorts after the {@link FeedStarts
-   * start} of each lagging source's second feed, whose labels show their partitions.
+   * start} of each lagging source's second feed and after its last import, whose labels show their
+   * partitions.
    */
   private @Nullable DeliveryEstimate estimateFrontier(
       int window, long[] watermarks, long targetFrontier) {
@@ -75,7 +81,8 @@ public final class DeliveryPlanner implements FrontierPlanner {
     long[] feedWatermarks = watermarks.clone();
     long startTime = Times.NONE;
     int fromIndex = 0;
-    for (PipelineConfig.LabelSource source : config.labelSources()) {
+    for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
+      PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
       int toIndex = fromIndex + source.partitionCount();
       long lowest = Arrays.stream(watermarks, fromIndex, toIndex).min().orElseThrow();
       long secondStartTime = history.getFeedStarts().getSecondStartTime(fromIndex, toIndex);
@@ -84,6 +91,11 @@ public final class DeliveryPlanner implements FrontierPlanner {
         Arrays.fill(feedWatermarks, fromIndex, toIndex, lowest);
       } else if (source.minDelayMillis() < windowMillis && lowest < targetFrontier + windowMillis) {
         startTime = Math.max(startTime, secondStartTime);
+        // The partitions' shares do not matter while their watermarks are equal.
+        if (Arrays.stream(watermarks, fromIndex, toIndex)
+            .anyMatch(watermark -> watermark > lowest)) {
+          startTime = Math.max(startTime, sources.get().getSource(sourceIndex).importEndTime());
+        }
       }
       fromIndex = toIndex;
     }

@@ -1,6 +1,9 @@
 package labeljoin.control.completeness;
 
+import java.util.Objects;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinReader;
@@ -18,7 +21,13 @@ public interface FrontierPlanner {
   static FrontierPlanner create(ControllerTerm term, JoinReader joinReader, Archive archive) {
     PipelineConfig config = term.getContext().getCluster().config();
     DeliveryHistory history = new DeliveryHistory(config);
-    DeliveryPlanner planner = new DeliveryPlanner(config, history);
+    DeliveryPlanner planner =
+        new DeliveryPlanner(
+            config,
+            history,
+            () ->
+                Objects.requireNonNullElseGet(
+                    term.get(StateKeys.SOURCES), () -> SourceStates.createInitial(config)));
     new HistoryTracker(term, joinReader, archive, history, planner::isLagging).start();
     return planner;
   }

@@ -51,8 +51,15 @@ public final class SourceProtocol {
   /** Sets the number of a source's partitions. */
   public record Resize(int sourceIndex, int partitionCount) {}
 
-  /** Ends the hold of a source's watermarks, or only its wait for {@code retiredStream}. */
-  public record Resume(int sourceIndex, @Nullable String retiredStream) {}
+  /**
+   * Ends the hold of a source's watermarks, or only its wait for {@code retiredStream}.
+   *
+   * @param acceptsRejected whether to end a hold for rejected messages together with a restore's
+   */
+  public record Resume(int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {}
+
+  /** Announces labels up to {@code labelTime} that one partition delivers for the others. */
+  public record Import(int sourceIndex, long labelTime) {}
 
   public static final Endpoint<Report, Outcome> REPORT =
       new Endpoint<>("source.report", 1, Report.class, Outcome.class, TrafficClass.CONTROL);
@@ -60,6 +67,8 @@ public final class SourceProtocol {
       new Endpoint<>("source.resize", 1, Resize.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<Resume, Empty> RESUME =
       new Endpoint<>("source.resume", 1, Resume.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<Import, Empty> IMPORT =
+      new Endpoint<>("source.import", 1, Import.class, Empty.class, TrafficClass.CONTROL);
 
   private SourceProtocol() {}
 }

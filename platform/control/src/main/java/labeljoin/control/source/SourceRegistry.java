@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import labeljoin.control.source.SourceProtocol.Outcome;
 import labeljoin.control.source.SourceProtocol.Report;
 import labeljoin.control.source.SourceProtocol.StreamRange;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
@@ -23,6 +24,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.runtime.Endpoint.Empty;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +98,11 @@ public final class SourceRegistry {
           SOURCE_ENVELOPE.encode(
               new StoredSource(
                   new SourceState(
-                      state.partitionCounts(), state.rejectedCount(), state.held(), true),
+                      state.partitionCounts(),
+                      state.rejectedCount(),
+                      state.held(),
+                      true,
+                      state.importEndTime()),
                   0,
                   0,
                   stored.resizedCount)));
@@ -135,6 +141,7 @@ public final class SourceRegistry {
   /** Starts to serve reports. The newest cut must have been published. */
   public void start() {
     term.serve(SourceProtocol.REPORT, (_, report) -> applyReport(report));
+    term.serve(SourceProtocol.IMPORT, (_, report) -> recordImport(report));
     term.getLoop().repeatMillis(HEALTH_INTERVAL_MILLIS, this::reportHealth);
     term.getLoop()
         .repeatMillis(
@@ -159,8 +166,15 @@ public final class SourceRegistry {
   }
 
   /** Ends a source's holds, or only its wait for {@code retiredStream} if that is set. */
-  public CompletableFuture<?> resumeSource(int sourceIndex, @Nullable String retiredStream) {
+  public CompletableFuture<?> resumeSource(
+      int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {
     SourceState state = sources.get(sourceIndex).state;
+    if (retiredStream == null && state.awaitsResend() && state.held() && !acceptsRejected) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "source %1$s is held by rejected messages as well as by the restore; send those labels again too, then run `labeljoin sources resume %1$s --accept-rejected`"
+              .formatted(config.labelSources().get(sourceIndex).name()));
+    }
     Map<String, byte[]> puts = new TreeMap<>();
     if (retiredStream != null) {
       setPartitionCount(sourceIndex, countRemainingPartitions(sourceIndex, retiredStream), puts);
@@ -184,7 +198,12 @@ public final class SourceRegistry {
     putSource(
         sourceIndex,
         new StoredSource(
-            new SourceState(state.partitionCounts(), state.rejectedCount(), false, false),
+            new SourceState(
+                state.partitionCounts(),
+                state.rejectedCount(),
+                false,
+                false,
+                state.importEndTime()),
             0,
             0,
             sources.get(sourceIndex).resizedCount),
@@ -214,6 +233,28 @@ public final class SourceRegistry {
                 config.labelSources().get(sourceIndex).partitionCount(),
                 sources.get(sourceIndex).resizedCount),
             Math::max);
+  }
+
+  private CompletableFuture<Empty> recordImport(SourceProtocol.Import report) {
+    StoredSource stored = sources.get(report.sourceIndex());
+    SourceState state = stored.state;
+    Map<String, byte[]> puts = new TreeMap<>();
+    if (report.labelTime() > state.importEndTime()) {
+      putSource(
+          report.sourceIndex(),
+          new StoredSource(
+              new SourceState(
+                  state.partitionCounts(),
+                  state.rejectedCount(),
+                  state.held(),
+                  state.awaitsResend(),
+                  report.labelTime()),
+              stored.sampleMessageCount,
+              stored.sampleRejectedCount,
+              stored.resizedCount),
+          puts);
+    }
+    return commit(puts).thenApply(_ -> new Empty());
   }
 
   private CompletableFuture<Outcome> applyReport(Report report) {
@@ -322,7 +363,8 @@ public final class SourceRegistry {
                 List.copyOf(counts),
                 stored.state.rejectedCount(),
                 stored.state.held(),
-                stored.state.awaitsResend()),
+                stored.state.awaitsResend(),
+                stored.state.importEndTime()),
             stored.sampleMessageCount,
             stored.sampleRejectedCount,
             stored.resizedCount),
@@ -358,7 +400,8 @@ public final class SourceRegistry {
                 stored.state.partitionCounts(),
                 stored.state.rejectedCount() + rejectedCount,
                 held,
-                stored.state.awaitsResend()),
+                stored.state.awaitsResend(),
+                stored.state.importEndTime()),
             endsSample ? 0 : messageSum,
             endsSample ? 0 : rejectedSum,
             stored.resizedCount),

@@ -3,6 +3,7 @@ package labeljoin.control.completeness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
@@ -31,6 +32,7 @@ class DeliveryPlannerTest {
 
   private final DeliveryHistory history = new DeliveryHistory(CONFIG);
   private DeliveryHistory batch = history.createBatch();
+  private long importEndTime;
 
   @Test
   void passesAPausedFeedWithASmallShare() {
@@ -100,6 +102,22 @@ class DeliveryPlannerTest {
   }
 
   @Test
+  void waitsForAnyPartitionAfterAnImportThatOverlapsTheFeeds() {
+    importEndTime = 19 * DAY;
+    addEvents(0, true, 0, 19, 10_000);
+    addEvents(1, true, 10, 11, 1);
+    assertHeldAnHourBeforeTheWatermark();
+  }
+
+  @Test
+  void passesAPausedFeedWhoseShareHasBeenSmallSinceAReportedImport() {
+    importEndTime = 10 * DAY;
+    addEvents(0, true, 0, 19, 19_000);
+    addEvents(1, true, 0, 19, 95);
+    assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
+  }
+
+  @Test
   void passesAPausedFeedThatHasOnlySentCurrentWatermarks() {
     history.append(history.createBatch(), createCut(DAY, DAY, DAY));
     addEvents(0, true, 1, 19, 10_000);
@@ -148,7 +166,16 @@ class DeliveryPlannerTest {
   private long planFrontier() {
     CutSummary cut = createCut(25 * DAY, 25 * DAY, 20 * DAY);
     history.append(batch, cut);
-    return new DeliveryPlanner(CONFIG, history)
+    SourceStates sources =
+        new SourceStates(
+            List.of(
+                new SourceStates.SourceState(
+                    List.of(new SourceStates.PartitionCount(0, 2)),
+                    0,
+                    false,
+                    false,
+                    importEndTime)));
+    return new DeliveryPlanner(CONFIG, history, () -> sources)
         .planFrontiers(cut, cut.time(), cut.watermarks(), true)
         .frontiers()[0];
   }

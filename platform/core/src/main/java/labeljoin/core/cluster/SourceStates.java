@@ -17,12 +17,15 @@ public record SourceStates(List<SourceState> sources) {
    *     were rejected
    * @param awaitsResend whether the cluster was restored, and no operator has confirmed that the
    *     later labels were sent again. Only a watermark with a stream's range is accepted then
+   * @param importEndTime the latest time of a label that one partition delivered for the others, or
+   *     0
    */
   public record SourceState(
       List<PartitionCount> partitionCounts,
       long rejectedCount,
       boolean held,
-      boolean awaitsResend) {
+      boolean awaitsResend,
+      long importEndTime) {
     public int getPartitionCount() {
       return partitionCounts.getLast().count();
     }
@@ -42,7 +45,11 @@ public record SourceStates(List<SourceState> sources) {
             .map(
                 source ->
                     new SourceState(
-                        List.of(new PartitionCount(0, source.partitionCount())), 0, false, false))
+                        List.of(new PartitionCount(0, source.partitionCount())),
+                        0,
+                        false,
+                        false,
+                        0))
             .toList());
   }
 

@@ -88,6 +88,11 @@ public final class SourcesCommand {
         description = "Only ends the wait for this Kafka topic, which gets no more labels.")
     private @Nullable String retiredTopic;
 
+    @Option(
+        names = "--accept-rejected",
+        description = "After a restore, also ends a hold for rejected messages.")
+    private boolean acceptsRejected;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
       if (retiredTopic != null) {
@@ -97,7 +102,7 @@ public final class SourcesCommand {
         output.println("Source " + name + " does not wait for topic " + retiredTopic + ".");
         return;
       }
-      client.postJson(getPath(name, "resume"), Map.of());
+      client.postJson(getPath(name, "resume?accept_rejected=" + acceptsRejected), Map.of());
       output.println("The watermarks of source " + name + " are accepted.");
     }
   }

@@ -2,6 +2,7 @@ package labeljoin.cli.connector;
 
 import static labeljoin.cli.api.ApiCaller.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
@@ -259,6 +260,30 @@ class SourceWatermarkTest {
       new ApiCaller(restored.get()).post("/v1/admin/sources/shared/resume", Map.of());
       sendBatch(restored, createBatch("shared", "topic", 2, 2, LATER_TIME));
       assertThat(readWatermark(restored, "shared")).isEqualTo(LATER_TIME);
+    }
+  }
+
+  @Test
+  void theResumeAfterARestoreEndsNoHoldForRejectedMessages(@TempDir Path backup) throws Exception {
+    try (TestCluster restored = TestCluster.start(CONFIG, 3)) {
+      CommandRunner.runCommand(
+          List.of(
+              "backup", "--to=" + backup, "--url=" + restored.get().getScorerUrls().getFirst()));
+      restored.replaceByRestore("--from=" + backup, "--insecure");
+      new ApiCaller(restored.get()).flush();
+      LabelBatch.Builder batch = createBatch("burst", "topic", 0, 20, TIME);
+      LongStream.range(0, 20).forEach(batch.getRangeBuilder()::addRejectedOffsets);
+      sendBatch(restored, batch);
+
+      String url = "--url=" + restored.get().getScorerUrls().getFirst();
+      assertThatThrownBy(() -> CommandRunner.runCommand(List.of("sources", "resume", "burst", url)))
+          .hasMessageContaining("--accept-rejected");
+      sendBatch(restored, createBatch("burst", "topic", 20, 20, TIME));
+      assertThat(readWatermark(restored, "burst")).isBefore(TIME);
+
+      CommandRunner.runCommand(List.of("sources", "resume", "burst", "--accept-rejected", url));
+      sendBatch(restored, createBatch("burst", "topic", 20, 20, TIME));
+      assertThat(readWatermark(restored, "burst")).isEqualTo(TIME);
     }
   }
 

@@ -19,15 +19,16 @@ public final class LabelImport {
 
   private final LabelFile file;
   private final LabelSink sink;
-  private final int partition;
+  private final List<Integer> partitions;
   private final LongConsumer onProgress;
   private final List<LabelFile.Row> batch = new ArrayList<>();
   private long sentCount;
 
-  private LabelImport(LabelFile file, LabelSink sink, int partition, LongConsumer onProgress) {
+  private LabelImport(
+      LabelFile file, LabelSink sink, List<Integer> partitions, LongConsumer onProgress) {
     this.file = file;
     this.sink = sink;
-    this.partition = partition;
+    this.partitions = partitions;
     this.onProgress = onProgress;
   }
 
@@ -44,7 +45,7 @@ public final class LabelImport {
       @Nullable Long watermark,
       LongConsumer onProgress)
       throws IOException {
-    LabelImport labelImport = new LabelImport(file, sink, partitions.getFirst(), onProgress);
+    LabelImport labelImport = new LabelImport(file, sink, partitions, onProgress);
     file.read(labelImport::addRow);
     labelImport.sendBatch();
     sink.sendWatermark(partitions, watermark);
@@ -58,7 +59,10 @@ public final class LabelImport {
   }
 
   private void sendBatch() {
-    sink.send(partition, batch.stream().map(LabelFile.Row::label).toList(), null)
+    sink.send(
+            partitions.getFirst(),
+            batch.stream().map(LabelFile.Row::label).toList(),
+            /* coversOtherPartitions= */ partitions.size() > 1)
         .ifPresent(
             reason -> {
               Matcher match = REFUSED_LABEL.matcher(reason);

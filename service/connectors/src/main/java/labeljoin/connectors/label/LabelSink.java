@@ -20,12 +20,18 @@ public record LabelSink(LabeljoinClient client, String source) {
    * Returns why the cluster refused the batch's content, in which case it stored none of it. Throws
    * {@link LabeljoinException} on any other failure.
    */
-  public Optional<String> send(int partition, List<Label> labels, @Nullable Long watermark) {
-    LabelBatch.Builder batch =
-        LabelBatch.newBuilder().setSource(source).setPartition(partition).addAllLabels(labels);
-    if (watermark != null) {
-      batch.setWatermarkMs(watermark);
-    }
+  public Optional<String> send(int partition, List<Label> labels, boolean coversOtherPartitions) {
+    return sendBatch(
+        createBatch(partition)
+            .addAllLabels(labels)
+            .setCoversOtherPartitions(coversOtherPartitions));
+  }
+
+  private LabelBatch.Builder createBatch(int partition) {
+    return LabelBatch.newBuilder().setSource(source).setPartition(partition);
+  }
+
+  private Optional<String> sendBatch(LabelBatch.Builder batch) {
     try {
       await(client.sendLabels(batch.build()));
       return Optional.empty();
@@ -56,7 +62,8 @@ public record LabelSink(LabeljoinClient client, String source) {
   /** Sends {@code watermark}, if not null, for each of {@code partitions}. */
   public void sendWatermark(List<Integer> partitions, @Nullable Long watermark) {
     for (int partition : partitions) {
-      send(partition, List.of(), watermark)
+      LabelBatch.Builder batch = createBatch(partition);
+      sendBatch(watermark == null ? batch : batch.setWatermarkMs(watermark))
           .ifPresent(
               reason -> {
                 throw new ConnectorException("every label is stored, but " + reason);
@@ -75,7 +82,7 @@ public record LabelSink(LabeljoinClient client, String source) {
 
   /** Throws {@link ConnectorException} unless the source has {@code partition}. Stores nothing. */
   public void checkPartition(int partition) {
-    send(partition, List.of(), null)
+    sendBatch(createBatch(partition))
         .ifPresent(
             reason -> {
               throw new ConnectorException(reason);

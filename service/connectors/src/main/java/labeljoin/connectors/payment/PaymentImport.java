@@ -220,7 +220,7 @@ public final class PaymentImport {
     labelsBySource.forEach(
         (source, labels) ->
             new LabelSink(client, source)
-                .send(0, labels, null)
+                .send(0, labels, /* coversOtherPartitions= */ true)
                 .ifPresent(
                     reason -> {
                       throw new ConnectorException(reason);

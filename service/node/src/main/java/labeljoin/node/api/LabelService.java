@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.control.source.SourceProtocol.Report;
 import labeljoin.control.source.SourceProtocol.StreamRange;
@@ -42,15 +43,20 @@ public final class LabelService {
     }
   }
 
-  /** Labels of one source partition, and a watermark or {@link Times#NONE}. */
+  /**
+   * Labels of one source partition, and a watermark or {@link Times#NONE}.
+   *
+   * @param coversOtherPartitions whether the labels may belong to any partition of the source
+   */
   public record Batch(
       String source,
       int partition,
       List<Label> labels,
       long watermark,
-      @Nullable StreamRange range) {
+      @Nullable StreamRange range,
+      boolean coversOtherPartitions) {
     public Batch(String source, int partition, List<Label> labels, long watermark) {
-      this(source, partition, labels, watermark, null);
+      this(source, partition, labels, watermark, null, false);
     }
   }
 
@@ -208,21 +214,26 @@ public final class LabelService {
     long watermark = Math.min(batch.watermark(), now);
     int feedCount = config.labelSources().get(sourceIndex).partitionCount();
     boolean sharesFeed = batch.partition() % feedCount + feedCount < partitionCount;
+    Supplier<CompletableFuture<Receipt>> append =
+        () ->
+            batch.range() != null || (sharesFeed && watermark != Times.NONE)
+                ? appendEntries(entries, feedIndex, Times.NONE)
+                    .thenComposeAsync(
+                        _ ->
+                            reportBatch(
+                                new Report(
+                                    sourceIndex,
+                                    batch.partition(),
+                                    labelCount,
+                                    watermark,
+                                    batch.range())),
+                        loop)
+                : appendEntries(entries, feedIndex, watermark)
+                    .thenApply(_ -> new Receipt(labelCount, null, null, false, null));
     CompletableFuture<Receipt> receipt =
-        batch.range() != null || (sharesFeed && watermark != Times.NONE)
-            ? appendEntries(entries, feedIndex, Times.NONE)
-                .thenComposeAsync(
-                    _ ->
-                        reportBatch(
-                            new Report(
-                                sourceIndex,
-                                batch.partition(),
-                                labelCount,
-                                watermark,
-                                batch.range())),
-                    loop)
-            : appendEntries(entries, feedIndex, watermark)
-                .thenApply(_ -> new Receipt(labelCount, null, null, false, null));
+        batch.coversOtherPartitions() && feedCount > 1 && labelCount > 0
+            ? reportImport(sourceIndex, batch.labels()).thenCompose(_ -> append.get())
+            : append.get();
     return receipt.handle(
         (result, failure) -> {
           if (failure != null) {
@@ -231,6 +242,14 @@ public final class LabelService {
           acceptedCounts.get(sourceIndex).accept(labelCount);
           return result;
         });
+  }
+
+  /** Precedes the labels, so that no frontier is estimated from their partition. */
+  private CompletableFuture<?> reportImport(int sourceIndex, List<Label> labels) {
+    SourceProtocol.Import report =
+        new SourceProtocol.Import(
+            sourceIndex, labels.stream().mapToLong(Label::labelTime).max().orElseThrow());
+    return state.callController(SourceProtocol.IMPORT, report, REPORT_TIMEOUT_MILLIS, loop);
   }
 
   /** After a restore, a watermark would pass the labels that only the lost cluster had. */

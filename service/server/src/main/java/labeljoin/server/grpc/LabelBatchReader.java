@@ -31,7 +31,8 @@ final class LabelBatchReader {
         batch.getPartition(),
         labels,
         batch.hasWatermarkMs() ? batch.getWatermarkMs() : Times.NONE,
-        batch.hasRange() ? readRange(batch.getRange()) : null);
+        batch.hasRange() ? readRange(batch.getRange()) : null,
+        batch.getCoversOtherPartitions());
   }
 
   private static SourceProtocol.StreamRange readRange(StreamRange range) {

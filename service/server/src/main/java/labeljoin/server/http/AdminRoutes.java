@@ -121,7 +121,10 @@ final class AdminRoutes {
             "sources/{name}/resume",
             request ->
                 getAdmin(request)
-                    .resumeSource(getSourceIndex(request), request.getString("retire_topic"))),
+                    .resumeSource(
+                        getSourceIndex(request),
+                        request.getString("retire_topic"),
+                        request.getFlag("accept_rejected"))),
         createRoute("training/pause", request -> awaitPauseState(getModelAdmin(request).pause())),
         createRoute(
             "training/resume",
