@@ -5,5 +5,5 @@
 - **Cause:** One command ended both holds, although the operator had dealt with one.
 - **Fix:** With both holds, the command gets 409 and names the cause, unless it has `--accept-rejected`.
 - **Rejected:** Ending one hold for each call. A repeated call would end both, as in training-11.
-- **Test:** `SourceWatermarkTest.theResumeAfterARestoreEndsNoHoldForRejectedMessages`.
+- **Test:** `SourceWatermarkTest.theResumeAfterARestoreEndsNoHoldForRejectedMessages`. The tester's script requires the command to succeed, and so now ends with a set-up error.
 - **Cost:** One more option.
