@@ -3,6 +3,7 @@ package labeljoin.control.completeness;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.LabelEffect;
@@ -32,7 +33,7 @@ public final class DeliveryHistory {
   public DeliveryHistory(PipelineConfig config) {
     this.config = config;
     watermarkPlanner = new WatermarkPlanner(config);
-    feedStarts = FeedStarts.create(config.getFeedCount());
+    feedStarts = FeedStarts.create(config.getFeedCount(), Times.NONE);
     windows =
         config.windows().stream().map(window -> new WindowHistory(window.lengthMillis())).toList();
     countedWindowMasks =
@@ -51,7 +52,9 @@ public final class DeliveryHistory {
 
   /** Returns an empty history in which to collect effects for {@link #append}. */
   public DeliveryHistory createBatch() {
-    return new DeliveryHistory(config);
+    DeliveryHistory batch = new DeliveryHistory(config);
+    batch.feedStarts = FeedStarts.create(config.getFeedCount(), FeedStarts.NEVER);
+    return batch;
   }
 
   public void add(LabelEffect effect) {
@@ -97,6 +100,7 @@ public final class DeliveryHistory {
     if (saved.feedStarts() != null) {
       feedStarts = saved.feedStarts();
     } else {
+      feedStarts = FeedStarts.create(config.getFeedCount(), FeedStarts.NEVER);
       windows.forEach(this::inferFeedStarts);
     }
   }

@@ -8,8 +8,9 @@ import labeljoin.core.cut.CutSummary;
  * The label time from which each feed has delivered by itself: that of its first label, or its
  * first current watermark.
  *
- * <p>An import sends all labels of a source to one partition. So labels show a partition's share
- * only from the start of the source's second feed.
+ * <p>An import sends all labels of a source to one partition, and up to release 0.3.0 it did not
+ * say so. In a history of such a release, labels therefore show a partition's share only from the
+ * start of the source's second feed. In any other, every feed starts at {@link Times#NONE}.
  *
  * @param startTimes by feed index; {@link #NEVER} before the start
  * @param watermarks those of the last merged cut
@@ -20,9 +21,9 @@ record FeedStarts(long[] startTimes, long[] watermarks) {
   /** An older watermark may be that of one imported file among several. */
   private static final long MAX_CURRENT_AGE_MILLIS = 86_400_000;
 
-  static FeedStarts create(int feedCount) {
+  static FeedStarts create(int feedCount, long startTime) {
     FeedStarts starts = new FeedStarts(new long[feedCount], new long[feedCount]);
-    Arrays.fill(starts.startTimes, NEVER);
+    Arrays.fill(starts.startTimes, startTime);
     Arrays.fill(starts.watermarks, Times.NONE);
     return starts;
   }

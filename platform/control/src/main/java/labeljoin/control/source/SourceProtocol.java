@@ -40,13 +40,15 @@ public final class SourceProtocol {
    * @param knownStreamId the other id that the cluster has for the stream
    * @param replacesEarlierId whether the stream has had another id
    * @param otherGroup the group that goes on reading the stream
+   * @param awaitsResend whether the source has not been resumed since a restore
    */
   public record Outcome(
       long feedWatermark,
       @Nullable Long resumeOffset,
       @Nullable String knownStreamId,
       boolean replacesEarlierId,
-      @Nullable String otherGroup) {}
+      @Nullable String otherGroup,
+      boolean awaitsResend) {}
 
   /** Sets the number of a source's partitions. */
   public record Resize(int sourceIndex, int partitionCount) {}

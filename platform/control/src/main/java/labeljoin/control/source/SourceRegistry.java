@@ -260,6 +260,7 @@ public final class SourceRegistry {
   private CompletableFuture<Outcome> applyReport(Report report) {
     int sourceIndex = report.sourceIndex();
     PartitionProgress previous = getProgress(sourceIndex, report.partition());
+    boolean awaitsResend = sources.get(sourceIndex).state.awaitsResend();
     PartitionProgress progress;
     Map<String, byte[]> puts = new TreeMap<>();
     StreamRange range = report.range();
@@ -269,7 +270,7 @@ public final class SourceRegistry {
       String otherGroup = readers.findOtherGroup(sourceIndex, range, getMonotonicMillis());
       if (otherGroup != null) {
         return CompletableFuture.completedFuture(
-            new Outcome(Times.NONE, null, null, false, otherGroup));
+            new Outcome(Times.NONE, null, null, false, otherGroup, awaitsResend));
       }
       String knownStreamId = previous.findConflictingId(range);
       long storedOffset = previous.getStoredOffset(range);
@@ -280,7 +281,8 @@ public final class SourceRegistry {
                 knownStreamId == null ? storedOffset : null,
                 knownStreamId,
                 previous.replacesEarlierId(range.stream()),
-                null));
+                null,
+                awaitsResend));
       }
       previous.checkStreamCount(range.stream());
       if (range.partitionCount() > sources.get(sourceIndex).state.getPartitionCount()) {
@@ -320,7 +322,8 @@ public final class SourceRegistry {
             .min()
             .orElse(Times.NONE);
     return commit(puts)
-        .thenApply(_ -> new Outcome(feedWatermark, null, null, replacesEarlierId, null));
+        .thenApply(
+            _ -> new Outcome(feedWatermark, null, null, replacesEarlierId, null, awaitsResend));
   }
 
   private void putProgress(

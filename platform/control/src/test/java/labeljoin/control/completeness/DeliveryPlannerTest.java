@@ -74,12 +74,14 @@ class DeliveryPlannerTest {
 
   @Test
   void waitsForAnyPartitionOfASourceWhoseHistoryWasImportedIntoOne() {
+    restoreAsHistoryOfRelease030();
     addEvents(0, true, 0, 19, 10_000);
     assertHeldAnHourBeforeTheWatermark();
   }
 
   @Test
   void doesNotTakeABackDatedLabelForTheEndOfTheImport() {
+    restoreAsHistoryOfRelease030();
     addEvents(0, true, 0, 19, 10_000);
     history.append(batch, createCut(25 * DAY, 20 * DAY, 20 * DAY));
     batch = history.createBatch();
@@ -89,6 +91,7 @@ class DeliveryPlannerTest {
 
   @Test
   void doesNotLetImportedLabelsDiluteTheShareOfAPartition() {
+    restoreAsHistoryOfRelease030();
     addEvents(0, true, 0, 19, 3800);
     addEvents(1, true, 10, 19, 45);
     assertHeldAnHourBeforeTheWatermark();
@@ -96,6 +99,7 @@ class DeliveryPlannerTest {
 
   @Test
   void passesAPausedFeedWhoseShareHasBeenSmallSinceTheImport() {
+    restoreAsHistoryOfRelease030();
     addEvents(0, true, 0, 19, 19_000);
     addEvents(1, true, 10, 19, 45);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
@@ -119,6 +123,7 @@ class DeliveryPlannerTest {
 
   @Test
   void passesAPausedFeedThatHasOnlySentCurrentWatermarks() {
+    restoreAsHistoryOfRelease030();
     history.append(history.createBatch(), createCut(DAY, DAY, DAY));
     addEvents(0, true, 1, 19, 10_000);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
@@ -135,17 +140,28 @@ class DeliveryPlannerTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
   void findsTheImportedLabelsInAHistoryOfRelease030(int pausedFeedEventCount) {
-    record Saved(long cut, List<WindowHistory.Saved> windows) {}
     addEvents(0, true, 0, 19, 10_000);
     addEvents(1, true, 0, 19, pausedFeedEventCount);
-    history.restore(
-        new Envelope("LJDH", 1).encode(new Saved(1, List.of(batch.getWindow(0).save()))));
-    batch = history.createBatch();
+    restoreAsHistoryOfRelease030();
     if (pausedFeedEventCount == 0) {
       assertHeldAnHourBeforeTheWatermark();
     } else {
       assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
     }
+  }
+
+  @Test
+  void passesAPausedFeedThatHasNeverHadALabel() {
+    addEvents(0, true, 0, 19, 10_000);
+    assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
+  }
+
+  /** The imports of that release were not reported. */
+  private void restoreAsHistoryOfRelease030() {
+    record Saved(long cut, List<WindowHistory.Saved> windows) {}
+    history.restore(
+        new Envelope("LJDH", 1).encode(new Saved(1, List.of(batch.getWindow(0).save()))));
+    batch = history.createBatch();
   }
 
   private static CutSummary createCut(long time, long... watermarks) {

@@ -51,10 +51,10 @@ final class ImportLabelsCommand extends ConnectorCommand {
   @Option(
       names = "--partition",
       split = ",",
-      defaultValue = "0",
       paramLabel = "N",
-      description = "The source partitions that the file covers. Each gets the watermark.")
-  private List<Integer> partitions = new ArrayList<>();
+      description =
+          "The source partitions that the file covers. Each gets the watermark. Default: 0.")
+  private List<Integer> namedPartitions = new ArrayList<>();
 
   @Option(names = "--id-column", paramLabel = "NAME", description = "The column of request ids.")
   private String idColumn = "request_id";
@@ -111,6 +111,7 @@ final class ImportLabelsCommand extends ConnectorCommand {
     try (TextFile text = table.openFile(file);
         LabeljoinClient client = connect()) {
       LabelSink sink = new LabelSink(client, source);
+      List<Integer> partitions = namedPartitions.isEmpty() ? List.of(0) : namedPartitions;
       partitions.forEach(sink::checkPartition);
       LabelFile.TimeRange range = sink.readTimeRange(options.skipsExpired);
       options.checkWatermark(range.maxTime());
@@ -120,6 +121,7 @@ final class ImportLabelsCommand extends ConnectorCommand {
             labels,
             sink,
             partitions,
+            /* isOnePartitionNamed= */ namedPartitions.size() == 1,
             watermarkTime,
             sentCount -> printProgress(sentCount, labels.getRowCount()));
       } finally {

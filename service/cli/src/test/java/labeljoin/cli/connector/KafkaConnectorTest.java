@@ -63,7 +63,7 @@ class KafkaConnectorTest {
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: grouped, partitions: 2}]
+      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: outdated, partitions: 2}, {name: grouped, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -121,6 +121,7 @@ class KafkaConnectorTest {
                     "unavailable",
                     "accepted",
                     "trusted",
+                    "outdated",
                     "upgraded")
                 .map(name -> new NewTopic(name, 2, (short) 1))
                 .toList())
@@ -416,13 +417,44 @@ class KafkaConnectorTest {
     Instant time = sendCurrentLabel(broker.getProperties(), "replaced", 0);
     assertArrivesBeforeItsWatermark("replaced", time, 0);
     cluster.replaceByRestore("--from=" + backup, "--insecure");
-    // The other tests share this cluster.
+    resumeAllSources();
+    assertArrivesBeforeItsWatermark("replaced", time, 0);
+  }
+
+  @Test
+  void aDeletionThatWasAcceptedBeforeARestoreStopsTheConnectorAfterIt(@TempDir Path backup)
+      throws Exception {
+    Running running = startConnector("outdated", null, Map.of(0, 5L));
+    sendWatermarks("outdated", TIME);
+    CommandRunner.runCommand(
+        List.of("backup", "--to=" + backup, "--url=" + cluster.get().getScorerUrls().getFirst()));
+    sendLabels("outdated", 0, 10);
+    sendWatermarks("outdated", TIME.plusSeconds(1));
+    join(
+        admin
+            .deleteRecords(
+                Map.of(new TopicPartition("outdated", 0), RecordsToDelete.beforeOffset(5)))
+            .all());
+    cluster.replaceByRestore("--from=" + backup, "--insecure");
+    try {
+      assertFails(running, "which the restored cluster may lack");
+    } finally {
+      resumeAllSources();
+    }
+
+    startConnector("outdated", null, Map.of(0, 5L));
+    sendWatermarks("outdated", TIME.plusSeconds(2));
+  }
+
+  /** The other tests share the restored cluster. */
+  private static void resumeAllSources() {
     api.flush();
     api.get("/v1/status")
         .get("sources")
         .fieldNames()
-        .forEachRemaining(name -> api.post("/v1/admin/sources/" + name + "/resume", Map.of()));
-    assertArrivesBeforeItsWatermark("replaced", time, 0);
+        .forEachRemaining(
+            name ->
+                api.post("/v1/admin/sources/" + name + "/resume?accept_rejected=true", Map.of()));
   }
 
   @Test

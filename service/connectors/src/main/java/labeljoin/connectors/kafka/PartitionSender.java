@@ -115,10 +115,9 @@ final class PartitionSender {
     }
   }
 
-  /** Asks the cluster whether it has read an earlier topic of this name. */
-  boolean fetchReplacesEarlierId() throws StoppedException {
-    LabelBatch batch = createBatch(List.of(), nextOffset).build();
-    return fetchReceipt(batch).getReplacesEarlierId();
+  /** Returns what the cluster knows of the topic, by sending an empty range. */
+  LabelReceipt fetchStreamState() throws StoppedException {
+    return fetchReceipt(createBatch(List.of(), nextOffset).build());
   }
 
   /** Lowers the cluster's offset to this sender's, since new messages will reuse the later ones. */

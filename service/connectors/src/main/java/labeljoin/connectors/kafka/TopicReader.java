@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import labeljoin.api.v1.LabelReceipt;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.label.LabelSink;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -322,9 +323,18 @@ final class TopicReader implements ConsumerRebalanceListener {
   private boolean isDeletionAccepted(TopicPartition partition, long startOffset)
       throws PartitionSender.StoppedException {
     long acceptedOffset = settings.acceptedStartOffsets().getOrDefault(partition.partition(), 0L);
-    return startOffset == 0
-        || startOffset == acceptedOffset
-        || (startOffset < acceptedOffset && !createSender(partition, 0).fetchReplacesEarlierId());
+    if (startOffset == 0) {
+      return true;
+    }
+    LabelReceipt state = createSender(partition, 0).fetchStreamState();
+    if (state.getAwaitsResend()) {
+      // The accepted offset may be from before the restore, when fewer messages were missing.
+      throw new ConnectorException(
+          "Kafka has deleted the messages of %s before offset %d, which the restored cluster may lack. Import any labels among them since the backup from a file, for every partition, run `labeljoin sources resume %s`, and start the connector again"
+              .formatted(partition, startOffset, sink.source()));
+    }
+    return startOffset == acceptedOffset
+        || (startOffset < acceptedOffset && !state.getReplacesEarlierId());
   }
 
   private ConnectorException createDeletionFailure(

@@ -19,16 +19,22 @@ public final class LabelImport {
 
   private final LabelFile file;
   private final LabelSink sink;
-  private final List<Integer> partitions;
+  private final int partition;
+  private final boolean coversOtherPartitions;
   private final LongConsumer onProgress;
   private final List<LabelFile.Row> batch = new ArrayList<>();
   private long sentCount;
 
   private LabelImport(
-      LabelFile file, LabelSink sink, List<Integer> partitions, LongConsumer onProgress) {
+      LabelFile file,
+      LabelSink sink,
+      int partition,
+      boolean coversOtherPartitions,
+      LongConsumer onProgress) {
     this.file = file;
     this.sink = sink;
-    this.partitions = partitions;
+    this.partition = partition;
+    this.coversOtherPartitions = coversOtherPartitions;
     this.onProgress = onProgress;
   }
 
@@ -36,16 +42,19 @@ public final class LabelImport {
    * Sends the labels to the first of {@code partitions}, and {@code watermark}, if not null, to
    * each.
    *
+   * @param isOnePartitionNamed whether the user has said to which partition the labels belong
    * @param onProgress takes the number of durable labels
    */
   public static void run(
       LabelFile file,
       LabelSink sink,
       List<Integer> partitions,
+      boolean isOnePartitionNamed,
       @Nullable Long watermark,
       LongConsumer onProgress)
       throws IOException {
-    LabelImport labelImport = new LabelImport(file, sink, partitions, onProgress);
+    LabelImport labelImport =
+        new LabelImport(file, sink, partitions.getFirst(), !isOnePartitionNamed, onProgress);
     file.read(labelImport::addRow);
     labelImport.sendBatch();
     sink.sendWatermark(partitions, watermark);
@@ -59,10 +68,7 @@ public final class LabelImport {
   }
 
   private void sendBatch() {
-    sink.send(
-            partitions.getFirst(),
-            batch.stream().map(LabelFile.Row::label).toList(),
-            /* coversOtherPartitions= */ partitions.size() > 1)
+    sink.send(partition, batch.stream().map(LabelFile.Row::label).toList(), coversOtherPartitions)
         .ifPresent(
             reason -> {
               Matcher match = REFUSED_LABEL.matcher(reason);

@@ -66,7 +66,8 @@ public final class LabelService {
       @Nullable Long resumeOffset,
       @Nullable String knownStreamId,
       boolean replacesEarlierId,
-      @Nullable String otherGroup) {}
+      @Nullable String otherGroup,
+      boolean awaitsResend) {}
 
   private static final long CLOCK_CHECK_TIMEOUT_MILLIS = 1000;
   private static final long CLOCK_POLL_MILLIS = 10;
@@ -229,7 +230,7 @@ public final class LabelService {
                                     batch.range())),
                         loop)
                 : appendEntries(entries, feedIndex, watermark)
-                    .thenApply(_ -> new Receipt(labelCount, null, null, false, null));
+                    .thenApply(_ -> new Receipt(labelCount, null, null, false, null, false));
     CompletableFuture<Receipt> receipt =
         batch.coversOtherPartitions() && feedCount > 1 && labelCount > 0
             ? reportImport(sourceIndex, batch.labels()).thenCompose(_ -> append.get())
@@ -305,7 +306,8 @@ public final class LabelService {
                               outcome.resumeOffset(),
                               outcome.knownStreamId(),
                               outcome.replacesEarlierId(),
-                              outcome.otherGroup()));
+                              outcome.otherGroup(),
+                              outcome.awaitsResend()));
             });
   }
 

@@ -49,7 +49,8 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
           LabelReceipt.Builder reply =
               LabelReceipt.newBuilder()
                   .setAcceptedCount(receipt.acceptedCount())
-                  .setReplacesEarlierId(receipt.replacesEarlierId());
+                  .setReplacesEarlierId(receipt.replacesEarlierId())
+                  .setAwaitsResend(receipt.awaitsResend());
           Optional.ofNullable(receipt.resumeOffset()).ifPresent(reply::setResumeOffset);
           Optional.ofNullable(receipt.knownStreamId()).ifPresent(reply::setKnownStreamId);
           Optional.ofNullable(receipt.otherGroup()).ifPresent(reply::setOtherGroup);
