@@ -3,16 +3,19 @@ package labeljoin.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.config.Role;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.cluster.PartitionTable;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.ScoreReply;
@@ -149,20 +152,37 @@ class RetryScenarioTest {
     assertThat(payments.stream().map(payment -> scorePayment(payment, 1))).isEqualTo(first);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"controller", "joiner", "controller joiner"})
+  void anOldPaymentWaitsBrieflyWhileANodeRestarts(String roles) {
+    Arrays.stream(roles.split(" ")).map(scenario::findMachine).forEach(this::stopNode);
+    for (int count = 0; count < 50; count++) {
+      long startMillis = simulator.getNowMillis();
+      scorePayment(createPayment(HORIZON_MILLIS + 100), 0);
+      assertThat(simulator.getNowMillis() - startMillis).isLessThan(1000);
+      simulator.runForMillis(100);
+    }
+    scenario.assertAuditPasses();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "K15b: a stopping node hands over neither its term nor its partitions",
-      withExceptions = AssertionError.class)
-  void anOldPaymentWaitsBrieflyWhileANodeRestarts() {
-    scenario.findMachine("controller").kill();
-    scenario.findMachine("joiner").kill();
+  void aStopOfTheWholeClusterMovesNoPartition() {
+    ClusterState state = cluster.getNode(scenario.findMachine("controller").getId()).state();
+    PartitionTable table = state.get(PartitionTable.STATE_KEY);
+    List<CompletableFuture<?>> stops =
+        simulator.getMachines().stream().<CompletableFuture<?>>map(this::stopNode).toList();
+    simulator.runForMillis(600);
+    assertThat(stops).allMatch(CompletableFuture::isDone);
+    assertThat(state.get(PartitionTable.STATE_KEY)).isEqualTo(table);
+  }
 
-    CompletableFuture<ScoreReply> reply =
-        cluster.score(
-            cluster.getScorerIds().getFirst(), createPayment(HORIZON_MILLIS + 100), 10_000);
-    simulator.runForMillis(1000);
-
-    assertThat(reply).isCompleted();
+  /** Does what a node does on SIGTERM. */
+  private CompletableFuture<?> stopNode(SimulatedMachine machine) {
+    return cluster
+        .getNode(machine.getId())
+        .handover()
+        .handOverRoles()
+        .thenRun(() -> simulator.scheduleMillis(0, machine::kill));
   }
 
   /** The connections to the other scorers recover 2 s before the rest. */

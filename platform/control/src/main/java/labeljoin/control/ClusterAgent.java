@@ -149,6 +149,11 @@ public final class ClusterAgent implements ClusterState {
     return storage.isPositionEmptied();
   }
 
+  /** Sets {@link StateKeys#NODE_STOPPING}. */
+  public void markStopping() {
+    loop.execute(() -> stateEntries.setLocalValue(StateKeys.NODE_STOPPING, true));
+  }
+
   EventLoop getLoop() {
     return loop;
   }

@@ -28,6 +28,7 @@ import labeljoin.log.LogNode;
 import labeljoin.log.ReplicaLocator;
 import labeljoin.node.backup.BackupCoordinator;
 import labeljoin.node.backup.MetadataImport;
+import labeljoin.node.role.RoleHandover;
 import labeljoin.node.role.RoleSupervisor;
 import labeljoin.node.role.SupervisedCuts;
 import labeljoin.node.role.SupervisedJoinReader;
@@ -45,6 +46,7 @@ public record Node(
     Cuts cuts,
     JoinReader join,
     Archive archive,
+    RoleHandover handover,
     @Nullable NodeServices scorer) {
   /**
    * Starts the components of the node's roles. {@code openMetadataStore} is called on a coordinator
@@ -114,6 +116,6 @@ public record Node(
                         : MetadataImport.importIfRestored(term));
           });
     }
-    return new Node(state, cuts, join, archive, scorer);
+    return new Node(state, cuts, join, archive, new RoleHandover(context, state, cuts), scorer);
   }
 }

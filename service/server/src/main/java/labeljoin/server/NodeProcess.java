@@ -1,5 +1,8 @@
 package labeljoin.server;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import labeljoin.node.role.RoleHandover;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.ref.Reference;
@@ -36,15 +39,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node on real sockets, threads and files. A node is built to be killed, so closing it only
- * answers the open requests; everything else recovers on the next start.
+ * answers the open requests and tries to hand over its roles; everything else recovers on the next start.
  */
 public final class NodeProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   private final DataDirectory directoryClaim;
   private final ApiServer apiServer;
+  private final RoleHandover handover;
+  private final IdentityGuard guard;
 
-  private NodeProcess(DataDirectory directoryClaim, ApiServer apiServer) {
+  private NodeProcess(DataDirectory directoryClaim, ApiServer apiServer, RoleHandover handover, IdentityGuard guard) {
+    this.handover = handover;
+    this.guard = guard;
     this.directoryClaim = directoryClaim;
     this.apiServer = apiServer;
   }
@@ -144,7 +151,7 @@ public final class NodeProcess implements AutoCloseable {
         claim,
         scorer == null
             ? ApiServer.startWithoutScoring(context, resources)
-            : ApiServer.start(scorer, resources));
+            : ApiServer.start(scorer, resources), node.handover(), guard);
   }
 
   /**
@@ -158,7 +165,13 @@ public final class NodeProcess implements AutoCloseable {
   @Override
   public void close() {
     try {
+      // A node that the cluster has refused must end at once.
+      CompletableFuture<?> handoverEnd =
+          guard.getExitReason().isDone()
+              ? CompletableFuture.completedFuture(true)
+              : handover.handOverRoles().orTimeout(RoleHandover.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       apiServer.close();
+      handoverEnd.handle((_, _) -> true).join();
     } finally {
       Reference.reachabilityFence(directoryClaim);
     }

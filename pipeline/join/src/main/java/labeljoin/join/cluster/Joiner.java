@@ -130,6 +130,7 @@ public final class Joiner {
     state.subscribe(StateKeys.NEWEST_CUT, joiner.loop, _ -> joiner.feed.advance());
     state.subscribe(PartitionTable.STATE_KEY, joiner.loop, _ -> joiner.sendReport());
     state.subscribe(StateKeys.MEMBERSHIP, joiner.loop, _ -> joiner.sendReport());
+    state.subscribe(StateKeys.NODE_STOPPING, joiner.loop, _ -> joiner.sendReport());
     joiner.loop.execute(joiner::sendReport);
     joiner.loop.execute(joiner::scheduleCheck);
     joiner.scheduleFileCollection();
@@ -293,7 +294,7 @@ public final class Joiner {
             listCatalogs(CheckpointCopy.Status.HELD),
             listCatalogs(CheckpointCopy.Status.INCOMPLETE),
             owned,
-            monitor.findProblem(),
+            state.get(StateKeys.NODE_STOPPING) == null ? monitor.findProblem() : "it is stopping",
             feed.findBlockedStream(),
             probe.getAccess());
     loop.onComplete(

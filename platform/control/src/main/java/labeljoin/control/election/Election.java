@@ -66,6 +66,11 @@ public final class Election {
       new Endpoint<>(
           "control.ping", 1, Empty.class, PeerStatus.class, Endpoint.TrafficClass.CONTROL);
 
+  /** Asks a standby to replace the caller. Fails while the caller is the controller. */
+  public static final Endpoint<Empty, Empty> TAKE_OVER =
+      new Endpoint<>(
+          "control.take-over", 1, Empty.class, Empty.class, Endpoint.TrafficClass.CONTROL);
+
   private final NodeContext context;
   private final EventLoop loop;
   private final MetadataStore store;
@@ -104,6 +109,7 @@ public final class Election {
             loop,
             (sender, request) ->
                 CompletableFuture.completedFuture(new PeerStatus(getActiveEpoch(), silenceMillis)));
+    context.getNetwork().serve(TAKE_OVER, loop, (senderId, _) -> takeOverFrom(senderId));
     loop.execute(this::runTick);
     loop.repeatMillis(TICK_MILLIS, this::runTick);
   }
@@ -125,6 +131,16 @@ public final class Election {
     if (epoch == knownEpoch) {
       runCampaign(() -> epoch == knownEpoch);
     }
+  }
+
+  private CompletableFuture<Empty> takeOverFrom(String peerId) {
+    long epoch = getRemoteEpoch();
+    if (epoch == 0
+        || findRecentStatus(peerId).filter(status -> status.activeEpoch() == epoch).isEmpty()) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    deposeController(epoch);
+    throw ServiceException.unavailable("term " + epoch + " still runs on node " + peerId);
   }
 
   private void runTick() {

@@ -38,6 +38,10 @@ public final class StateKeys {
   public static final StateKey<MetadataHistory> METADATA_HISTORY =
       new StateKey<>("metadata-history", MetadataHistory.class, false);
 
+  /** Present once this node hands over its roles before it stops. Its own agent sets it. */
+  public static final StateKey<Boolean> NODE_STOPPING =
+      new StateKey<>("node-stopping", Boolean.class, false);
+
   /** The newest committed cut. Published by {@code control}. */
   public static final StateKey<CutSummary> NEWEST_CUT =
       new StateKey<>("newest-cut", CutSummary.class, false)

@@ -13,6 +13,7 @@ public enum Loop {
   JOIN_LOOK_UP(Priority.INTERACTIVE),
   JOIN_SCAN(Priority.BACKGROUND),
   SUPERVISOR(Priority.INTERACTIVE),
+  HANDOVER(Priority.INTERACTIVE),
 
   // A scorer.
   LOG(Priority.SCORING),
