@@ -25,7 +25,8 @@ The checks `only-scorers` and `cold-storage` require a score within 2 s, and tim
 join is down once none has answered for 0.8 s. `theFirstOldPaymentWaitsBrieflyWhenOnlyScorersRun` tests that.
 
 While a joiner reports a failure of cold storage, a request waits for 0.8 s and one more look-up, and is then scored again. **That leaves K15 open for a cold record:**
-a 503 would keep the answer, but `cold-storage` requires a 200. `whileColdStorageFails` is expected to fail.
+a 503 would keep the answer, but `cold-storage` requires a 200. `ColdRetryTest.aColdRecordKeepsItsAnswerOrFails` is expected to fail. Joined records that need no bucket
+[keep their answers](bug-core-36-cold-storage-notice-changes-hot-retries.md).
 
 No scorer can give that answer: the record's version, derived features and score are only in the bucket. That leaves these choices, which were compared by reading:
 

@@ -27,3 +27,8 @@ demand a 200 for a payment at T; if b is right, for one at T + D. The nodes see 
 ## Tests
 
 `ClockScenarioTest.aWatermarkByTheWrongTimeOfEveryZoneClosesNoWindow` and `twoZonesThatNeverAgreedAcceptNoTimeOfTheWrongOne` are expected to fail.
+
+## A second review
+
+Another model looked for small fixes, by reading, and found none. For K17, monotonic time could expose a step while the nodes run, but a suspend looks the same. For K18, the newest cut already bounds
+the time from below, and an outage of any length is possible, so nothing bounds it from above.

@@ -408,6 +408,106 @@ class ClockScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "K54: the cluster clock follows the correction of a wrong time in every zone",
+      withExceptions = AssertionError.class)
+  void theClockDoesNotGoBackWhenEveryZoneIsCorrected() {
+    stepAllClocks(DAY_MILLIS, false);
+    simulator.runForMillis(15_000);
+    long time = cluster.flush().time();
+    stepAllClocks(0, false);
+    simulator.runForMillis(15_000);
+
+    assertThat(cluster.flush().time()).isGreaterThanOrEqualTo(time);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X22: deletion follows a step of up to 10 minutes at once",
+      withExceptions = AssertionError.class)
+  void deletionDoesNotFollowASmallWrongStepOfEveryZone() {
+    stepAllClocks(300_000, false);
+    simulator.runForMillis(15_000);
+
+    assertThat(cluster.flush().getExpiryTime()).isLessThan(simulator.getEventTime() + 1000);
+  }
+
+  @Test
+  void aWatermarkJustAfterASuspendIsNotLowered() {
+    simulator.runForMillis(5000);
+    stepAllClocks(300_000, false);
+    long watermark = simulator.getEventTime() + 295_000;
+    sendBatch(new LabelBatch("issuer", 0, List.of(), watermark));
+    cluster.flush();
+    simulator.runForMillis(6000);
+
+    assertThat(cluster.flush().watermarks()).containsExactly(watermark);
+  }
+
+  @Test
+  void anAttemptJustAfterASuspendIsNotLate() {
+    simulator.runForMillis(5000);
+    stepAllClocks(DAY_MILLIS, false);
+    long eventTime = simulator.getEventTime() - 100 * DAY_MILLIS;
+    score(new ScoreRequest("retried", eventTime, "m", Map.of("amount", 1f), 0));
+    cluster.flush();
+    simulator.runForMillis(4000);
+    score(new ScoreRequest("retried", eventTime, "m", Map.of("amount", 2f), 1));
+    cluster.flush();
+
+    assertThat(new SimulatedReader(cluster).getPrediction("retried").examples())
+        .extracting(example -> example.record().request().attempt())
+        .containsExactly(1);
+  }
+
+  /** To the scorer, this equals a pause that neither of its clocks has counted. */
+  @Test
+  void aScorerThatHasMissedAStepOfTheOthersMakesNoValidWriteInvalid() {
+    SimulatedMachine scorer = listRunningScorers().getFirst();
+    simulator.getNetwork().setFilter((senderId, _, _, _) -> senderId.equals(scorer.getId()));
+    stepAllClocks(300_000, false);
+    scorer.setWallOffsetMillis(0);
+    simulator.runForMillis(15_000);
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    long now = simulator.getEventTime() + 300_000;
+    Label label = new Label("new", now, Label.Value.FRAUD, 0);
+
+    for (CompletableFuture<?> reply :
+        List.of(
+            cluster.score(
+                scorer.getId(), new ScoreRequest("new", now, "m", Map.of(), 0), TIMEOUT_MILLIS),
+            cluster.sendLabels(
+                scorer.getId(),
+                new LabelBatch("issuer", 0, List.of(label), null),
+                TIMEOUT_MILLIS))) {
+      assertThatThrownBy(() -> simulator.await(reply, TIMEOUT_MILLIS))
+          .isInstanceOfSatisfying(
+              ServiceException.class,
+              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+  }
+
+  @Test
+  void aRetryThatExpiresDuringItsLookUpIsNotScoredAgain() {
+    ScoreRequest request =
+        new ScoreRequest(
+            "old", simulator.getEventTime() - 180 * DAY_MILLIS + 1000, "m", Map.of(), 0);
+    score(request);
+    cluster.flush();
+    long endMillis = simulator.getNowMillis() + 2500;
+    simulator
+        .getNetwork()
+        .setFilter(
+            (_, _, endpoint, _) ->
+                endpoint.name().equals("join.find-records")
+                    && simulator.getNowMillis() < endMillis);
+    CompletableFuture<?> retry = cluster.score(cluster.chooseScorer(), request, TIMEOUT_MILLIS);
+
+    assertThatThrownBy(() -> simulator.await(retry, TIMEOUT_MILLIS))
+        .hasMessageContaining("older than the retention");
+  }
+
+  @Test
   void aLateAttemptIsKeptButNoExampleCarriesIt() {
     long eventTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     score(new ScoreRequest("retried", eventTime, "m", Map.of("amount", 1f), 0));

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Role;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.ServedModels;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry gets the first answer. */
 class RetryScenarioTest {
@@ -251,9 +251,6 @@ class RetryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K15: the join counts as down for a cold record while its bucket fails",
-      withExceptions = AssertionError.class)
   void whileColdStorageFails() {
     ScoreRequest payment = createPayment(15_000);
     ScoreReply first = scorePayment(payment, 0);
@@ -275,6 +272,76 @@ class RetryScenarioTest {
     scorePayment(createPayment(20_000), 0);
 
     assertThat(simulator.getNowMillis() - startMillis).isLessThan(1500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whileAJoinerFailsOverBesideAnotherFault(boolean failsColdStorage) {
+    List<ScoreRequest> payments = Stream.generate(() -> createPayment(15_000)).limit(80).toList();
+    List<ScoreReply> first = payments.stream().map(payment -> scorePayment(payment, 0)).toList();
+    scenario.waitForNewModel();
+    simulator.runForMillis(2000);
+    if (failsColdStorage) {
+      failColdLookups();
+    } else {
+      for (SimulatedMachine machine :
+          scenario.listMachines(node -> node.hasRole(Role.COORDINATOR))) {
+        machine.setPaused(true);
+        simulator.scheduleMillis(6500, () -> machine.setPaused(false));
+      }
+    }
+    scenario.listMachines(node -> node.hasRole(Role.JOINER)).getLast().kill();
+    List<CompletableFuture<ScoreReply>> retries = new ArrayList<>();
+    for (ScoreRequest payment : payments) {
+      ScoreReply expected = first.get(retries.size());
+      retries.add(
+          cluster
+              .score(cluster.getScorerIds().getFirst(), payment, 10_000)
+              .exceptionally(_ -> expected));
+      simulator.runForMillis(100);
+    }
+    simulator.runForMillis(10_000);
+
+    assertThat(retries.stream().map(CompletableFuture::resultNow)).isEqualTo(first);
+  }
+
+  @Test
+  void justAfterTheJoinHasReturned() {
+    List<ScoreRequest> payments = Stream.generate(() -> createPayment(15_000)).limit(20).toList();
+    List<ScoreReply> first = payments.stream().map(payment -> scorePayment(payment, 0)).toList();
+    scenario.waitForNewModel();
+    scenario.clients.stop();
+    String scorerId = cluster.getScorerIds().getFirst();
+    List<SimulatedMachine> joiners = scenario.listMachines(node -> node.hasRole(Role.JOINER));
+    joiners.forEach(SimulatedMachine::kill);
+    scorePayment(createPayment(15_000), 0);
+    simulator.runForMillis(12_000);
+    // The scorer's own flush and probes are still failing when another flush completes.
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, _, endpoint, _) ->
+                senderId.equals(scorerId)
+                    && (endpoint.name().equals("join.find-records")
+                        || endpoint.name().endsWith("flush")));
+    simulator.runForMillis(11_000);
+    joiners.forEach(machine -> cluster.start(machine.getId()));
+    long cut =
+        simulator
+            .await(
+                cluster.call(
+                    cluster.getScorerIds().getLast(),
+                    Scenario.TIMEOUT_MILLIS,
+                    scorer -> scorer.services().cuts().flush(Scenario.TIMEOUT_MILLIS)),
+                Scenario.TIMEOUT_MILLIS)
+            .number();
+    simulator.waitUntil(
+        "the scorer knows that cut " + cut + " is joined",
+        () -> cluster.getNode(scorerId).state().get(StateKeys.JOIN_PROGRESS).joinedCut() >= cut,
+        Scenario.TIMEOUT_MILLIS);
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
+
+    assertThat(payments.stream().map(payment -> scorePayment(payment, 0))).isEqualTo(first);
   }
 
   /** A joiner reports its bucket, and look-ups hang as they do when they need it. */

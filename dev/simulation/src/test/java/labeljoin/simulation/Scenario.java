@@ -49,11 +49,15 @@ final class Scenario {
   }
 
   Scenario(long seed, int nodeCount, String retention) {
+    this(seed, nodeCount, retention, "");
+  }
+
+  Scenario(long seed, int nodeCount, String retention, String extraYaml) {
     simulator =
         new Simulator(
             seed,
             TestClusters.createSpec(
-                nodeCount, ConfigParser.parse(CONFIG_YAML.replace("400d", retention))));
+                nodeCount, ConfigParser.parse(CONFIG_YAML.replace("400d", retention) + extraYaml)));
     cluster = new SimulatedCluster(simulator);
     clients = new SimulatedClients(cluster);
     waitForNewModel();

@@ -169,7 +169,24 @@ public final class BatchScorer {
   /**
    * Returns whether a bulk load without a batch in progress may submit one of {@code byteCount}.
    */
-  public boolean hasBulkCapacity(int byteCount) {
+  public boolean hasBulkCapacity(Object load, int byteCount) {
+    Object reservingLoad = service.reservingLoad.get();
+    return (reservingLoad == null || reservingLoad.equals(load)) && hasBulkCapacity(byteCount);
+  }
+
+  /**
+   * Makes the other bulk loads wait until {@link #releaseBulkCapacity}, unless one of them has done
+   * so. Otherwise small batches could keep a larger one waiting forever.
+   */
+  public void reserveBulkCapacity(Object load) {
+    service.reservingLoad.compareAndSet(null, load);
+  }
+
+  public void releaseBulkCapacity(Object load) {
+    service.reservingLoad.compareAndSet(load, null);
+  }
+
+  private boolean hasBulkCapacity(int byteCount) {
     return !isBusy()
         || unloggedMemory.getUsedBytes() + byteCount <= unloggedMemory.getMaxBytes() / 4 * 3;
   }
@@ -225,7 +242,15 @@ public final class BatchScorer {
     RequestRules.checkIdLength("request_id", request.requestIdLength);
     RequestRules.checkIdLength("merchant_id", request.merchantIdLength);
     RequestRules.checkNotNegative("attempt", request.attempt);
-    service.rules.checkEventTime(request.eventTime, service.state.get(StateKeys.NEWEST_CUT));
+    try {
+      checkEventTime(request);
+    } catch (ServiceException refusal) {
+      if (!service.rules.isFarAhead(request.eventTime)) {
+        throw refusal;
+      }
+      refuseAfterClockCheck(defer(request, listener, row), refusal);
+      return;
+    }
     if (shedsLookups
         && service.models.select(request.eventTime) == null
         && service.loggedAnswers.isAvailable()) {
@@ -237,6 +262,22 @@ public final class BatchScorer {
       return;
     }
     awaitRefresh(defer(request, listener, row));
+  }
+
+  private void checkEventTime(PredictionRecord request) {
+    service.rules.checkEventTime(request.eventTime, service.state.get(StateKeys.NEWEST_CUT));
+  }
+
+  private void refuseAfterClockCheck(Deferred request, ServiceException refusal) {
+    service
+        .rules
+        .confirmRefusal(refusal)
+        .thenAcceptAsync(
+            failure -> {
+              resume(request);
+              request.listener().onFailed(request.row(), failure);
+            },
+            executor);
   }
 
   private void awaitRefresh(Deferred request) {
@@ -465,7 +506,7 @@ public final class BatchScorer {
         continue;
       }
       switch (match) {
-        case NONE -> scoreByNewest(request, deferred.listener(), deferred.row());
+        case NONE -> scoreUnlessExpired(request, deferred);
         case OTHER_ATTEMPT -> {
           scheduleEndOfIteration();
           log(
@@ -482,6 +523,17 @@ public final class BatchScorer {
       }
     }
     continueLookup(remaining, searches.size());
+  }
+
+  /** The join hides the record of a request that has expired during its look-up. */
+  private void scoreUnlessExpired(PredictionRecord request, Deferred deferred) {
+    try {
+      checkEventTime(request);
+    } catch (ServiceException refusal) {
+      deferred.listener().onFailed(deferred.row(), refusal);
+      return;
+    }
+    scoreByNewest(request, deferred.listener(), deferred.row());
   }
 
   private Deferred defer(PredictionRecord request, ScoreListener listener, int row) {

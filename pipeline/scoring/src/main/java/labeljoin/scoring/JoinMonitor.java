@@ -12,6 +12,7 @@ import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.model.ServedModels;
@@ -48,6 +49,7 @@ final class JoinMonitor {
   private static final long PEER_PROBE_TIMEOUT_MILLIS = SILENCE_MILLIS - PEER_PROBE_INTERVAL_MILLIS;
 
   private static final long OUTAGE_LEASE_MILLIS = 2000;
+  private static final long NO_CUT = -1;
 
   record JoinLiveness(boolean up) {}
 
@@ -69,6 +71,12 @@ final class JoinMonitor {
   private final Cuts cuts;
   private final Lease outageLease;
   private final Lease livenessLease;
+  private final Lease activityLease;
+
+  /** Valid while the time since the last joined cut may be that of a failover. */
+  private final Lease failoverLease;
+
+  private volatile long observedCut = NO_CUT;
   private long nextPeerProbeMillis = Long.MIN_VALUE;
   private List<Waiter> waiters = new ArrayList<>();
   private Flush completedFlush = new Flush(0, Long.MIN_VALUE, -1);
@@ -88,6 +96,9 @@ final class JoinMonitor {
     this.cuts = cuts;
     outageLease = new Lease(context.getClock(), OUTAGE_LEASE_MILLIS);
     livenessLease = new Lease(context.getClock(), SILENCE_MILLIS);
+    activityLease = new Lease(context.getClock(), SILENCE_MILLIS);
+    failoverLease = new Lease(context.getClock(), STALL_MILLIS);
+    state.subscribe(StateKeys.JOIN_PROGRESS, loop, this::noteProgress);
     context.getNetwork().serve(PROBE_JOIN, loop, (_, _) -> probeForPeer());
   }
 
@@ -96,7 +107,7 @@ final class JoinMonitor {
   }
 
   boolean areJoinersSilent() {
-    return silentMillis >= SILENCE_MILLIS && isOutageConfirmed();
+    return silentMillis >= SILENCE_MILLIS && isOutageConfirmed() && !isJoinAlive();
   }
 
   /** Thread-safe. */
@@ -104,11 +115,40 @@ final class JoinMonitor {
     return outageLease.isValid() && !livenessLease.isValid();
   }
 
+  /**
+   * Returns whether a cut has just been joined, or a joiner has answered during a possible
+   * failover. A failed look-up is then repeated, even if {@link #isJoinDown}. Thread-safe.
+   */
+  boolean isJoinAlive() {
+    JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
+    long cut = observedCut;
+    return (progress != null && cut != NO_CUT && progress.joinedCut() > cut)
+        || activityLease.isValid();
+  }
+
+  private void noteProgress(JoinProgress progress) {
+    if (observedCut != NO_CUT && progress.joinedCut() > observedCut) {
+      activityLease.renewFrom(activityLease.readStart());
+      failoverLease.renewFrom(failoverLease.readStart());
+    }
+    observedCut = progress.joinedCut();
+  }
+
+  private void noteProbeAnswer() {
+    noteAnswer();
+    if (failoverLease.isValid()) {
+      activityLease.renewFrom(activityLease.readStart());
+    }
+  }
+
   boolean isColdStorageFailing() {
     Health health = state.get(StateKeys.HEALTH);
     return health != null
         && health.waitReasons().stream()
-            .anyMatch(reason -> reason.startsWith(JoinReader.COLD_STORAGE_REASON_PREFIX));
+            .anyMatch(
+                reason ->
+                    reason.startsWith(JoinReader.COLD_STORAGE_REASON_PREFIX)
+                        && !reason.contains(JoinReader.COLD_DELETION_PROBLEM));
   }
 
   /** Makes the next tick check that the joiners answer. */
@@ -179,9 +219,10 @@ final class JoinMonitor {
     boolean waiting = flushing || lookupWaiting;
     lookupWaiting = false;
     silentMillis = waiting && !isJoinStalled() ? silentMillis + TICK_MILLIS : 0;
-    if (silentMillis > 0 && silentMillis % PROBE_DELAY_MILLIS == 0) {
+    if ((silentMillis > 0 && silentMillis % PROBE_DELAY_MILLIS == 0)
+        || (waiting && state.isControllerDown() && failoverLease.isValid())) {
       probeJoiners(SILENCE_MILLIS)
-          .forEach(probe -> loop.onComplete(probe, _ -> noteAnswer(), _ -> {}));
+          .forEach(probe -> loop.onComplete(probe, _ -> noteProbeAnswer(), _ -> {}));
     }
     if (waiting && (silentMillis >= PEER_PROBE_INTERVAL_MILLIS || isJoinStalled())) {
       confirmOutage();

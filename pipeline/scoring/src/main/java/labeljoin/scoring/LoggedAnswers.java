@@ -33,8 +33,8 @@ import labeljoin.core.runtime.NodeContext;
  *
  * <p>While the join is slow or fails over, requests wait, and then get {@code UNAVAILABLE}. Once
  * {@link JoinMonitor} finds it down, a failed look-up opens a circuit breaker, and requests skip
- * the join until it answers again. While cold storage fails, the join counts as down for a look-up
- * that takes long, but the breaker stays closed for the others.
+ * the join until it answers again. While cold storage fails, a look-up that takes long gets the
+ * records that need no bucket, and the breaker stays closed.
  */
 final class LoggedAnswers {
   /** How a logged record with the request's event time and features relates to the request. */
@@ -83,7 +83,7 @@ final class LoggedAnswers {
   }
 
   boolean isAvailable() {
-    return available.get() || !monitor.isOutageConfirmed();
+    return available.get() || !monitor.isOutageConfirmed() || monitor.isJoinAlive();
   }
 
   /**
@@ -115,14 +115,26 @@ final class LoggedAnswers {
       openBreaker(lookup);
     } else if (getWaitedMillis(lookup) >= COLD_STORAGE_WAIT_MILLIS
         && monitor.isColdStorageFailing()) {
+      CompletableFuture<List<List<byte[]>>> localRecords =
+          join.findLocalRecords(lookup.keys(), TIMEOUT_MILLIS);
       probeLoop.onComplete(
-          join.findRecords(lookup.keys(), TIMEOUT_MILLIS),
+          join.findRecords(lookup.keys(), TIMEOUT_MILLIS).exceptionallyCompose(_ -> localRecords),
           lookup.result()::complete,
-          _ -> completeWithoutRecords(lookup));
+          failure -> {
+            if (failure.getCode() == ErrorCode.TOO_LARGE) {
+              lookup.result().completeExceptionally(failure);
+            } else {
+              scheduleWatch(lookup);
+            }
+          });
     } else {
-      monitor.noteWaitingLookup();
-      probeLoop.scheduleMillis(PROBE_INTERVAL_MILLIS, () -> watchLookup(lookup));
+      scheduleWatch(lookup);
     }
+  }
+
+  private void scheduleWatch(Lookup lookup) {
+    monitor.noteWaitingLookup();
+    probeLoop.scheduleMillis(PROBE_INTERVAL_MILLIS, () -> watchLookup(lookup));
   }
 
   private void openBreaker(Lookup lookup) {
@@ -171,8 +183,15 @@ final class LoggedAnswers {
       return;
     }
     monitor.startFlush();
-    if (monitor.isJoinDown()) {
-      openBreaker(lookup);
+    if (monitor.isJoinDown() && !monitor.isJoinAlive()) {
+      if (monitor.isColdStorageFailing()) {
+        probeLoop.onComplete(
+            join.findLocalRecords(lookup.keys(), TIMEOUT_MILLIS),
+            lookup.result()::complete,
+            _ -> openBreaker(lookup));
+      } else {
+        openBreaker(lookup);
+      }
     } else if (getWaitedMillis(lookup) < MAX_WAIT_MILLIS) {
       probeLoop.scheduleMillis(PROBE_INTERVAL_MILLIS, () -> attemptLookup(lookup));
     } else {

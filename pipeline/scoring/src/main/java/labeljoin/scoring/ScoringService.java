@@ -3,6 +3,7 @@ package labeljoin.scoring;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinReader;
@@ -13,6 +14,7 @@ import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that all {@link BatchScorer}s of a scorer share: the log, the models and the admission
@@ -35,6 +37,9 @@ public final class ScoringService {
   final boolean dryRun;
 
   final AtomicLong loggedCount = new AtomicLong();
+
+  /** The bulk load that gets the next capacity, or null. */
+  final AtomicReference<@Nullable Object> reservingLoad = new AtomicReference<>();
 
   private final NodeContext context;
   private volatile boolean stopping;

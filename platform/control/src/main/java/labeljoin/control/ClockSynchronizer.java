@@ -59,6 +59,8 @@ public final class ClockSynchronizer {
   private static final long CHECK_INTERVAL_MILLIS = 1000;
   private static final long REFRESH_INTERVAL_MILLIS = 10_000;
   private static final int MAX_PEERS_PER_ZONE = 3;
+  private static final long PEER_CHECK_TIMEOUT_MILLIS = 2000;
+  private static final long MAX_PEER_LEAD_MILLIS = 2 * ClusterClock.MAX_SKEW_MILLIS;
 
   private static final long MAX_UNSAVED_CHANGE_MILLIS = 5;
 
@@ -87,6 +89,8 @@ public final class ClockSynchronizer {
   private boolean controllerAnswers;
   private long nextRefreshMillis = Long.MIN_VALUE;
   private long round;
+  private CompletableFuture<Boolean> runningPeerCheck = CompletableFuture.completedFuture(true);
+  private @Nullable CompletableFuture<Boolean> nextPeerCheck;
 
   /** The last round with a sample that was not used, or -1 if a later one has been. */
   private long disagreeingRound = -1;
@@ -113,7 +117,63 @@ public final class ClockSynchronizer {
             loop,
             (_, _) -> CompletableFuture.completedFuture(synchronizer.readNodeTime()));
     context.getClusterClock().setStepListener(() -> loop.execute(synchronizer::startRound));
+    context
+        .getClusterClock()
+        .setPeerCheck(
+            () -> loop.submit(synchronizer::requestPeerCheck).thenCompose(check -> check));
     loop.execute(synchronizer::checkClock);
+  }
+
+  /** The callers during one check share the next. */
+  private CompletableFuture<Boolean> requestPeerCheck() {
+    if (nextPeerCheck == null) {
+      nextPeerCheck =
+          runningPeerCheck.thenComposeAsync(
+              _ -> {
+                nextPeerCheck = null;
+                runningPeerCheck = runPeerCheck();
+                return runningPeerCheck;
+              },
+              loop);
+    }
+    return nextPeerCheck;
+  }
+
+  /** The first peer with a reference decides. Without one, a wall clock that is not ahead does. */
+  private CompletableFuture<Boolean> runPeerCheck() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+    for (NodeSpec peer : choosePeers()) {
+      if (!peer.zone().equals(context.getSelf().zone())) {
+        calls.add(
+            context
+                .getNetwork()
+                .call(peer.id(), NODE_TIME, Empty.INSTANCE, PEER_CHECK_TIMEOUT_MILLIS, loop)
+                .thenApply(reply -> handlePeerTime(reply, result))
+                .exceptionally(_ -> false));
+      }
+    }
+    loop.onComplete(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
+        _ ->
+            result.complete(
+                calls.isEmpty() || calls.stream().anyMatch(CompletableFuture::resultNow)),
+        _ -> result.complete(false));
+    return result;
+  }
+
+  /** Returns whether this node's clock is not far behind the peer's. */
+  private boolean handlePeerTime(NodeTime reply, CompletableFuture<Boolean> result) {
+    long peerMillis = Objects.requireNonNullElse(reply.referenceMillis(), reply.wallMillis());
+    boolean agrees =
+        clusterClock.toEventTime(peerMillis - MAX_PEER_LEAD_MILLIS) <= clusterClock.getEventTime();
+    if (!agrees) {
+      nextRefreshMillis = Long.MIN_VALUE;
+    }
+    if (reply.referenceMillis() != null) {
+      result.complete(agrees);
+    }
+    return agrees;
   }
 
   private NodeTime readNodeTime() {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.ExampleBatch;
@@ -206,6 +208,48 @@ class GrpcApiTest {
       assertThat(load.read().getModelVersionsList()).hasSize(rowCount).containsOnly(0);
       assertThat(load.read()).isNull();
     }
+  }
+
+  @Test
+  void smallBulkLoadsDoNotStarveALargeOne() throws Exception {
+    CompletableFuture<Boolean> backlogDurable = new CompletableFuture<>();
+    scorer.log.outcome = backlogDurable;
+    // It occupies between half and three quarters of the limit, where only small batches fit.
+    var backlog = startBulkLoad(2200);
+    FakeScorer.waitUntil("the backlog is logged", () -> scorer.log.records.size() == 2200);
+    scorer.log.outcome = CompletableFuture.completedFuture(true);
+    var large = startBulkLoad(2500);
+
+    // Small batches that were always admitted could keep up such a backlog forever.
+    long startNanos = System.nanoTime();
+    BlockingClientCall<?, ScoreBatch> small;
+    while (true) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("the time until a small batch waits")
+          .isLessThan(Duration.ofSeconds(30));
+      small = startBulkLoad(1);
+      try {
+        assertThat(small.read(500, TimeUnit.MILLISECONDS).getModelVersionsList())
+            .containsExactly(0);
+      } catch (TimeoutException waits) {
+        break;
+      }
+      assertThat(small.read()).isNull();
+    }
+    backlogDurable.complete(true);
+
+    for (var load : List.of(backlog, large, small)) {
+      assertThat(load.read().getModelVersionsList()).containsOnly(0);
+      assertThat(load.read()).isNull();
+    }
+  }
+
+  private BlockingClientCall<?, ScoreBatch> startBulkLoad(int rowCount) throws Exception {
+    String[] requestIds = Collections.nCopies(rowCount, "a".repeat(128)).toArray(String[]::new);
+    var load = LabeljoinGrpc.newBlockingV2Stub(channel).scoreBatches();
+    load.write(createBatch(requestIds).setWaitOnOverload(true).build());
+    load.halfClose();
+    return load;
   }
 
   @Test

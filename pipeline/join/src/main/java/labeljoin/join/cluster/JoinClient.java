@@ -40,6 +40,7 @@ public final class JoinClient implements JoinReader {
   private final EventLoop scanLoop;
   private final IdHasher hasher;
   private final RecordFinder recordFinder;
+  private final RecordFinder localRecordFinder;
   private final AtomicLong nextScanId;
 
   public JoinClient(NodeContext context, ClusterState state) {
@@ -48,7 +49,9 @@ public final class JoinClient implements JoinReader {
     keyLoop = context.createLoop(Loop.JOIN_LOOK_UP);
     scanLoop = context.createLoop(Loop.JOIN_SCAN);
     hasher = new IdHasher(context.getCluster().idHashKey());
-    recordFinder = new RecordFinder(context, state, keyLoop, hasher);
+    recordFinder = new RecordFinder(context, state, keyLoop, hasher, QueryProtocol.FIND_RECORDS);
+    localRecordFinder =
+        new RecordFinder(context, state, keyLoop, hasher, QueryProtocol.FIND_LOCAL_RECORDS);
     nextScanId = new AtomicLong(context.createRandom().nextLong());
   }
 
@@ -67,6 +70,14 @@ public final class JoinClient implements JoinReader {
       List<RecordKey> keys, long timeoutMillis) {
     return keyLoop
         .submit(() -> recordFinder.findRecords(keys, timeoutMillis))
+        .thenCompose(records -> records);
+  }
+
+  @Override
+  public CompletableFuture<List<List<byte[]>>> findLocalRecords(
+      List<RecordKey> keys, long timeoutMillis) {
+    return keyLoop
+        .submit(() -> localRecordFinder.findRecords(keys, timeoutMillis))
         .thenCompose(records -> records);
   }
 

@@ -28,6 +28,13 @@ final class QueryProtocol {
   static final Endpoint<FindRequest, FindReply> FIND_RECORDS =
       new Endpoint<>(
           "join.find-records", 2, FindRequest.class, FindReply.class, Endpoint.TrafficClass.BULK);
+  static final Endpoint<FindRequest, FindReply> FIND_LOCAL_RECORDS =
+      new Endpoint<>(
+          "join.find-local-records",
+          1,
+          FindRequest.class,
+          FindReply.class,
+          Endpoint.TrafficClass.BULK);
   static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>(
           "join.scan", 3, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);

@@ -29,7 +29,14 @@ final class QueryServer {
   void start(Network network, EventLoop loop) {
     network.serve(JoinReader.PROBE, loop, (_, empty) -> CompletableFuture.completedFuture(empty));
     network.serve(QueryProtocol.LOOK_UP, loop, (_, request) -> lookUp(request));
-    network.serve(QueryProtocol.FIND_RECORDS, loop, (_, request) -> findRecords(request));
+    network.serve(
+        QueryProtocol.FIND_RECORDS,
+        loop,
+        (_, request) -> findRecords(request, /* localOnly= */ false));
+    network.serve(
+        QueryProtocol.FIND_LOCAL_RECORDS,
+        loop,
+        (_, request) -> findRecords(request, /* localOnly= */ true));
     network.serve(QueryProtocol.SCAN, loop, (_, request) -> readPages(request));
     network.serve(
         QueryProtocol.RENEW_SCAN,
@@ -81,14 +88,19 @@ final class QueryServer {
   }
 
   private CompletableFuture<QueryProtocol.FindReply> findRecords(
-      QueryProtocol.FindRequest request) {
+      QueryProtocol.FindRequest request, boolean localOnly) {
+    // A replay that waits for the bucket does not reach minCut.
+    long minCut =
+        localOnly && partitions.listRunners().stream().anyMatch(PartitionRunner::isWaitingForBucket)
+            ? 0
+            : request.minCut();
     List<CompletableFuture<byte[]>> results = new ArrayList<>();
     int maxRangeBytes = MAX_FOUND_BYTES / Math.max(1, request.ranges().size());
     for (int index = 0; index < request.ranges().size(); index++) {
       byte[] keys = request.keysByRange().get(index);
       results.add(
           getRunner(request.ranges().get(index))
-              .submitQuery(request.minCut(), new RecordSearch(keys, maxRangeBytes)));
+              .submitQuery(minCut, new RecordSearch(keys, maxRangeBytes, localOnly)));
     }
     return Futures.collectAll(results).thenApply(QueryProtocol.FindReply::new);
   }

@@ -18,6 +18,7 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.IdHasher;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.store.HashRange;
@@ -47,11 +48,18 @@ final class RecordFinder {
   private final ClusterState state;
   private final EventLoop loop;
   private final IdHasher hasher;
+  private final Endpoint<QueryProtocol.FindRequest, QueryProtocol.FindReply> endpoint;
   private final MemberIndex members;
   private final FailedPeers failedOwners;
   private final Map<String, Long> failingSinceMillis = new HashMap<>();
 
-  RecordFinder(NodeContext context, ClusterState state, EventLoop loop, IdHasher hasher) {
+  RecordFinder(
+      NodeContext context,
+      ClusterState state,
+      EventLoop loop,
+      IdHasher hasher,
+      Endpoint<QueryProtocol.FindRequest, QueryProtocol.FindReply> endpoint) {
+    this.endpoint = endpoint;
     this.context = context;
     this.state = state;
     this.loop = loop;
@@ -133,7 +141,7 @@ final class RecordFinder {
           replies.add(
               context
                   .getNetwork()
-                  .call(ownerId, QueryProtocol.FIND_RECORDS, request, timeoutMillis, loop)
+                  .call(ownerId, endpoint, request, timeoutMillis, loop)
                   .whenComplete(
                       (reply, failure) -> {
                         recordOutcome(ownerId, failure == null);

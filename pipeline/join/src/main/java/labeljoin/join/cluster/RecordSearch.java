@@ -22,11 +22,14 @@ final class RecordSearch implements Function<PartitionStore, byte[]> {
   private final List<JoinReader.RecordKey> keys = new ArrayList<>();
   private final int maxBytes;
   private final ByteWriter writer;
-  private final BlockReads reads = new BlockReads(MAX_READ_AHEAD_BYTES);
+  private final BlockReads reads;
+  private final boolean localOnly;
   private int keyIndex;
   private int lastPendingIndex = -1;
 
-  RecordSearch(byte[] encodedKeys, int maxBytes) {
+  RecordSearch(byte[] encodedKeys, int maxBytes, boolean localOnly) {
+    this.localOnly = localOnly;
+    reads = localOnly ? BlockReads.createLocalOnly() : new BlockReads(MAX_READ_AHEAD_BYTES);
     this.maxBytes = maxBytes;
     writer = new ByteWriter(encodedKeys.length / 8 + 16);
     for (ByteReader reader = new ByteReader(encodedKeys); reader.getRemaining() > 0; ) {
@@ -45,8 +48,11 @@ final class RecordSearch implements Function<PartitionStore, byte[]> {
       try {
         records = store.findRecords(keys.get(keyIndex), pageBytes, reads);
       } catch (ReadPendingException pending) {
-        readAhead(store);
-        throw new ReadPendingException(reads.combineReads());
+        if (!localOnly) {
+          readAhead(store);
+          throw new ReadPendingException(reads.combineReads());
+        }
+        records = List.of();
       }
       if (writer.getSize() + records.stream().mapToLong(record -> record.length).sum()
           >= maxBytes) {

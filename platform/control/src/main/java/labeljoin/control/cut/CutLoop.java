@@ -49,6 +49,7 @@ public final class CutLoop {
   private static final int UNCHANGED_ROUNDS_BEFORE_IDLE = 8;
   private static final long FAR_BEHIND_CUT_COUNT = 32;
   private static final int MAX_FLUSH_COUNT = 4096;
+  private static final long CLOCK_RETRY_MILLIS = 50;
 
   /** The time after which the controller forgets a flush; its caller sends it again. */
   public static final long FLUSH_TIMEOUT_MILLIS = 5000;
@@ -165,6 +166,11 @@ public final class CutLoop {
   }
 
   private void commitProposal(LogCollector.Proposal proposal) {
+    if (agreedClock.isBehindNodes()) {
+      // The cut would be older than its records and watermarks.
+      term.getLoop().scheduleMillis(CLOCK_RETRY_MILLIS, () -> commitProposal(proposal));
+      return;
+    }
     CutSummary previous = store.getNewestSummary();
     ClusterClock clusterClock = term.getContext().getClusterClock();
     undoWrongStep(previous);

@@ -97,6 +97,20 @@ public final class AgreedClock {
         new ClockProtocol.WallTime(getMonotonicMillis() + offsetMillis));
   }
 
+  /**
+   * Returns whether the nodes may have followed a suspend that this clock has not yet. It lasts
+   * until the samples follow, and a step of this machine's clock alone ends it after one check.
+   */
+  public boolean isBehindNodes() {
+    ClusterClock nodeClock = context.getClusterClock();
+    OptionalLong offsetMillis = findOffsetMillis();
+    return offsetMillis.isPresent()
+        && mayHaveMissedSuspend(offsetMillis.getAsLong())
+        && (nodeClock.hasUncheckedStep()
+            || nodeClock.getReferenceOffsetMillis().orElse(Long.MIN_VALUE)
+                > offsetMillis.getAsLong() + ClusterClock.MAX_SKEW_MILLIS);
+  }
+
   /** After a suspend of this machine, every sample from before it is behind. */
   private boolean mayHaveMissedSuspend(long offsetMillis) {
     long minOffsetMillis =

@@ -8,6 +8,7 @@ import labeljoin.core.runtime.ClusterClock;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiryLagTest {
   private static final long MINUTE = 60_000;
@@ -48,6 +49,16 @@ class ExpiryLagTest {
     addCut(HOUR, 0);
     runFor(23 * HOUR);
     assertThat(cut.expiryLag()).isEqualTo(67 * HOUR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X22: a step that lasts for a day is taken for the end of an outage",
+      withExceptions = AssertionError.class)
+  void neverFollowsAWrongStep() {
+    addCut(72 * HOUR, 0);
+    runFor(26 * HOUR);
+    assertThat(cut.getExpiryTime()).isEqualTo(26 * HOUR);
   }
 
   private void runFor(long durationMillis) {

@@ -23,6 +23,9 @@ public interface JoinReader {
   /** Starts the wait reason of a joiner that cannot use the bucket, or finds objects missing. */
   String COLD_STORAGE_REASON_PREFIX = "cold storage on joiner ";
 
+  /** Is part of such a reason if the problem affects no read. */
+  String COLD_DELETION_PROBLEM = "expired objects are not deleted: ";
+
   /** Holds one record of the largest size with its examples, and fits in a peer message. */
   int MAX_HISTORY_BYTES = 40 << 20;
 
@@ -64,6 +67,15 @@ public interface JoinReader {
    * with {@code TOO_LARGE} if {@code keys} must be split.
    */
   CompletableFuture<List<List<byte[]>>> findRecords(List<RecordKey> keys, long timeoutMillis);
+
+  /**
+   * Like {@link #findRecords}, for use while cold storage fails. A key that needs the bucket gets
+   * no records, and an owner that waits for the bucket may be behind the joined cut.
+   */
+  default CompletableFuture<List<List<byte[]>>> findLocalRecords(
+      List<RecordKey> keys, long timeoutMillis) {
+    return findRecords(keys, timeoutMillis);
+  }
 
   Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures);
 

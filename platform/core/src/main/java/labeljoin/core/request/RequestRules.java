@@ -2,6 +2,7 @@ package labeljoin.core.request;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -168,6 +169,27 @@ public final class RequestRules {
     return cut.expiryLag() > 0
         || clock.getLastStepTime()
             > cut.time() + clock.toEventDuration(ClusterClock.MAX_TRUSTED_STEP_MILLIS);
+  }
+
+  /** Returns whether a refusal of {@code time} needs {@link #confirmRefusal}. */
+  public boolean isFarAhead(long time) {
+    return time > clock.getEventTime() + maxLeadMillis / 2;
+  }
+
+  /**
+   * Completes, on any thread, with {@code refusal}, or with {@code UNAVAILABLE} unless another zone
+   * confirms this node's clock.
+   */
+  public CompletableFuture<ServiceException> confirmRefusal(ServiceException refusal) {
+    return clock
+        .checkWithPeer()
+        .handle(
+            (confirmed, failure) ->
+                (failure == null && confirmed) || refusal.getCode() == ErrorCode.UNAVAILABLE
+                    ? refusal
+                    : ServiceException.unavailable(
+                        refusal.getMessage()
+                            + "; this scorer's clock is not confirmed, so retry on any scorer"));
   }
 
   public void checkTime(String field, long time, long now) {

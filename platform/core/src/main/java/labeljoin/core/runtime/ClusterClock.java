@@ -1,8 +1,10 @@
 package labeljoin.core.runtime;
 
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import labeljoin.core.config.ClusterSpec;
 
 /**
@@ -50,6 +52,8 @@ public final class ClusterClock {
       new Reference(NO_REFERENCE, 0, 0, new AtomicLong(Long.MIN_VALUE));
   private final AtomicBoolean stepReported = new AtomicBoolean();
   private volatile Runnable stepListener = () -> {};
+  private volatile Supplier<CompletableFuture<Boolean>> peerCheck =
+      () -> CompletableFuture.completedFuture(true);
   private volatile long lastStepTime = Long.MIN_VALUE;
 
   public ClusterClock(Clock clock, ClusterSpec cluster) {
@@ -100,6 +104,19 @@ public final class ClusterClock {
   /** {@code listener} runs on the first thread that notices an unchecked step. */
   public void setStepListener(Runnable listener) {
     stepListener = listener;
+  }
+
+  /**
+   * Completes, on any thread, with whether another zone confirms after this call that the clock is
+   * not far behind. It is after a pause of the machine that neither of its clocks has counted.
+   */
+  public CompletableFuture<Boolean> checkWithPeer() {
+    return peerCheck.get();
+  }
+
+  /** Sets the implementation of {@link #checkWithPeer}. */
+  public void setPeerCheck(Supplier<CompletableFuture<Boolean>> check) {
+    peerCheck = check;
   }
 
   /** Returns the event time just after the last {@link #recordStep step}, or the minimum value. */

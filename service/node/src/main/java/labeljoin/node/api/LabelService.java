@@ -116,9 +116,22 @@ public final class LabelService {
    * nothing was stored.
    */
   public CompletableFuture<Receipt> append(Batch batch) {
-    return clock.hasUncheckedStep()
-        ? awaitClockCheck(CLOCK_CHECK_TIMEOUT_MILLIS).thenCompose(_ -> confirmAndAppend(batch))
-        : confirmAndAppend(batch);
+    CompletableFuture<Receipt> result =
+        clock.hasUncheckedStep()
+            ? awaitClockCheck(CLOCK_CHECK_TIMEOUT_MILLIS).thenCompose(_ -> confirmAndAppend(batch))
+            : confirmAndAppend(batch);
+    return result.exceptionallyCompose(
+        failure ->
+            ServiceException.unwrap(failure) instanceof ServiceException refusal
+                    && refusal.getCode() == ErrorCode.INVALID_ARGUMENT
+                    && hasFutureTime(batch)
+                ? rules.confirmRefusal(refusal).thenCompose(CompletableFuture::failedFuture)
+                : result);
+  }
+
+  private boolean hasFutureTime(Batch batch) {
+    return rules.isFarAhead(
+        batch.labels().stream().mapToLong(Label::labelTime).reduce(batch.watermark(), Math::max));
   }
 
   /** Completes once other nodes have checked a step of the wall clock, or after the timeout. */

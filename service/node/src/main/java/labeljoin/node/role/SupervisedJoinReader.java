@@ -36,6 +36,12 @@ public final class SupervisedJoinReader implements JoinReader {
   }
 
   @Override
+  public CompletableFuture<List<List<byte[]>>> findLocalRecords(
+      List<RecordKey> keys, long timeoutMillis) {
+    return client.call(join -> join.findLocalRecords(keys, timeoutMillis));
+  }
+
+  @Override
   public Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures) {
     return client.openPages(join -> join.readExamples(query, omitFeatures));
   }

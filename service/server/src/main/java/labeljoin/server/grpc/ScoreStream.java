@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ScoreStream implements GrpcCall {
   private static final int MAX_UNREAD_REPLY_BYTES = 1 << 20;
   private static final long HOLD_MILLIS = 5;
+  private static final long RESERVATION_DELAY_MILLIS = 250;
   private static final Refusal OVERLOAD_REFUSAL =
       GrpcErrors.toRefusal(BatchScorer.createOverloadFailure());
 
@@ -42,6 +43,7 @@ final class ScoreStream implements GrpcCall {
 
   private boolean waitsOnOverload;
   private boolean holdsBatch;
+  private long heldMillis;
 
   /** Set once the input has ended or failed. */
   private @Nullable Runnable closeStream;
@@ -78,7 +80,7 @@ final class ScoreStream implements GrpcCall {
     try {
       reader.readHeader(array, offset, length);
       waitsOnOverload = reader.waitsOnOverload();
-      if (waitsOnOverload && !batchScorer.hasBulkCapacity(length)) {
+      if (waitsOnOverload && !batchScorer.hasBulkCapacity(this, length)) {
         holdBatch(Arrays.copyOfRange(array, offset, offset + length));
       } else if (waitsOnOverload || admission.tryAdmit(length)) {
         submitBatch(reader);
@@ -111,6 +113,7 @@ final class ScoreStream implements GrpcCall {
   private void holdBatch(byte[] message) {
     calls.memory.acquire(message.length);
     holdsBatch = true;
+    heldMillis = 0;
     scheduleHeldBatch(message);
   }
 
@@ -124,7 +127,11 @@ final class ScoreStream implements GrpcCall {
   }
 
   private void submitHeldBatch(byte[] message) {
-    if (stream.isOpen() && !batchScorer.hasBulkCapacity(message.length)) {
+    if (stream.isOpen() && !batchScorer.hasBulkCapacity(this, message.length)) {
+      heldMillis += HOLD_MILLIS;
+      if (heldMillis >= RESERVATION_DELAY_MILLIS) {
+        batchScorer.reserveBulkCapacity(this);
+      }
       scheduleHeldBatch(message);
       return;
     }
@@ -138,6 +145,8 @@ final class ScoreStream implements GrpcCall {
       }
     } catch (RuntimeException failure) {
       stream.failInput(failure);
+    } finally {
+      batchScorer.releaseBulkCapacity(this);
     }
   }
 

@@ -1,0 +1,87 @@
+package labeljoin.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import labeljoin.core.join.JoinReader;
+import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Retries while the bucket fails. An hour lasts a second. */
+class ColdRetryTest {
+  private final Scenario scenario =
+      new Scenario(1, 3, "6d", "cold_storage: {url: 's3://bucket', hot_period: 6h}");
+  private final SimulatedCluster cluster = scenario.cluster;
+
+  @Test
+  void aLocalRecordKeepsItsAnswerBesideRetriesOfColdOnes() {
+    List<ScoreRequest> coldPayments = createPayments("cold-");
+    coldPayments.forEach(this::scorePayment);
+    scenario.simulator.runForMillis(40_000);
+    scenario.simulator.getBucket().setAvailable(false);
+    List<ScoreRequest> payments = createPayments("local-");
+    List<ScoreReply> first = payments.stream().map(this::scorePayment).toList();
+    scenario.waitForNewModel();
+    scenario.clients.stop();
+    waitUntilFailureIsReported();
+    scenario.simulator.runForMillis(11_000);
+
+    List<CompletableFuture<ScoreReply>> retries = new ArrayList<>();
+    for (ScoreRequest payment : payments) {
+      coldPayments.forEach(this::sendPayment);
+      retries.add(sendPayment(payment));
+      scenario.simulator.runForMillis(200);
+    }
+    scenario.simulator.runForMillis(2000);
+
+    assertThat(retries.stream().map(CompletableFuture::resultNow)).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K15: the join counts as down for a cold record while its bucket fails",
+      withExceptions = AssertionError.class)
+  void aColdRecordKeepsItsAnswerOrFails() {
+    List<ScoreRequest> payments = createPayments("cold-");
+    List<ScoreReply> first = payments.stream().map(this::scorePayment).toList();
+    scenario.simulator.runForMillis(40_000);
+    scenario.simulator.getBucket().setAvailable(false);
+    waitUntilFailureIsReported();
+
+    for (int index = 0; index < payments.size(); index++) {
+      ScoreReply expected = first.get(index);
+      var retry = sendPayment(payments.get(index)).exceptionally(_ -> expected);
+      assertThat(scenario.simulator.await(retry, Scenario.TIMEOUT_MILLIS)).isEqualTo(expected);
+    }
+  }
+
+  private void waitUntilFailureIsReported() {
+    cluster.waitForStatus(
+        "the failure of the bucket is reported",
+        status ->
+            status.health().waitReasons().stream()
+                .anyMatch(reason -> reason.startsWith(JoinReader.COLD_STORAGE_REASON_PREFIX)),
+        Scenario.TIMEOUT_MILLIS);
+  }
+
+  private List<ScoreRequest> createPayments(String idPrefix) {
+    long now = scenario.simulator.getEventTime();
+    return IntStream.range(0, 20)
+        .mapToObj(index -> new ScoreRequest(idPrefix + index, now, "m0", Map.of("amount", 900f), 0))
+        .toList();
+  }
+
+  private CompletableFuture<ScoreReply> sendPayment(ScoreRequest payment) {
+    return cluster.score("n1", payment, Scenario.TIMEOUT_MILLIS);
+  }
+
+  private ScoreReply scorePayment(ScoreRequest payment) {
+    return scenario.simulator.await(sendPayment(payment), Scenario.TIMEOUT_MILLIS);
+  }
+}
