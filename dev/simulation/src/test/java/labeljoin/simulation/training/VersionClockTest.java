@@ -101,6 +101,30 @@ class VersionClockTest {
   }
 
   @Test
+  void aVersionThatWaitsAfterALongOutageBlocksNoReadOrRollback() {
+    String lastKey = getLastVersionKey();
+    fixture.simulator.waitUntil(
+        "a version is committed", () -> !getLastVersionKey().equals(lastKey), TIMEOUT_MILLIS);
+    machines.forEach(SimulatedMachine::losePower);
+    fixture.traffic.stopFeeds();
+    for (SimulatedMachine machine : machines) {
+      // More than the retention.
+      machine.setWallOffsetMillis(30 * HOUR_MILLIS);
+      fixture.cluster.start(machine.getId());
+    }
+    fixture.simulator.runForMillis(10_000);
+
+    int newestVersion = fixture.reader.getManifests(0).getLast().version();
+    assertThat(fixture.reader.getManifests(newestVersion)).isEmpty();
+    assertThat(fixture.runAdminCommand(admin -> admin.rollback(1)).version())
+        .isEqualTo(newestVersion + 2);
+  }
+
+  private String getLastVersionKey() {
+    return fixture.simulator.getMetadata().getEntries().lowerKey("training.versions/");
+  }
+
+  @Test
   void noVersionIsBackDatedWhileEveryZoneIsBehind() {
     machines.forEach(machine -> machine.setWallOffsetMillis(-30_000));
     fixture.simulator.runForMillis(5000);

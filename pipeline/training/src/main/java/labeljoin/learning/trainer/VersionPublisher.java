@@ -59,12 +59,15 @@ final class VersionPublisher {
 
   private static final class Publication {
     final Candidate candidate;
-    final boolean chosen;
     final StagedModel staged;
     final long startMillis;
     final Set<String> loadedNodeIds = new HashSet<>();
     final CompletableFuture<PublishedVersion> result = new CompletableFuture<>();
+    boolean chosen;
     boolean committing;
+
+    /** Whether its commit waits for a step to be corroborated. No scorer has it then. */
+    boolean heldByStep;
 
     Publication(Candidate candidate, boolean chosen, StagedModel staged, long startMillis) {
       this.candidate = candidate;
@@ -202,6 +205,8 @@ final class VersionPublisher {
   CompletableFuture<?> cancelStaging(String reason) {
     Publication publication = pending;
     if (publication != null && publication.committing) {
+      // It cannot be dropped, and must not hold up the operator because of a step of the clock.
+      publication.chosen = true;
       return publication.result;
     }
     if (publication != null) {
@@ -214,7 +219,7 @@ final class VersionPublisher {
 
   /** Completes when no version is being committed. */
   CompletableFuture<?> awaitCommit() {
-    return pending != null && pending.committing
+    return pending != null && pending.committing && !pending.heldByStep
         ? pending.result
         : CompletableFuture.completedFuture(true);
   }
@@ -317,7 +322,8 @@ final class VersionPublisher {
 
   private void commit(
       Publication publication, LongFunction<PublishedVersion> versionFactory, long leadMillis) {
-    if (!term.isTimeKnown() || isExpiredByStep(publication)) {
+    publication.heldByStep = isExpiredByStep(publication);
+    if (!term.isTimeKnown() || publication.heldByStep) {
       term.getLoop()
           .scheduleMillis(
               RETRY_DELAY_MILLIS, () -> commit(publication, versionFactory, leadMillis));
