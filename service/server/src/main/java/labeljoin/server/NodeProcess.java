@@ -1,14 +1,13 @@
 package labeljoin.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import labeljoin.node.role.RoleHandover;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
@@ -17,6 +16,7 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.node.Node;
 import labeljoin.node.NodeServices;
+import labeljoin.node.role.RoleHandover;
 import labeljoin.server.backup.RestoreDownload;
 import labeljoin.server.identity.DataDirectory;
 import labeljoin.server.identity.FirstStartCheck;
@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node on real sockets, threads and files. A node is built to be killed, so closing it only
- * answers the open requests and tries to hand over its roles; everything else recovers on the next start.
+ * answers the open requests and tries to hand over its roles; everything else recovers on the next
+ * start.
  */
 public final class NodeProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
@@ -49,7 +50,11 @@ public final class NodeProcess implements AutoCloseable {
   private final RoleHandover handover;
   private final IdentityGuard guard;
 
-  private NodeProcess(DataDirectory directoryClaim, ApiServer apiServer, RoleHandover handover, IdentityGuard guard) {
+  private NodeProcess(
+      DataDirectory directoryClaim,
+      ApiServer apiServer,
+      RoleHandover handover,
+      IdentityGuard guard) {
     this.handover = handover;
     this.guard = guard;
     this.directoryClaim = directoryClaim;
@@ -151,7 +156,9 @@ public final class NodeProcess implements AutoCloseable {
         claim,
         scorer == null
             ? ApiServer.startWithoutScoring(context, resources)
-            : ApiServer.start(scorer, resources), node.handover(), guard);
+            : ApiServer.start(scorer, resources),
+        node.handover(),
+        guard);
   }
 
   /**
@@ -169,7 +176,9 @@ public final class NodeProcess implements AutoCloseable {
       CompletableFuture<?> handoverEnd =
           guard.getExitReason().isDone()
               ? CompletableFuture.completedFuture(true)
-              : handover.handOverRoles().orTimeout(RoleHandover.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+              : handover
+                  .handOverRoles()
+                  .orTimeout(RoleHandover.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       apiServer.close();
       handoverEnd.handle((_, _) -> true).join();
     } finally {

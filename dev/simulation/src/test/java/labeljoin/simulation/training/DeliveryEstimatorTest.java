@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import labeljoin.control.completeness.DeliveryHistory;
 import labeljoin.control.completeness.DeliveryPlanner;
 import labeljoin.control.completeness.FrontierPlanner;
+import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -35,7 +36,6 @@ import labeljoin.workload.traffic.ScheduledLabel;
 import labeljoin.workload.traffic.TrafficGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import labeljoin.core.cluster.SourceStates;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
@@ -133,7 +133,8 @@ class DeliveryEstimatorTest {
 
     assertThat(restored.encode().length).isLessThan(earlierSize * 11 / 10);
     long time = run.cut.time() + DAY;
-    DeliveryPlanner successor = new DeliveryPlanner(CONFIG, restored, () -> SourceStates.createInitial(CONFIG));
+    DeliveryPlanner successor =
+        new DeliveryPlanner(CONFIG, restored, () -> SourceStates.createInitial(CONFIG));
     successor.planFrontiers(run.cut, run.cut.time(), run.cut.watermarks(), false);
     FrontierPlanner.Plan plan = successor.planFrontiers(run.cut, time, run.cut.watermarks(), true);
     assertThat(plan)
@@ -246,7 +247,8 @@ class DeliveryEstimatorTest {
 
   private static final class Run {
     final DeliveryHistory history = new DeliveryHistory(CONFIG);
-    final DeliveryPlanner planner = new DeliveryPlanner(CONFIG, history, () -> SourceStates.createInitial(CONFIG));
+    final DeliveryPlanner planner =
+        new DeliveryPlanner(CONFIG, history, () -> SourceStates.createInitial(CONFIG));
     final LabelFeeds feeds;
     final EffectTracker tracker;
     CutSummary cut;
