@@ -1,10 +1,10 @@
 package labeljoin.storage;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
@@ -19,9 +19,12 @@ public final class ArchiveListing {
   private final NodeContext context;
   private final EventLoop loop;
   private final ArchiveIndex index = new ArchiveIndex();
-  private final List<String> failures = new ArrayList<>();
+  private final Set<String> failures = new TreeSet<>();
 
+  /** The zones with a coordinator that did not answer, or is suspect. */
   private final Set<String> failedZones = new HashSet<>();
+
+  private boolean lacksAnswer;
 
   private ArchiveListing(NodeContext context, EventLoop loop) {
     this.context = context;
@@ -30,7 +33,8 @@ public final class ArchiveListing {
 
   /**
    * Returns every file whose write had completed before the call, and none whose deletion had. Both
-   * reach two zones, so all zones but one must answer. Call it on {@code loop}.
+   * reach two zones, so all zones but one must answer. One that may have lost files counts only if
+   * every coordinator answers. Call it on {@code loop}.
    */
   public static CompletableFuture<List<FileRef>> listFiles(NodeContext context, EventLoop loop) {
     ArchiveListing listing = new ArchiveListing(context, loop);
@@ -42,7 +46,7 @@ public final class ArchiveListing {
   }
 
   private List<FileRef> getFiles() {
-    if (failedZones.size() > 1) {
+    if (lacksAnswer && failedZones.size() > 1) {
       throw ServiceException.unavailable(
           "cannot list the archive on " + String.join("; ", failures));
     }
@@ -63,18 +67,19 @@ public final class ArchiveListing {
             .thenCompose(
                 reply -> {
                   reply.deletionBounds().forEach(index::deleteBefore);
-                  return addFiles(nodeId, "");
+                  return addFiles(nodeId, zone, "");
                 }),
         result::complete,
         failure -> {
           failures.add("node " + nodeId + ": " + failure.getMessage());
           failedZones.add(zone);
+          lacksAnswer = true;
           result.complete(false);
         });
     return result;
   }
 
-  private CompletableFuture<Boolean> addFiles(String nodeId, String afterKey) {
+  private CompletableFuture<Boolean> addFiles(String nodeId, String zone, String afterKey) {
     BitSet buckets = new BitSet();
     buckets.set(0, ArchiveIndex.BUCKET_COUNT);
     return context
@@ -87,10 +92,14 @@ public final class ArchiveListing {
             loop)
         .thenCompose(
             reply -> {
+              if (reply.suspect()) {
+                failures.add("node " + nodeId + ": it may have lost files, and is not refilled");
+                failedZones.add(zone);
+              }
               reply.files().forEach(index::add);
               return reply.files().isEmpty()
                   ? CompletableFuture.completedFuture(true)
-                  : addFiles(nodeId, ArchiveIndex.getKey(reply.files().getLast()));
+                  : addFiles(nodeId, zone, ArchiveIndex.getKey(reply.files().getLast()));
             });
   }
 }

@@ -33,8 +33,12 @@ final class ArchiveProtocol {
   /** Asks for the files after {@code afterKey} in the buckets of the bit set {@code buckets}. */
   record ListRequest(long[] buckets, String afterKey) {}
 
-  /** The next files in key order; none at the end. */
-  record ListReply(List<FileRef> files) {}
+  /**
+   * The next files in key order; none at the end.
+   *
+   * @param suspect whether the coordinator may lack files whose write it acknowledged
+   */
+  record ListReply(List<FileRef> files, boolean suspect) {}
 
   static final Endpoint<StoreRequest, Endpoint.Empty> STORE =
       create("store", StoreRequest.class, Endpoint.Empty.class);

@@ -35,11 +35,13 @@ public final class ArchiveReplica {
   private final EventLoop loop;
   private final FileStore files;
   private final ArchiveIndex index = new ArchiveIndex();
+  private final ArchiveLossTracker losses;
 
   private ArchiveReplica(NodeContext context) {
     this.context = context;
     loop = context.createLoop(Loop.ARCHIVE);
-    files = new FileStore(context, loop, ArchiveNode.DIRECTORY, index::remove);
+    losses = new ArchiveLossTracker(context, index);
+    files = new FileStore(context, loop, ArchiveNode.DIRECTORY, this::removeLostFile);
     files.setReadableListener(index::add);
   }
 
@@ -61,7 +63,7 @@ public final class ArchiveReplica {
           "cannot read {}; the other coordinators will supply it: {}", BOUNDS_FILE, e.getMessage());
     }
     loadAndServe();
-    new ArchiveSynchronizer(context, state, loop, index, this).start();
+    new ArchiveSynchronizer(context, state, loop, index, this, losses).start();
   }
 
   /** Loads the index from the disk, and starts serving and scrubbing. */
@@ -71,6 +73,7 @@ public final class ArchiveReplica {
     if (index.getFileCount() > 0) {
       context.getDisk().syncDirectory(ArchiveNode.DIRECTORY);
     }
+    losses.checkPosition();
     files.startServing();
     files.startScrubbing(index::listFiles);
     int maxListedCount = context.getLimits().storage().maxListedCount();
@@ -104,7 +107,8 @@ public final class ArchiveReplica {
             CompletableFuture.completedFuture(
                 new ArchiveProtocol.ListReply(
                     index.listFiles(
-                        BitSet.valueOf(request.buckets()), request.afterKey(), maxListedCount))));
+                        BitSet.valueOf(request.buckets()), request.afterKey(), maxListedCount),
+                    losses.isSuspect())));
     context
         .getMetrics()
         .addGauge("archive_files", "Files in this coordinator's archive.", index::getFileCount);
@@ -143,6 +147,7 @@ public final class ArchiveReplica {
         copy,
         _ -> {
           if (index.add(file)) {
+            losses.recordWrite(ArchiveIndex.getKey(file));
             result.complete(Endpoint.Empty.INSTANCE);
             return;
           }
@@ -153,6 +158,12 @@ public final class ArchiveReplica {
         },
         result::completeExceptionally);
     return result;
+  }
+
+  private void removeLostFile(FileRef file) {
+    if (index.remove(file)) {
+      losses.recordLoss(ArchiveIndex.getKey(file));
+    }
   }
 
   private void loadDeletionBounds() {
@@ -200,6 +211,7 @@ public final class ArchiveReplica {
       }
       files.write(file.name(), content);
       index.add(file);
+      losses.recordWrite(key);
     }
     return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
   }

@@ -31,6 +31,7 @@ final class ArchiveSynchronizer {
   private final EventLoop loop;
   private final ArchiveIndex index;
   private final ArchiveReplica replica;
+  private final ArchiveLossTracker losses;
   private final Map<String, Health> healthByPeer = new TreeMap<>();
 
   ArchiveSynchronizer(
@@ -38,12 +39,14 @@ final class ArchiveSynchronizer {
       ClusterState state,
       EventLoop loop,
       ArchiveIndex index,
-      ArchiveReplica replica) {
+      ArchiveReplica replica,
+      ArchiveLossTracker losses) {
     this.context = context;
     this.state = state;
     this.loop = loop;
     this.index = index;
     this.replica = replica;
+    this.losses = losses;
   }
 
   void start() {
@@ -79,6 +82,7 @@ final class ArchiveSynchronizer {
 
   private final class Round {
     private final String peerId;
+    private final long startLossCount = losses.getLossCount();
     private long[] buckets = new long[0];
     private long failedCount;
     private String lastError = "";
@@ -160,6 +164,9 @@ final class ArchiveSynchronizer {
     }
 
     private void finish(long lackingCount, String reason) {
+      if (lackingCount == 0) {
+        losses.recordRefill(peerId, startLossCount);
+      }
       setHealth(peerId, lackingCount, reason);
       loop.scheduleMillis(ROUND_PAUSE_MILLIS, () -> new Round(peerId).compareDigests());
     }

@@ -29,7 +29,8 @@ class ArchiveIndexTest {
     BitSet buckets = empty.findDifferingBuckets(full.getBucketDigests());
     List<FileRef> page = full.listFiles(buckets, "", MAX_LISTED_COUNT);
     while (!page.isEmpty()) {
-      assertThat(Codec.encode(new ArchiveProtocol.ListReply(page)).length).isLessThan(256 << 10);
+      assertThat(Codec.encode(new ArchiveProtocol.ListReply(page, false)).length)
+          .isLessThan(256 << 10);
       page.forEach(file -> empty.add(ArchiveIndex.parseFileName(file.name()).orElseThrow()));
       page = full.listFiles(buckets, ArchiveIndex.getKey(page.getLast()), MAX_LISTED_COUNT);
     }

@@ -13,6 +13,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
 import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.SimulatedDisk;
@@ -21,6 +22,7 @@ import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveNodeTest {
@@ -212,6 +214,79 @@ class ArchiveNodeTest {
     simulator.runForMillis(30_000);
     assertThat(simulator.getNetwork().getRequestCounts().get(ArchiveProtocol.LIST.name()))
         .isEqualTo(listCount);
+  }
+
+  enum Loss {
+    EMPTY_DISK,
+    EMPTY_MACHINE,
+    OLDER_DISK,
+    DAMAGED_FILE
+  }
+
+  /** Coordinators 0 and 1 hold file 2. Then 0 loses it, and 1 is down. */
+  @ParameterizedTest
+  @EnumSource
+  void aListingDoesNotRelyOnACoordinatorThatLostFiles(Loss loss) {
+    putFile("1", 100);
+    simulator.runForMillis(1000);
+    Map<String, byte[]> snapshot = getDisk(0).takeSnapshot();
+    killCoordinator(2);
+    putFile("2", 100);
+    simulator.runForMillis(6000);
+    killCoordinator(1);
+    killCoordinator(0);
+    switch (loss) {
+      case EMPTY_DISK -> getDisk(0).wipe("");
+      case EMPTY_MACHINE -> {
+        getDisk(0).wipe("");
+        simulator.getMachine(coordinatorIds.get(0)).getIdentityDisk().wipe("");
+      }
+      case OLDER_DISK -> getDisk(0).restoreSnapshot(snapshot);
+      case DAMAGED_FILE -> getDisk(0).listPaths().forEach(getDisk(0)::flipBit);
+    }
+    startNode(coordinatorIds.get(2));
+
+    for (int round = 0; round < 2; round++) {
+      startNode(coordinatorIds.get(0));
+      assertFails(() -> getFile("2"), ErrorCode.UNAVAILABLE);
+      putFile("later-" + round, 100);
+      simulator.runForMillis(20_000);
+      assertFails(this::listFiles, ErrorCode.UNAVAILABLE);
+    }
+
+    startNode(coordinatorIds.get(1));
+    simulator.runForMillis(100);
+    assertThat(listFiles()).hasSize(4);
+    simulator.runForMillis(20_000);
+    killCoordinator(1);
+    assertThat(listFiles()).hasSize(4);
+  }
+
+  @Test
+  void twoIntactCoordinatorsListTheFilesAfterAPowerLossAndARepair() {
+    killCoordinator(2);
+    List.of("2", "1").forEach(name -> putFile(name, 100));
+    simulator.await(archive.deleteBefore("models", "2"), TIMEOUT_MILLIS);
+    coordinatorIds.forEach(id -> simulator.getMachine(id).losePower());
+    coordinatorIds.subList(0, 2).forEach(this::startNode);
+    simulator.runForMillis(100);
+    assertThat(listFiles()).hasSize(1);
+
+    getDisk(0).flipBit(ArchiveNode.DIRECTORY + "/" + listFiles().getFirst().name());
+    simulator.runForMillis(30_000);
+    assertThat(listFiles()).hasSize(1);
+  }
+
+  private List<FileRef> listFiles() {
+    SimulatedProcess caller = simulator.getMachine(coordinatorIds.get(0)).getProcess();
+    EventLoop loop = caller.createLoop("listing");
+    return simulator.await(
+        loop.submit(() -> ArchiveListing.listFiles(caller, loop)).thenCompose(files -> files),
+        TIMEOUT_MILLIS);
+  }
+
+  private void killCoordinator(int coordinatorIndex) {
+    simulator.getMachine(coordinatorIds.get(coordinatorIndex)).kill();
   }
 
   private byte[] putFile(String name, int size) {
