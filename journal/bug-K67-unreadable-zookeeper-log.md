@@ -8,5 +8,5 @@
   It was readable from the page cache, and the eviction before a recovery made it unreadable. So the newest log is now read before its eviction too, and if only that read succeeds, it is written again, synced and then verified.
   That happened three times in the next four runs, which passed.
 - **Left.** If a majority has files that neither read returns, they wait, since the unreadable ranges may hold acknowledged commits.
-- **Test.** `ZooKeeperServiceTest.refillsAServerWhoseLogStaysUnreadable`, which failed before the fix. `DatabaseDirectoryTest` imitates the eviction; it tests a new method, so it did not run before.
+- **Test.** `ZooKeeperServiceTest.refillsAServerWhoseLogStaysUnreadable`, which failed before the fix. `DatabaseDirectoryTest` imitates the eviction, and fails if the log is not written again.
 - **Cost.** Four more reads of one log at a start. Read errors of over 20 s on one coordinator cause a refill that waiting might have spared.

@@ -10,6 +10,4 @@ Models listed these leads, and a model judged them. They were not run, unless a 
 | `/readyz` is unconditional on a node that does not score | No client is routed by it |
 | `FileDisk.getUsableBytes` is 0 after an error | The disk counts as full until the next call, which discards nothing |
 | ZooKeeper's `initLimit` allows 5 s for a snapshot of up to 32 MiB | A refill needs about 7 MB/s. A longer limit would prolong a failover whose new leader stalls |
-| `ArchiveListing` counts a wiped coordinator's answer | A file is omitted only if one zone missed its write, a second lost its disk and the third is down, all before any repair. One lost zone is promised, and another once `under_replicated_count` is 0 |
-| A scorer with newer data makes rolled-back ones truncate their log | It does, by reading: a replica adopts its peers' truncation offsets, and an older history is no fork. Those offsets were checkpointed in two zones, so it loses data only if both went back as well |
 | A torn write of the log | Commits are aligned to 4 KiB, so it touches no earlier one, and each frame's checksum includes its position. `WriteAheadLogPropertyTest` covers power losses |

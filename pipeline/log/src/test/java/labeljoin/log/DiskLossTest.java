@@ -3,9 +3,12 @@ package labeljoin.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.log.Segment;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.log.History.Call;
 import labeljoin.log.protocol.Chunk;
@@ -477,5 +480,75 @@ class DiskLossTest {
     cluster.startController();
 
     assertThat(cluster.tryFlush(10_000)).isFalse();
+  }
+
+  /** The metadata and the join went back with a1 and b1, so no controller runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderDisksDiscardNothingForANewerMember(boolean deletesGroup) {
+    LogCluster cluster = LogCluster.startHealthy(24, "a1", "b1", "c1");
+    cluster.checkpointsPaused = true;
+    cluster.commitPredictions("a1", 2);
+    cluster.flush();
+    Segment segment =
+        IntStream.rangeClosed(1, cluster.history.getCutCount())
+            .boxed()
+            .flatMap(number -> cluster.history.getCut(number).segments().stream())
+            .findFirst()
+            .orElseThrow();
+    byte[] expected = readSegment(cluster, "a1", segment);
+    List<String> olderIds = List.of("a1", "b1");
+    Map<String, Map<String, byte[]>> snapshots = new HashMap<>();
+    olderIds.forEach(nodeId -> snapshots.put(nodeId, cluster.getDisk(nodeId).takeSnapshot()));
+    cluster.checkpointsPaused = false;
+    if (deletesGroup) {
+      cluster.addScorer("a2");
+      cluster.drainingIds.add("a1");
+      cluster.simulator.waitUntil(
+          "group 0 is deleted",
+          () -> cluster.getGroups().stream().noneMatch(group -> group.id() == 0),
+          60_000);
+    }
+    cluster.runLoad(10_000, 100, "c1");
+    assertThatThrownBy(() -> readSegment(cluster, "c1", segment)).hasMessageContaining("lacks");
+
+    cluster.stopController();
+    for (String nodeId : olderIds) {
+      cluster.getMachine(nodeId).kill();
+      cluster.getDisk(nodeId).restoreSnapshot(snapshots.get(nodeId));
+    }
+    for (int round = 0; round < 2; round++) {
+      olderIds.forEach(cluster::startScorer);
+      cluster.simulator.runForMillis(10_000);
+      cluster.commitPredictions("b1", 1);
+      for (String nodeId : olderIds) {
+        assertThat(readSegment(cluster, nodeId, segment)).isEqualTo(expected);
+      }
+    }
+
+    cluster.startController();
+    cluster.simulator.runForMillis(2000);
+    for (String nodeId : olderIds) {
+      assertThatThrownBy(() -> readSegment(cluster, nodeId, segment)).hasMessageContaining("lacks");
+    }
+  }
+
+  @Test
+  void copiesWhatFollowsATruncationThatItMissedWithoutAController() {
+    LogCluster cluster = LogCluster.startHealthy(25, "a1", "b1", "c1");
+    cluster.runLoad(100, 20, "a1");
+    cluster.getMachine("c1").kill();
+    cluster.runLoad(10_000, 100, "a1");
+    cluster.stopController();
+    cluster.runLoad(100, 20, "a1");
+    cluster.startScorer("c1");
+
+    cluster.simulator.waitUntil(
+        "c1 is repaired", () -> cluster.getMetric("c1", "log_repaired_bytes_total") > 0, 10_000);
+  }
+
+  private static byte[] readSegment(LogCluster cluster, String nodeId, Segment segment) {
+    return cluster.simulator.await(
+        cluster.getReader(nodeId).read(segment, segment.startOffset(), 8 << 10), 1000);
   }
 }

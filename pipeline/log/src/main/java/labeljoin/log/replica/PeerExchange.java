@@ -272,13 +272,7 @@ final class PeerExchange {
     if (reply.newerGroups() != null) {
       listener.onNewerGroups(reply.newerGroups());
     }
-    reply
-        .streams()
-        .forEach(
-            stream ->
-                storage
-                    .catalog()
-                    .truncateStream(stream.streamId(), stream.groupId(), stream.truncatedOffset()));
+    reply.streams().forEach(storage.catalog()::adoptTruncation);
     if (!storage.scrubber().isRecovered()) {
       return;
     }

@@ -61,6 +61,9 @@ final class PollResponder {
     pollCount++;
     lastRequest = request;
     StreamCatalog catalog = storage.catalog();
+    if (isKnownToCollector() && request.groupsVersion() >= catalog.getGroups().version()) {
+      catalog.confirmDeletions();
+    }
     for (GroupOffsets group : request.groups()) {
       group
           .streams()

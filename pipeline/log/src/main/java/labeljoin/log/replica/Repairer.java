@@ -75,7 +75,7 @@ final class Repairer {
       return null;
     }
     for (StreamInventory stream : source.settledInventory.reply().streams()) {
-      RangeSet.Range gap = storage.catalog().findFirstGap(stream);
+      RangeSet.Range gap = storage.catalog().findFirstGap(stream, stream.truncatedOffset());
       if (gap != null && storage.catalog().holdsGroup(stream.groupId())) {
         return new FetchRequest(stream.streamId(), gap);
       }

@@ -27,6 +27,13 @@ final class StreamCatalog {
   private final long[] watermarks;
   private ReplicaGroups groups;
 
+  /**
+   * Whether a collector has confirmed that the metadata is as new as what peers report. Until then
+   * their truncations and groups discard no stored chunk: if the metadata and the join went back to
+   * an older copy, a newer peer relies on checkpoints that no longer exist.
+   */
+  private boolean confirmed;
+
   StreamCatalog(NodeContext context, LogLimits limits, StateStore.State saved) {
     this.selfId = context.getSelf().id();
     this.extentBytes = limits.extentBytes();
@@ -46,7 +53,7 @@ final class StreamCatalog {
   void setGroups(ReplicaGroups newGroups) {
     groups = newGroups;
     for (StreamIndex stream : List.copyOf(streams.values())) {
-      if (!holdsGroup(stream.getGroupId())) {
+      if (!keepsGroup(stream.getGroupId())) {
         stream.truncatePrefix(Long.MAX_VALUE);
         streams.remove(stream.getStreamId());
       }
@@ -57,6 +64,18 @@ final class StreamCatalog {
             .addLostRange(lost.startOffset(), lost.endOffset());
       }
     }
+  }
+
+  /** Call it once a collector with these groups, or newer ones, polls this process. */
+  void confirmDeletions() {
+    if (!confirmed) {
+      confirmed = true;
+      setGroups(groups);
+    }
+  }
+
+  private boolean keepsGroup(long groupId) {
+    return !confirmed || holdsGroup(groupId);
   }
 
   List<ReplicaGroups.Group> listHeldGroups() {
@@ -87,10 +106,15 @@ final class StreamCatalog {
     return stream == null ? range : stream.findFirstGap(range);
   }
 
-  /** Returns the first range that a peer has and this replica lacks, or null. */
-  @Nullable Range findFirstGap(StreamInventory inventory) {
+  /** Returns the first range from {@code minOffset} on that a peer has and this replica lacks. */
+  @Nullable Range findFirstGap(StreamInventory inventory, long minOffset) {
     for (Range range : inventory.ranges()) {
-      Range gap = findFirstGap(inventory.streamId(), range);
+      if (range.end() <= minOffset) {
+        continue;
+      }
+      Range gap =
+          findFirstGap(
+              inventory.streamId(), new Range(Math.max(range.start(), minOffset), range.end()));
       if (gap != null) {
         return gap;
       }
@@ -104,12 +128,12 @@ final class StreamCatalog {
   }
 
   boolean lacksData(StreamInventory inventory) {
-    return holdsGroup(inventory.groupId()) && findFirstGap(inventory) != null;
+    return holdsGroup(inventory.groupId()) && findFirstGap(inventory, 0) != null;
   }
 
   void addChunk(WalFile file, ChunkLocation chunk) {
     Watermarks.applyUpdates(chunk.watermarkUpdates(), watermarks);
-    if (holdsGroup(chunk.groupId())) {
+    if (keepsGroup(chunk.groupId())) {
       getOrCreateStream(chunk.streamId(), chunk.groupId()).addChunk(file, chunk, extentBytes);
     }
   }
@@ -124,6 +148,14 @@ final class StreamCatalog {
   void truncateStream(String streamId, long groupId, long offset) {
     if (holdsGroup(groupId)) {
       getOrCreateStream(streamId, groupId).truncatePrefix(offset);
+    }
+  }
+
+  /** Adopts a peer's truncation, unless that would discard chunks and is not {@link #confirmed}. */
+  void adoptTruncation(StreamInventory inventory) {
+    StreamIndex stream = streams.get(inventory.streamId());
+    if (confirmed || stream == null || !stream.storesBefore(inventory.truncatedOffset())) {
+      truncateStream(inventory.streamId(), inventory.groupId(), inventory.truncatedOffset());
     }
   }
 

@@ -119,6 +119,16 @@ class RollbackTest {
     startNodes(NODE_IDS);
 
     requestIds.addAll(scorePayments("new"));
+    admin.get("/v1/status");
+    // A starting node fetches the groups from every member, which n4 would be if it was admitted.
+    stopNodes(NODE_IDS);
+    startNodes(NODE_IDS);
+    admin.get("/v1/status");
+    for (String nodeId : NODE_IDS) {
+      assertThat(listGroups(new FileDisk(deployment.getDataDirectory(nodeId), _ -> {})))
+          .as("the groups whose log %s keeps", nodeId)
+          .anyMatch(group -> group.id() == 0);
+    }
     commitPayment("new");
     requestIds.addAll(List.of("copied", "new"));
     for (String requestId : requestIds) {
