@@ -71,4 +71,28 @@ class AgentStorageTest {
     simulator.runForMillis(1000);
     assertThat(new AgentStorage(machine.start()).loadStateEntries()).isEmpty();
   }
+
+  /** An earlier release wrote neither a history nor the tokens in the identity directory. */
+  @Test
+  void stateEntriesAloneShowThatThePositionIsMissing() {
+    AgentStorage storage = new AgentStorage(machine.start());
+    storage.saveStateEntries(
+        List.of(new StateEntry(StateKeys.TOKENS.name(), new Version(9, 1), true, new byte[1])));
+    simulator.runForMillis(1000);
+    assertThat(isPositionMissing()).isFalse();
+    storage.raisePosition(5);
+    simulator.runForMillis(1000);
+    assertThat(isPositionMissing()).isFalse();
+
+    machine.kill();
+    machine.getIdentityDisk().wipe("");
+    machine.start();
+
+    assertThat(isPositionMissing()).isTrue();
+  }
+
+  private boolean isPositionMissing() {
+    return AgentStorage.isPositionMissing(
+        machine.getProcess().getDisk(), machine.getProcess().getIdentityDisk());
+  }
 }

@@ -33,6 +33,11 @@ import org.slf4j.LoggerFactory;
 public final class AgentStorage {
   private static final Logger LOG = LoggerFactory.getLogger(AgentStorage.class);
   private static final String DIRECTORY = "cluster";
+
+  /**
+   * It is written only once {@link #POSITION_PATH} exists, and earlier releases wrote it after
+   * that.
+   */
   private static final String STATE_ENTRIES_PATH = DIRECTORY + "/sections";
 
   private static final String CLOCK_PATH = DIRECTORY + "/clock";
@@ -140,8 +145,7 @@ public final class AgentStorage {
    */
   public static boolean isPositionMissing(Disk disk, Disk identityDisk) {
     return !identityDisk.exists(POSITION_PATH)
-        && (disk.exists(HISTORY_PATH)
-            || (disk.exists(STATE_ENTRIES_PATH) && identityDisk.exists(ACCESS_PATH)));
+        && (disk.exists(HISTORY_PATH) || disk.exists(STATE_ENTRIES_PATH));
   }
 
   private static PositionFile<MetadataHistory> openHistoryFile(Disk disk, String path) {
@@ -337,7 +341,7 @@ public final class AgentStorage {
 
   private void writeStateEntries() {
     List<StateEntry> stateEntries = unwrittenStateEntries.get();
-    if (stateEntries != null) {
+    if (stateEntries != null && identityDisk.exists(POSITION_PATH)) {
       disk.writeAtomically(
           STATE_ENTRIES_PATH, STATE_ENTRIES_ENVELOPE.encode(new StoredEntries(stateEntries)));
       unwrittenStateEntries.compareAndSet(stateEntries, null);
