@@ -91,6 +91,14 @@ public record StoreOptions(
   }
 
   /**
+   * Like {@link #getErasureDelayMillis}, for a file whose span is longer than that. It is rewritten
+   * in any case, so its delay only limits how often.
+   */
+  public long getRewriteDelayMillis() {
+    return getErasureDelayMillis() / 2;
+  }
+
+  /**
    * Returns how long an expired prediction may wait for a frontier. That is what the erasure
    * deadline of docs/semantics.md leaves after the dedupe window, {@link #getErasureDelayMillis},
    * and 1/40 of the retention for the trainer's checkpoint. As in the training sample, a prediction

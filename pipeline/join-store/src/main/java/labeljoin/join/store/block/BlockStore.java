@@ -370,11 +370,14 @@ public final class BlockStore {
 
   /** Like {@link #expireFiles}, for the files that also hold later rows. */
   public void eraseRecords(long time, long cut) {
-    long dueTime = time - options.getErasureDelayMillis();
     isErasureDue =
         file -> {
           Extent extent = file.getSummary().extent();
-          return extent.maxCut() <= cut && file.getOldestRecordTime(extent) < dueTime;
+          long delayMillis =
+              BlockTiering.isExpiringWhole(file, options)
+                  ? options.getErasureDelayMillis()
+                  : options.getRewriteDelayMillis();
+          return extent.maxCut() <= cut && file.getOldestRecordTime(extent) < time - delayMillis;
         };
     // A cold file is downloaded first.
     files.rewriteRun(

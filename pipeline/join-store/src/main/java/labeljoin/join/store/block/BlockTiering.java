@@ -146,11 +146,12 @@ final class BlockTiering {
   private @Nullable Transfer chooseTransfer(long appliedCut, Predicate<BlockFile> isErasureDue) {
     for (BlockFile file : files.getRuns()) {
       if (file.isCold()) {
-        if ((isErasureDue.test(file) && !isExpiringWhole(file)) || reader.hasLostPart(file)) {
+        if ((isErasureDue.test(file) && !isExpiringWhole(file, options))
+            || reader.hasLostPart(file)) {
           return new Download(file, createLocalFile(), reader);
         }
       } else if (isUploadDue(file) && !isErasureDue.test(file) && files.isReplaceable(file)) {
-        if (isExpiringWhole(file)) {
+        if (isExpiringWhole(file, options)) {
           return startUpload(file, appliedCut);
         }
         long maxSpanMillis = options.getErasureDelayMillis();
@@ -169,7 +170,7 @@ final class BlockTiering {
   }
 
   /** Returns whether the file's last row expires before the erasure of its first is due. */
-  private boolean isExpiringWhole(BlockFile file) {
+  static boolean isExpiringWhole(BlockFile file, StoreOptions options) {
     return file.getOldestRecordTime(file.getSummary().extent())
         >= file.getHeader().horizon() - options.getErasureDelayMillis();
   }

@@ -393,7 +393,7 @@ public final class StoreState {
         Math.max(droppedAnnotationTime, attempts.table.getRuns().expireRuns(neededFromTime));
     attempts.table.eraseValues(
         neededFromTime,
-        options.getErasureDelayMillis(),
+        options.getRewriteDelayMillis(),
         record -> RecordFields.getEventTime(record.getArray(), 0),
         () -> droppedAnnotationTime = Math.max(droppedAnnotationTime, mutableFromTime - 1));
     long lastExpiredCut = cuts.findFirstCutByClock(mutableFromTime) - 1;
