@@ -394,6 +394,39 @@ class DiskLossTest {
     assertFlushWaitsForWriter(cluster, snapshot, call);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {16, 17, 18, 19, 20})
+  void detectsOlderDiskAfterAPowerLossThatFollowsTheThirdMembersAtOnce(long seed) {
+    LogCluster cluster = LogCluster.startHealthy(seed, "a1", "b1", "c1");
+    cluster.stopController();
+    cluster.simulator.runForMillis(5000);
+    Map<String, byte[]> snapshot = cluster.getDisk("b1").takeSnapshot();
+    cluster.getMachine("c1").losePower();
+    Call call = cluster.history.appendLabels(cluster.getWriter("a1"), 2, false);
+    cluster.simulator.await(call.future, 100);
+    cluster.getMachine("b1").losePower();
+
+    assertFlushWaitsForWriter(cluster, snapshot, call);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K16: predictions do not wait for a sync of the position",
+      withExceptions = AssertionError.class)
+  void detectsOlderDiskThatLacksTheLastPredictionsAfterAPowerLoss() {
+    for (long seed = 16; seed <= 35; seed++) {
+      LogCluster cluster = LogCluster.startHealthy(seed, "a1", "b1", "c1");
+      cluster.stopController();
+      cluster.getMachine("c1").kill();
+      cluster.simulator.runForMillis(5000);
+      Map<String, byte[]> snapshot = cluster.getDisk("b1").takeSnapshot();
+      Call call = cluster.commitPredictions("a1", 2);
+      cluster.getMachine("b1").losePower();
+
+      assertFlushWaitsForWriter(cluster, snapshot, call);
+    }
+  }
+
   /** Starts b1 on {@code snapshot}, and c1, while a1 is paused. */
   private static void assertFlushWaitsForWriter(
       LogCluster cluster, Map<String, byte[]> snapshot, Call call) {

@@ -20,6 +20,7 @@ import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
 import labeljoin.log.protocol.LogProtocol.StreamInventory;
+import labeljoin.log.protocol.StreamIds;
 import labeljoin.log.protocol.StreamKind;
 import labeljoin.log.wal.WalDirectory;
 import labeljoin.log.wal.WalFile;
@@ -162,15 +163,6 @@ public final class Replica implements ReplicaView {
   @Override
   public CompletableFuture<AppendReply> appendLocally(
       LogProtocol.AppendRequest request, StreamKind kind) {
-    CompletableFuture<AppendReply> reply = appendChunks(request, kind);
-    // With two copies, an unnoticed rollback of one would let a watermark pass these labels.
-    return kind == StreamKind.LABELS && lacksMember(request.chunks().getLast().groupId())
-        ? reply.thenCompose(value -> exchange.awaitOwnPosition().thenApply(_ -> value))
-        : reply;
-  }
-
-  private CompletableFuture<AppendReply> appendChunks(
-      LogProtocol.AppendRequest request, StreamKind kind) {
     Chunk last = request.chunks().getLast();
     if (getGroups().isSealed(last.groupId())) {
       return CompletableFuture.failedFuture(createSealedFailure(last.groupId()));
@@ -184,9 +176,15 @@ public final class Replica implements ReplicaView {
     return durable.thenApply(_ -> acknowledgeStream(last.streamId(), last.groupId()));
   }
 
-  private boolean lacksMember(long groupId) {
-    Group group = getGroups().findGroup(groupId);
-    return group != null && !group.nodeIds().stream().allMatch(this::isAccepting);
+  /**
+   * Repeats an acknowledgement of what may have only two copies. For labels it first syncs the
+   * position, since an unnoticed rollback of one copy would let a watermark pass them.
+   */
+  private CompletableFuture<AppendReply> confirmLength(LogProtocol.LengthRequest request) {
+    AppendReply reply = acknowledgeStream(request.streamId(), request.groupId());
+    return StreamIds.hasKind(request.streamId(), StreamKind.LABELS)
+        ? exchange.awaitOwnPosition().thenApply(_ -> reply)
+        : CompletableFuture.completedFuture(reply);
   }
 
   /**
@@ -216,12 +214,7 @@ public final class Replica implements ReplicaView {
       network.serve(
           kind.createAppendEndpoint(), loop, (_, request) -> appendLocally(request, kind));
     }
-    network.serve(
-        LogProtocol.READ_LENGTH,
-        loop,
-        (_, request) ->
-            CompletableFuture.completedFuture(
-                acknowledgeStream(request.streamId(), request.groupId())));
+    network.serve(LogProtocol.READ_LENGTH, loop, (_, request) -> confirmLength(request));
     network.serve(
         LogProtocol.SYNC,
         loop,

@@ -15,6 +15,8 @@ import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
 import labeljoin.log.protocol.LogProtocol.AppendRequest;
 import labeljoin.log.protocol.LogProtocol.LengthRequest;
+import labeljoin.log.protocol.StreamIds;
+import labeljoin.log.protocol.StreamKind;
 
 /**
  * Replicates one stream from its writer. Use it on the log's loop.
@@ -89,9 +91,16 @@ final class OutgoingStream {
 
   private static final long RETENTION_MILLIS = 2000;
 
+  /** How long a member's labels wait for the third acknowledgement, which saves two syncs. */
+  private static final long CONFIRMATION_DELAY_MILLIS = 20;
+
   private final String streamId;
   private final long groupId;
   private final boolean nonMember;
+
+  /** Whether two acknowledgements count only after a second round. */
+  private final boolean needsConfirmation;
+
   private final Environment environment;
   private final List<Link> links;
   private final TreeMap<Long, RetainedChunk> chunksByOffset = new TreeMap<>();
@@ -101,18 +110,18 @@ final class OutgoingStream {
   private long firstRetainedOffset;
   private long lastProgressMillis;
 
-  /**
-   * For a non-member writer: the highest length whose confirmation is in flight or has succeeded.
-   */
+  /** The highest length whose confirmation is in flight or has succeeded. */
   private long requestedLength;
 
   private long confirmedLength;
+  private boolean confirmationScheduled;
 
   OutgoingStream(
       String streamId, ReplicaGroups.Group group, boolean nonMember, Environment environment) {
     this.streamId = streamId;
     this.groupId = group.id();
     this.nonMember = nonMember;
+    this.needsConfirmation = nonMember || StreamIds.hasKind(streamId, StreamKind.LABELS);
     this.environment = environment;
     this.links = group.nodeIds().stream().map(Link::new).toList();
   }
@@ -275,17 +284,41 @@ final class OutgoingStream {
   }
 
   /**
-   * Starts a non-member writer's second round, if two members have acknowledged a new uncommitted
-   * length.
+   * Starts the second round, at once for a non-member, if two members have acknowledged a new
+   * uncommitted length.
    */
   private void requestConfirmation() {
-    if (!nonMember || uncommitted.isEmpty()) {
+    if (!needsConfirmation || confirmationScheduled) {
       return;
     }
     long targetLength = getRankedLength(QUORUM_SIZE);
-    if (targetLength <= Math.max(requestedLength, getQuorumLength())) {
+    if (!lacksConfirmation(targetLength)) {
       return;
     }
+    if (nonMember) {
+      confirmLength(targetLength);
+      return;
+    }
+    confirmationScheduled = true;
+    environment
+        .loop()
+        .scheduleMillis(
+            CONFIRMATION_DELAY_MILLIS,
+            () -> {
+              confirmationScheduled = false;
+              long currentLength = getRankedLength(QUORUM_SIZE);
+              if (lacksConfirmation(Math.min(targetLength, currentLength))) {
+                confirmLength(currentLength);
+              }
+              requestConfirmation();
+            });
+  }
+
+  private boolean lacksConfirmation(long targetLength) {
+    return !uncommitted.isEmpty() && targetLength > Math.max(requestedLength, getQuorumLength());
+  }
+
+  private void confirmLength(long targetLength) {
     requestedLength = targetLength;
     List<CompletableFuture<Long>> lengths =
         links.stream()
@@ -342,7 +375,7 @@ final class OutgoingStream {
   }
 
   private long getQuorumLength() {
-    return nonMember
+    return needsConfirmation
         ? Math.max(confirmedLength, getRankedLength(links.size()))
         : getRankedLength(QUORUM_SIZE);
   }
