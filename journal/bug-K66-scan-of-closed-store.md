@@ -19,3 +19,17 @@ It was fixed in release 0.3.0.
 ## A connection without a file descriptor
 
 That fix of 0.3.0 had no test either. With it removed, `PeerNetworkTest.failsACallWhoseSocketCannotBeCreated` fails with "channel not registered to an event loop".
+
+## The timeouts of rejected messages
+
+`KafkaConnectorTest.keepsOneWriteOfRejectedMessagesInFlight` asserts both properties of the connector's producer. It stages no outage, which would take two minutes.
+
+## Regression scenarios
+
+Each was run with its fix removed.
+
+| Seed | Result |
+|---|---|
+| 251096 | `RegressionScenarioTest.aDeposedControllerDeniesNoMember` fails |
+| 278187 | `aScoreAtTheEndOfAPartitionSucceeds` fails at two of three timings, and `WriterTest.failsOnlyTheExpiredCallsOfAStalledStream` at five of seven |
+| 242020 | Its scenario still passes. `ClockOffsetTest.aFirstSampleThatWasQueuedIsCorrectedAtOnce` was added, and fails |

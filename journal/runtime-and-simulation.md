@@ -71,7 +71,7 @@ No failure lost data or changed an example.
 - **665294, 670808, 672854:** a scorer followed a wrong time, and clamped a correct watermark ([cut-time-and-storage.md](cut-time-and-storage.md)).
 
 Any change shifts a seed's trace, so these are now scenarios, in `RegressionScenarioTest`, `WatermarkScenarioTest` and `StatusTest`. The scenarios for 242020, 251096, 278187 and the
-repeated clock sample were written after the fixes, and have not been run on the code before them.
+repeated clock sample were written after the fixes. [K66](bug-K66-scan-of-closed-store.md#regression-scenarios) has the runs of the first three without them.
 
 On nine separate 2-core machines with TLS, at commit 7e62d1b, `chaos --url` sent 1,000 payments a second for 21 minutes. The faults were
 power loss on nodes, zones and every node at once, wiped disks, a zone destroyed and replaced, pauses, partitions (one way too), disks at 20

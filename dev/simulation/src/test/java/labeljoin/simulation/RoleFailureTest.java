@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.Times;
+import labeljoin.core.record.LogEntries;
 import labeljoin.node.Node;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.workload.api.ScoreRequest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An exception on a loop of one role, on nodes that have every role. */
 class RoleFailureTest {
@@ -105,6 +110,27 @@ class RoleFailureTest {
               "n1", 2000, scorer -> scorer.reads().readHistory(requestId, 1 << 20));
       assertThat(scenario.simulator.await(history, 2000).records()).hasSize(1);
     }
+  }
+
+  /** No request is known to produce such an entry, so the test appends it to the log itself. */
+  @Test
+  @ExpectedToFail(
+      value = "K36: every joiner replays the entry that its predecessor failed on",
+      withExceptions = AssertionError.class)
+  void theJoinPassesAnEntryThatThrows() {
+    Node node = scenario.cluster.getNode("n1");
+    byte[] labelWithoutBody = LogEntries.createPadding(LogEntries.HEADER_BYTES);
+    labelWithoutBody[Integer.BYTES] = LogEntries.LABEL;
+    scenario.simulator.await(
+        node.scorer().log().appendLabels(labelWithoutBody, 0, Times.NONE), 2000);
+    scenario.simulator.runForMillis(2000);
+    long cut = node.state().get(StateKeys.NEWEST_CUT).number();
+
+    scenario.simulator.runForMillis(20_000);
+
+    assertThat(node.state().get(StateKeys.JOIN_PROGRESS).joinedCut())
+        .as("%s", node.state().get(StateKeys.HEALTH).waitReasons())
+        .isGreaterThanOrEqualTo(cut);
   }
 
   private void throwRepeatedly(SimulatedProcess process, String loopName) {

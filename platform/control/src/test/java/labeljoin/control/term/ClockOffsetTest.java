@@ -19,4 +19,15 @@ class ClockOffsetTest {
     offset.addSample(4500 - 40, 4500);
     assertThat(offset.getEstimateMillis(OptionalLong.of(0))).isEqualTo(-40);
   }
+
+  @Test
+  void aFirstSampleThatWasQueuedIsCorrectedAtOnce() {
+    ClockOffset offset = new ClockOffset();
+    offset.addSample(0, 3000);
+
+    offset.addSample(3100, 3100);
+
+    assertThat(offset.isStepping()).isFalse();
+    assertThat(offset.getEstimateMillis(OptionalLong.empty())).isZero();
+  }
 }

@@ -810,6 +810,10 @@ class KafkaConnectorTest {
             .get(90, TimeUnit.SECONDS)
             .get("max.in.flight.requests.per.connection");
     assertThat(inFlightCount).hasToString("1");
+    // The defaults would stop the connector in a broker outage of one or two minutes.
+    for (String timeoutName : List.of("delivery.timeout.ms", "max.block.ms")) {
+      assertThat(RecordingPartitioner.PROPERTIES.get().get(timeoutName)).hasToString(Integer.toString(Integer.MAX_VALUE));
+    }
   }
 
   @Test
