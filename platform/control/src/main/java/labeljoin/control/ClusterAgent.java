@@ -140,6 +140,11 @@ public final class ClusterAgent implements ClusterState {
   }
 
   @Override
+  public boolean hasDiscardedPeerState() {
+    return storage.hasDiscardedPeerState();
+  }
+
+  @Override
   public void reportHealth(String component, Health report) {
     health.putReport(component, report);
   }
@@ -313,6 +318,7 @@ public final class ClusterAgent implements ClusterState {
     version = update.version();
     lastReplyMillis = context.getClock().getMonotonicMillis();
     refusalReason = null;
+    storage.recordControllerReply();
     applyUpdate(update);
     if (update.renewsLease()) {
       lease.renewLease(sent);

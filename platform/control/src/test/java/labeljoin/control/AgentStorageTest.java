@@ -7,6 +7,7 @@ import java.util.List;
 import labeljoin.control.agent.AgentProtocol.StateEntry;
 import labeljoin.control.agent.AgentProtocol.Version;
 import labeljoin.control.agent.AgentStorage;
+import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.format.PositionFile;
@@ -89,6 +90,38 @@ class AgentStorageTest {
     machine.start();
 
     assertThat(isPositionMissing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptiedPositionUndoesOnlyTheHistoryThatNoControllerConfirmed(boolean reachesController) {
+    MetadataHistory copied = MetadataHistory.NONE.addCommit(7);
+    MetadataHistory later = copied.addCommit(8);
+    storeHistory(copied, true);
+    storeHistory(later, false);
+    later = later.addCommit(8);
+    storeHistory(later, reachesController);
+    assertThat(new AgentStorage(machine.start()).getHistory()).isEqualTo(later);
+    machine.start().getIdentityDisk().writeAtomically(AgentStorage.POSITION_PATH, new byte[0]);
+
+    for (int round = 0; round < 2; round++) {
+      AgentStorage storage = new AgentStorage(machine.start());
+      assertThat(storage.getHistory()).isEqualTo(reachesController ? later : copied);
+      assertThat(storage.loadStateEntries()).hasSize(reachesController ? 1 : 0);
+    }
+  }
+
+  private void storeHistory(MetadataHistory history, boolean isFromController) {
+    AgentStorage storage = new AgentStorage(machine.start());
+    if (isFromController) {
+      storage.recordControllerReply();
+    }
+    storage.raisePosition(history.commitCount());
+    storage.extendHistory(history);
+    storage.saveStateEntries(
+        List.of(
+            new StateEntry(StateKeys.REPLICA_GROUPS.name(), new Version(9, 1), true, new byte[1])));
+    simulator.runForMillis(1000);
   }
 
   private boolean isPositionMissing() {

@@ -63,6 +63,9 @@ public final class Replica implements ReplicaView {
     this.loop = loop;
     EventLoop maintenanceLoop = context.createLoop(Loop.LOG_MAINTENANCE);
     StateStore.State saved = StateStore.loadState(context);
+    if (clusterState.hasDiscardedPeerState()) {
+      saved = saved.withGroups(ReplicaGroups.createInitial(context.getCluster()));
+    }
     stateStore = new StateStore(context, loop, saved, this::getCurrentState);
     WalDirectory directory =
         new WalDirectory(

@@ -68,6 +68,18 @@ final class StateStore {
     State {
       knownLosses = Objects.requireNonNullElse(knownLosses, List.of());
     }
+
+    State withGroups(ReplicaGroups newGroups) {
+      return new State(
+          diskGeneration,
+          listing,
+          newGroups,
+          trustedGroupIds,
+          peerPositions,
+          truncations,
+          knownLosses,
+          contents);
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(StateStore.class);

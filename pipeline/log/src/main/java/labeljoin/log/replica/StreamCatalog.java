@@ -151,10 +151,9 @@ final class StreamCatalog {
     }
   }
 
-  /** Adopts a peer's truncation, unless that would discard chunks and is not {@link #confirmed}. */
+  /** Adopts a peer's truncation, once deletions are {@link #confirmed}. */
   void adoptTruncation(StreamInventory inventory) {
-    StreamIndex stream = streams.get(inventory.streamId());
-    if (confirmed || stream == null || !stream.storesBefore(inventory.truncatedOffset())) {
+    if (confirmed) {
       truncateStream(inventory.streamId(), inventory.groupId(), inventory.truncatedOffset());
     }
   }

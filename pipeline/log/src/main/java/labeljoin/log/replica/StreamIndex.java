@@ -109,11 +109,6 @@ final class StreamIndex {
     heldRanges.add(startOffset, endOffset);
   }
 
-  /** Returns whether a stored chunk starts before {@code offset}. */
-  boolean storesBefore(long offset) {
-    return extentsByOffset.lowerKey(offset) != null;
-  }
-
   void truncatePrefix(long offset) {
     if (offset <= truncatedOffset) {
       return;

@@ -48,6 +48,12 @@ public final class AgentStorage {
   /** Its copy in a separate log directory, which may outlast the data directory. */
   private static final String LOG_HISTORY_PATH = "log-history";
 
+  /**
+   * The history from before peers extended it, until a controller replies. Those peers may be newer
+   * than the metadata.
+   */
+  private static final String OWN_HISTORY_PATH = DIRECTORY + "/own-history";
+
   /** In the identity directory. It is written only once {@link #POSITION_PATH} exists. */
   private static final String ACCESS_PATH = "access-state";
 
@@ -90,6 +96,9 @@ public final class AgentStorage {
   private final PositionFile<StoredPosition> positionFile;
   private final List<PositionFile<MetadataHistory>> historyFiles;
   private final AtomicReference<List<StateEntry>> unwrittenAccess = new AtomicReference<>();
+  private final MetadataHistory startHistory;
+  private final boolean discardedPeerState;
+  private volatile boolean hasReachedController;
   private volatile MetadataHistory history;
   private byte[] writtenAccess = {};
   private boolean failing;
@@ -113,12 +122,20 @@ public final class AgentStorage {
             && getWrittenPosition() == 0
             && disk.exists(STATE_ENTRIES_PATH);
     Disk logDisk = context.getLogDisk();
+    MetadataHistory ownHistory =
+        startedWithEmptyFile ? openHistoryFile(disk, OWN_HISTORY_PATH).getSaved() : null;
+    discardedPeerState = ownHistory != null;
+    if (discardedPeerState) {
+      disk.delete(HISTORY_PATH);
+      logDisk.delete(LOG_HISTORY_PATH);
+    }
     historyFiles =
         logDisk.equals(disk)
             ? List.of(openHistoryFile(disk, HISTORY_PATH))
             : List.of(
                 openHistoryFile(disk, HISTORY_PATH), openHistoryFile(logDisk, LOG_HISTORY_PATH));
-    history = findLongestHistory(historyFiles.stream());
+    history = ownHistory != null ? ownHistory : findLongestHistory(historyFiles.stream());
+    startHistory = history;
   }
 
   /** Returns the history that the files of a node's data and log directories belong to. */
@@ -173,7 +190,7 @@ public final class AgentStorage {
 
   private List<StateEntry> loadDataEntries() {
     try {
-      return disk.exists(STATE_ENTRIES_PATH)
+      return !discardedPeerState && disk.exists(STATE_ENTRIES_PATH)
           ? STATE_ENTRIES_ENVELOPE
               .decode(disk.readAll(STATE_ENTRIES_PATH), StoredEntries.class)
               .values()
@@ -233,6 +250,18 @@ public final class AgentStorage {
    */
   public boolean isPositionEmptied() {
     return startedWithEmptyFile && position.get() == 0;
+  }
+
+  /**
+   * Returns whether this start, with an emptied position, has undone what only peers had reported.
+   */
+  public boolean hasDiscardedPeerState() {
+    return discardedPeerState;
+  }
+
+  /** Call it before a controller's update is applied. */
+  public void recordControllerReply() {
+    hasReachedController = true;
   }
 
   public long getPosition() {
@@ -323,7 +352,15 @@ public final class AgentStorage {
   private void writeHistory() {
     MetadataHistory current = history;
     if (current.commitCount() > 0 && getWrittenPosition() > 0) {
+      boolean confirmed = hasReachedController;
+      if (!confirmed && !current.equals(startHistory) && !disk.exists(OWN_HISTORY_PATH)) {
+        openHistoryFile(disk, OWN_HISTORY_PATH).save(startHistory);
+      }
       historyFiles.forEach(file -> file.save(current));
+      if (confirmed && disk.exists(OWN_HISTORY_PATH)) {
+        disk.delete(OWN_HISTORY_PATH);
+        disk.syncDirectory(DIRECTORY);
+      }
     }
   }
 

@@ -57,4 +57,12 @@ public interface ClusterState {
   default Schema getSchema() {
     return Objects.requireNonNull(get(StateKeys.SCHEMA));
   }
+
+  /**
+   * Returns whether this process has started on a copy of its data directory, and has discarded the
+   * state entries that newer peers gave that copy.
+   */
+  default boolean hasDiscardedPeerState() {
+    return false;
+  }
 }
