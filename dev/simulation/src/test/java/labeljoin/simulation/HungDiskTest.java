@@ -93,9 +93,16 @@ class HungDiskTest {
       simulator.runForMillis(600);
       assertThat(machines).noneMatch(machine -> machine.getProcess().isDiskStalled());
       assertThat(controller.getProcess().getMetrics().getValue("nodes_down")).isZero();
+      assertThat(listControllers(scenario)).isSubsetOf(controller);
     }
 
+    // The simulated metadata store ends a term whenever two coordinators are paused.
+    simulator.waitUntil("a term has begun", () -> !listControllers(scenario).isEmpty(), 1000);
     assertThat(scenario.findMachine("controller")).isSameAs(controller);
+  }
+
+  private static List<SimulatedMachine> listControllers(Scenario scenario) {
+    return scenario.listMachines(scenario::isController);
   }
 
   @Test

@@ -136,7 +136,7 @@ final class Scenario {
     assertThat(report.isPassed()).as("%s", report).isTrue();
   }
 
-  private boolean isController(NodeSpec node) {
+  boolean isController(NodeSpec node) {
     SimulatedProcess process = simulator.getMachine(node.id()).getProcess();
     return node.hasRole(Role.COORDINATOR)
         && process != null
