@@ -12,6 +12,6 @@
 - **Rejected.** Making the copy itself safe to serve. Cut numbers could be skipped and revocations merged, but its cold objects may be deleted (K3b).
 - **Left.** If every identity directory goes back too and no newer node remains, the disks are exactly those of a cluster that was stopped. Nothing can detect that.
 - **Tests.** `RollbackTest.dataDirectoriesThatArePutBackReviveNoTokenAndAreRefusedWithoutTheirPositions` and `aNodeThatWasAddedAfterASnapshotOfEveryMachineIsRefusedAndNamed`.
-  Both fail with the checks disabled. `BackupRestoreTest.aCopyOfTheDataDirectoriesIsRecoveredThroughABackup` follows the new procedure, and failed without that skip.
+  Both fail with the checks disabled; in the second, all three nodes then delete group 0. `BackupRestoreTest.aCopyOfTheDataDirectoriesIsRecoveredThroughABackup` follows the new procedure, and failed without that skip.
   The testers' scripts follow the old procedure, so they now end with that refusal.
 - **Cost.** A node that loses only its identity directory needs an operator. `TestCluster.restore` follows the steps for taking a backup of a copy.

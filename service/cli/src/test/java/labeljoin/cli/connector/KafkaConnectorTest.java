@@ -812,7 +812,8 @@ class KafkaConnectorTest {
     assertThat(inFlightCount).hasToString("1");
     // The defaults would stop the connector in a broker outage of one or two minutes.
     for (String timeoutName : List.of("delivery.timeout.ms", "max.block.ms")) {
-      assertThat(RecordingPartitioner.PROPERTIES.get().get(timeoutName)).hasToString(Integer.toString(Integer.MAX_VALUE));
+      assertThat(RecordingPartitioner.PROPERTIES.get().get(timeoutName))
+          .hasToString(Integer.toString(Integer.MAX_VALUE));
     }
   }
 

@@ -119,16 +119,17 @@ class RollbackTest {
     startNodes(NODE_IDS);
 
     requestIds.addAll(scorePayments("new"));
-    admin.get("/v1/status");
-    // A starting node fetches the groups from every member, which n4 would be if it was admitted.
+    waitUntil(
+        "n4 is refused or admitted",
+        () ->
+            isForkNamed("n4") || admin.get("/v1/status?allow_stale=true").get("nodes").size() == 4);
+    // A starting node fetches the groups from every member.
     stopNodes(NODE_IDS);
     startNodes(NODE_IDS);
-    admin.get("/v1/status");
-    for (String nodeId : NODE_IDS) {
-      assertThat(listGroups(new FileDisk(deployment.getDataDirectory(nodeId), _ -> {})))
-          .as("the groups whose log %s keeps", nodeId)
-          .anyMatch(group -> group.id() == 0);
-    }
+    waitUntil(
+        "n4 is refused or believed",
+        () -> isForkNamed("n4") || !NODE_IDS.stream().allMatch(this::keepsFirstGroup));
+    assertThat(NODE_IDS).as("every node keeps the log of group 0").allMatch(this::keepsFirstGroup);
     commitPayment("new");
     requestIds.addAll(List.of("copied", "new"));
     for (String requestId : requestIds) {
@@ -353,12 +354,17 @@ class RollbackTest {
   }
 
   private void waitUntilForkIsNamed(String nodeId) {
-    waitUntil(
-        "the status names the fork of " + nodeId,
-        () -> {
-          JsonNode status = admin.get("/v1/status?allow_stale=true");
-          return status.get("wait_reasons").toString().contains(nodeId + " has the other branch");
-        });
+    waitUntil("the status names the fork of " + nodeId, () -> isForkNamed(nodeId));
+  }
+
+  private boolean isForkNamed(String nodeId) {
+    JsonNode status = admin.get("/v1/status?allow_stale=true");
+    return status.get("wait_reasons").toString().contains(nodeId + " has the other branch");
+  }
+
+  private boolean keepsFirstGroup(String nodeId) {
+    return listGroups(new FileDisk(deployment.getDataDirectory(nodeId), _ -> {})).stream()
+        .anyMatch(group -> group.id() == 0);
   }
 
   private void startNodes(List<String> nodeIds) throws IOException {
