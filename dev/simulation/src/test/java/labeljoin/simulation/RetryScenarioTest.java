@@ -306,6 +306,31 @@ class RetryScenarioTest {
   }
 
   @Test
+  void whileTheWholeClusterStartsSlowly() {
+    ScoreRequest payment = createPayment(15_000);
+    ScoreReply first = scorePayment(payment, 0);
+    scenario.waitForNewModel();
+    simulator.runForMillis(2000);
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+    for (SimulatedMachine machine : simulator.getMachines()) {
+      simulator.scheduleMillis(
+          machine.getSpec().hasRole(Role.COORDINATOR) ? 7000 : 0,
+          () -> cluster.start(machine.getId()));
+    }
+    List<CompletableFuture<ScoreReply>> retries = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      simulator.runForMillis(100);
+      retries.add(
+          cluster
+              .score(cluster.getScorerIds().getFirst(), payment, 10_000)
+              .exceptionally(_ -> first));
+    }
+    simulator.runForMillis(10_000);
+
+    assertThat(retries.stream().map(CompletableFuture::resultNow)).containsOnly(first);
+  }
+
+  @Test
   void justAfterTheJoinHasReturned() {
     List<ScoreRequest> payments = Stream.generate(() -> createPayment(15_000)).limit(20).toList();
     List<ScoreReply> first = payments.stream().map(payment -> scorePayment(payment, 0)).toList();

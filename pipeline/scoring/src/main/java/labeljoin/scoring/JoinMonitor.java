@@ -73,7 +73,7 @@ final class JoinMonitor {
   private final Lease livenessLease;
   private final Lease activityLease;
 
-  /** Valid while the time since the last joined cut may be that of a failover. */
+  /** Valid while the time since the start or the last joined cut may be that of a failover. */
   private final Lease failoverLease;
 
   private volatile long observedCut = NO_CUT;
@@ -98,6 +98,7 @@ final class JoinMonitor {
     livenessLease = new Lease(context.getClock(), SILENCE_MILLIS);
     activityLease = new Lease(context.getClock(), SILENCE_MILLIS);
     failoverLease = new Lease(context.getClock(), STALL_MILLIS);
+    failoverLease.renewFrom(failoverLease.readStart());
     state.subscribe(StateKeys.JOIN_PROGRESS, loop, this::noteProgress);
     context.getNetwork().serve(PROBE_JOIN, loop, (_, _) -> probeForPeer());
   }
