@@ -14,3 +14,13 @@ bin/labeljoin bench --protocol grpc-unary --pending 2400000 --seconds 30
 | Disk bytes per prediction | 81.7, 81.8, 81.8 | 82.6, 83.0, 82.7 |
 
 The CPU is within the range of 0.3.0, and the disk use is 1% higher. The one slow second of the last run was not traced.
+
+An independent tester, which is a model, compared 71227c6 with 3e57350 on a busy machine:
+
+| Case | 71227c6 | 3e57350 |
+|---|---|---|
+| Past payments loaded by `bench` on 2 cores, in two pairs of runs | Mostly 45,000 to 80,000/s, with the join up to 43 s behind | Mostly 20,000 to 40,000/s. At `--rate 40000` the load does not catch up |
+| `features add` while every fsync takes 450 ms, in one run | 0.9 s | 5.0 s |
+| `GET /v1/models` in that run | Up to 1.5 s | Up to 3.0 s |
+
+By reading, an old payment now waits for a flush, so the join's rate bounds a backfill.
