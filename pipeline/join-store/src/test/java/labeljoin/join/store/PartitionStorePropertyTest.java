@@ -31,15 +31,15 @@ import net.jqwik.api.ShrinkingMode;
  */
 class PartitionStorePropertyTest {
   private static final long TICK = StoreFixture.HOUR;
-  private static final PipelineConfig CONFIG =
-      ConfigParser.parse(
+  private static final String CONFIG_YAML =
           """
           features: [{name: amount, type: float32}, {name: country, type: string}]
           label_sources: [{name: customer, partitions: 2}, {name: issuer, partitions: 3}]
           windows: [1h, 4h, 20h]
           retention: 40h
           dedupe_window: 3h
-          """);
+          """;
+  private static final PipelineConfig CONFIG = ConfigParser.parse(CONFIG_YAML);
 
   @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
   void everyQueryMatchesTheNaiveJoin(@ForAll long seed) {
@@ -64,6 +64,12 @@ class PartitionStorePropertyTest {
     run.runCuts();
   }
 
+  /** An expired prediction waits 10 ticks for a frontier. */
+  @Property(tries = 20, seed = "3", shrinking = ShrinkingMode.OFF)
+  void everyQueryMatchesTheNaiveJoinAtTheMinimumRetention(@ForAll long seed) {
+    new RandomRun(seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 20h"))).runCuts();
+  }
+
   /** A cursor that is read a page at a time while later cuts are applied. */
   private record OpenQuery(
       List<Cursor<TrainingChange>> cursors, List<TrainingChange> results, TrainingQuery query) {}
@@ -71,15 +77,20 @@ class PartitionStorePropertyTest {
   private static final class RandomRun {
     private final RandomGenerator random;
     private final StoreFixture fixture;
-    private final NaiveJoin naive = new NaiveJoin(CONFIG, StoreFixture.HASHER);
+    private final NaiveJoin naive;
     private final RandomTraffic traffic;
     private final List<Long> cutTimes = new ArrayList<>(List.of(StoreFixture.ORIGIN));
     private OpenQuery openQuery;
     private long retainedCut;
 
     RandomRun(long seed) {
+this(seed, CONFIG);
+}
+
+RandomRun(long seed, PipelineConfig config) {
+naive = new NaiveJoin(config, StoreFixture.HASHER);
       random = new SplittableRandom(seed);
-      fixture = new StoreFixture(CONFIG, 1024 << random.nextInt(7), 2 << random.nextInt(8));
+      fixture = new StoreFixture(config, 1024 << random.nextInt(7), 2 << random.nextInt(8));
       traffic = new RandomTraffic(fixture, random, TICK);
     }
 
@@ -272,7 +283,7 @@ class PartitionStorePropertyTest {
     private long pickReadableCut() {
       int applied = (int) getAppliedCut();
       int cut = random.nextInt(applied + 1);
-      return cutTimes.get(cut) + CONFIG.retentionMillis() >= cutTimes.get(applied) ? cut : applied;
+      return cutTimes.get(cut) + fixture.config.retentionMillis() >= cutTimes.get(applied) ? cut : applied;
     }
 
     private long getAppliedCut() {

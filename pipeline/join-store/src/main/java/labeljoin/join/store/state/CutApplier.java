@@ -43,6 +43,9 @@ public final class CutApplier {
   private final long maxAttemptDelay;
   private final long liveFromTime;
 
+  /** An earlier prediction's events are held. It is after {@code liveFromTime} while deletion lags. */
+  private final long matchableFromTime;
+
   /** See {@link StoreState#getMutableFromTime}. */
   private final long mutableFromTime;
 
@@ -75,7 +78,8 @@ public final class CutApplier {
     mutableFromTime = state.getMutableFromTime(state.getAppliedCut(), cut);
     corroboratedTime = summary.getCorroboratedTime();
     state.directory.setTime(time);
-    state.held.advanceTime(time);
+    state.held.advanceTime(legacy ? time : corroboratedTime);
+    matchableFromTime = state.getLiveFromTime(state.held.getTime());
     state.journal.beginCut(cut);
   }
 
@@ -279,7 +283,7 @@ public final class CutApplier {
       owner = null;
     }
     // The API shows no expired prediction, so it lists an event of one as held.
-    boolean held = owner == null || owner.eventTime() < liveFromTime;
+    boolean held = owner == null || owner.eventTime() < matchableFromTime;
     if ((held || early) && state.held.containsEvent(idHash, event, state.getAppliedTime())) {
       return;
     }
@@ -298,7 +302,7 @@ public final class CutApplier {
 
   /** Gives the new prediction {@code row} the held events that belong to no other use of its id. */
   private void claimLabels(Row row, byte[] requestId) {
-    if (row.eventTime() < liveFromTime
+    if (row.eventTime() < matchableFromTime
         && state.labeledUses.hasUse(row.idHash(), row.eventTime() + 1, Long.MAX_VALUE)) {
       return;
     }

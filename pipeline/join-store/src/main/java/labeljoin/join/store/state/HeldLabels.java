@@ -24,6 +24,7 @@ import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.index.FilterBudget;
 import labeljoin.join.store.index.HashIndex;
 import labeljoin.join.store.table.SortedTable;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +36,18 @@ import org.jspecify.annotations.Nullable;
  * StoreOptions#getMaxInlineCount} go to an {@link OverflowTable}.
  */
 public final class HeldLabels {
-  /** What the manifest keeps. */
+  /**
+   * What the manifest keeps.
+   *
+   * @param time see {@link HeldLabels#getTime}; null before release 0.3.1
+   */
   record State(
       SortedTable.State events,
       HashIndex.State index,
       SortedTable.State deadlines,
-      long heldCount) {
+      long heldCount, @Nullable Long time) {
     static final State EMPTY =
-        new State(SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0);
+        new State(SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0, null);
   }
 
   /** After a claim, the id has no claimable event with a label time from {@code endTime}. */
@@ -92,7 +97,7 @@ public final class HeldLabels {
     deadlines = new DeadlineTable(directory, options, overflow::isUsed, state.deadlines);
     maxInlineCount = options.getMaxInlineCount();
     heldCount = state.heldCount;
-    time = directory.getTime();
+    time = Objects.requireNonNullElse(state.time, directory.getTime());
   }
 
   public long getSizeBytes() {
@@ -142,7 +147,15 @@ public final class HeldLabels {
     heldCount = sumDeadlines(time, DeadlineTable.TIME_LIMIT);
   }
 
+  /** Returns the time by which events become unmatched. Deletion may lag behind it. */
+  public long getTime() {
+    return time;
+  }
+
   void advanceTime(long newTime) {
+    if (newTime <= time) {
+      return;
+    }
     if (heldCount > 0) {
       heldCount -= sumDeadlines(time, newTime);
     }
@@ -247,7 +260,7 @@ public final class HeldLabels {
         events.saveState(files),
         index.saveState(files),
         deadlines.table.saveState(files),
-        heldCount);
+        heldCount, time);
   }
 
   OverflowTable.State saveOverflowState(List<PagedFile> files) {
