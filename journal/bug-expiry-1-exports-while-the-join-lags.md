@@ -7,6 +7,4 @@
 - **Test.** `StalledJoinExpiryTest.anExpiredPredictionLeavesTheExportsWhileTheJoinIsStalled`, which failed before the fix.
 - **Cost.** None.
 
-## Still open (expiry-2)
-
-The change feed is unchanged, and its test is expected to fail. A consumer's cursor passes a hidden change for good. Hiding by the clock would therefore drop examples that no consumer could have read yet, which was the bug core-5.
+The change feed had the same mistake: see [expiry-2](bug-expiry-2-change-feed-while-the-join-lags.md).

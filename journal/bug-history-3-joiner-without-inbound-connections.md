@@ -4,5 +4,5 @@
 - **Symptom.** Reads and training stopped for as long as the fault lasted.
 - **Cause.** A node was judged only by the calls that it made.
 - **Fix.** A node is up only while it also answers the controller's calls; see [history-2](bug-history-2-controller-without-outbound-connections.md). The status gives that reason.
-- **Not covered.** A joiner that the controller can call and some other node cannot stays up (history-3b), so that node's reads fail. A fix needs reads through a third node, or placement by every link's state; neither was built. `JoinClusterTest.anExportSucceedsWithABrokenLinkToOneOwner` is expected to fail.
+- **Not covered.** A joiner that the controller can call and some other node cannot stays up: see [history-3b](bug-history-3b-broken-link-to-one-owner.md).
 - **Test.** `ElectionTest.marksANodeDownWhoseConnectionsWorkInOneDirection`, and `one-way` in `checks`.

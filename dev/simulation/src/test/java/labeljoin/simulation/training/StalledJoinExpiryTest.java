@@ -9,7 +9,6 @@ import labeljoin.workload.api.ClusterReader;
 import labeljoin.workload.api.Example;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledJoinExpiryTest {
   private static final long DAY = 86_400_000;
@@ -31,9 +30,6 @@ class StalledJoinExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "expiry-2: the change feed hides expired predictions by the time of the applied cut",
-      withExceptions = AssertionError.class)
   void anExpiredPredictionLeavesTheChangeFeedWhileTheJoinIsStalled() {
     List<Example> examples = new ArrayList<>();
     fixture.reader.readExampleChanges(0, stallJoinPastAnExpiry(), examples::add);

@@ -194,9 +194,14 @@ final class DiskPartitionStore implements PartitionStore {
 
   @Override
   public Cursor<ExampleColumns> readExampleChanges(
-      long afterCut, long cut, Shard shard, ExampleColumns.Layout layout, int batchBytes) {
+      long afterCut,
+      long cut,
+      long liveFromTime,
+      Shard shard,
+      ExampleColumns.Layout layout,
+      int batchBytes) {
     checkCuts(0, cut);
-    return new ExampleChangeCursor(state, afterCut, cut, shard, layout, batchBytes);
+    return new ExampleChangeCursor(state, afterCut, cut, liveFromTime, shard, layout, batchBytes);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.AliasConflict;
@@ -192,9 +193,23 @@ public interface PartitionStore extends AutoCloseable {
 
   /**
    * Returns batches like {@link #readExamples}, in cut order. The rows of one have the same cut.
+   *
+   * @param liveFromTime earlier predictions have expired, even if the applied cut's time lags
+   *     behind that
    */
   Cursor<ExampleColumns> readExampleChanges(
-      long afterCut, long cut, Shard shard, ExampleColumns.Layout layout, int batchBytes);
+      long afterCut,
+      long cut,
+      long liveFromTime,
+      Shard shard,
+      ExampleColumns.Layout layout,
+      int batchBytes);
+
+  /** Reads the changes, with expiry by the time of the applied cut. */
+  default Cursor<ExampleColumns> readExampleChanges(
+      long afterCut, long cut, Shard shard, ExampleColumns.Layout layout, int batchBytes) {
+    return readExampleChanges(afterCut, cut, Times.NONE, shard, layout, batchBytes);
+  }
 
   Cursor<LabelEvent> readUnmatchedLabels(long cut);
 

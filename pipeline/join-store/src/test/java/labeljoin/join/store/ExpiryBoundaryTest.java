@@ -218,6 +218,59 @@ class ExpiryBoundaryTest {
   }
 
   @Test
+  void aLabelOfAPaymentThatExpiredInAnOutageIsHeld() {
+    fixture.applyCut(List.of(createPayment(ORIGIN)));
+    fixture.advanceTime(ORIGIN + RETENTION - HOUR);
+    fixture.setTime(ORIGIN + RETENTION + HOUR);
+    LabelEvent label = createFraud("pay", fixture.time);
+    applyLaggingCut(2 * HOUR, List.of(label));
+    assertThat(fixture.lookUp("pay", fixture.cut).labels()).containsExactly(label);
+    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut))).containsExactly(label);
+  }
+
+  @Test
+  void aHeldLabelBecomesUnmatchedDuringAnExpiryLag() {
+    LabelEvent label = createFraud("unknown", ORIGIN);
+    fixture.applyCut(List.of(label));
+    fixture.setTime(ORIGIN + RETENTION - HOUR);
+    fixture.applyCut(List.of(createFraud("recent", fixture.time)));
+    fixture.setTime(ORIGIN + RETENTION + HOUR);
+    for (long lagMillis : new long[] {2 * HOUR, 2 * HOUR, 0}) {
+      applyLaggingCut(lagMillis, List.of());
+      fixture.reopenStore(0);
+      assertThat(getStore().getHeldLabelCount()).isEqualTo(1);
+      assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
+          .containsExactly(label);
+    }
+  }
+
+  @Test
+  void withTheDefaultsAnExpiredRecordWaitsEightDaysForItsExample() {
+    assertExampleIsEmittedAfterExpiry(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "erasure-3: a record is erased on time even if a frontier has not reached it",
+      withExceptions = AssertionError.class)
+  void aFrontierEmitsTheExampleAfterAnyLag() {
+    assertExampleIsEmittedAfterExpiry(9);
+  }
+
+  private void assertExampleIsEmittedAfterExpiry(int lagDays) {
+    fixture = createFixture(1, 180, 60);
+    fixture.applyCut(List.of(createPayment(ORIGIN)));
+    fixture.time = ORIGIN + 179 * DAY;
+    passDaysWithoutWatermarks(1 + lagDays);
+    long afterCut = fixture.cut;
+    fixture.setTime(fixture.time);
+    fixture.applyCut(List.of(createFraud("pay", ORIGIN + 6 * DAY)));
+    assertThat(fixture.readChanges(getStore(), afterCut, fixture.cut))
+        .extracting(Example::windowIndex, example -> example.outcome().label())
+        .containsExactlyInAnyOrder(tuple(0, 0), tuple(1, 1));
+  }
+
+  @Test
   void anEarlyLabelOutlivesTheEarlierUseThatItWasMatchedTo() {
     fixture.setTime(ORIGIN + 6 * DAY);
     fixture.applyCut(List.of(createPayment(ORIGIN), createFraud("pay", ORIGIN + 6 * DAY)));
@@ -243,6 +296,24 @@ class ExpiryBoundaryTest {
     }
     getStore().recordJoinedCut(fixture.cut, 75_000);
     assertThat(fixture.readChanges(getStore(), cut - 1, cut)).isEmpty();
+  }
+
+  @Test
+  void aStalledJoinNeitherShowsNorDropsALateExample() {
+    long cut = emitLateExample();
+    Supplier<List<ExampleColumns>> readChanges =
+        () ->
+            StoreFixture.drainCursor(
+                getStore()
+                    .readExampleChanges(
+                        cut - 1, cut, ORIGIN + 1, Shard.ALL, fixture.getLayout(), 1024));
+    getStore().recordJoinedCut(cut, 0);
+    assertThat(readChanges.get()).hasSize(1);
+    getStore().recordJoinedCut(cut, 15_000);
+    assertThatThrownBy(readChanges::get).hasMessageContaining("the join is stalled");
+    fixture.advanceTime(fixture.time + MINUTE);
+    getStore().recordJoinedCut(fixture.cut, MINUTE);
+    assertThat(readChanges.get()).hasSize(1);
   }
 
   @Test

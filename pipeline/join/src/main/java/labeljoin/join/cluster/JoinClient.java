@@ -6,6 +6,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
@@ -18,6 +21,7 @@ import labeljoin.core.limits.Timeouts;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.Clock;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
@@ -34,10 +38,15 @@ public final class JoinClient implements JoinReader {
   /** The slowest link, about 17 Mbit/s, on which a look-up of any size finishes in time. */
   private static final long MIN_LINK_BYTES_PER_MILLISECOND = 2 << 10;
 
+  /** Half of the wall time within which an expired prediction must leave the change feed. */
+  private static final long MAX_EXPIRY_DELAY_MILLIS = 15_000;
+
   private final NodeContext context;
   private final ClusterState state;
   private final EventLoop keyLoop;
   private final EventLoop scanLoop;
+  private final OwnerRouter keyRouter;
+  private final OwnerRouter scanRouter;
   private final IdHasher hasher;
   private final RecordFinder recordFinder;
   private final RecordFinder localRecordFinder;
@@ -49,9 +58,11 @@ public final class JoinClient implements JoinReader {
     keyLoop = context.createLoop(Loop.JOIN_LOOK_UP);
     scanLoop = context.createLoop(Loop.JOIN_SCAN);
     hasher = new IdHasher(context.getCluster().idHashKey());
-    recordFinder = new RecordFinder(context, state, keyLoop, hasher, QueryProtocol.FIND_RECORDS);
+    keyRouter = new OwnerRouter(context, state, keyLoop);
+    scanRouter = new OwnerRouter(context, state, scanLoop);
+    recordFinder = new RecordFinder(context, state, keyRouter, hasher, QueryProtocol.FIND_RECORDS);
     localRecordFinder =
-        new RecordFinder(context, state, keyLoop, hasher, QueryProtocol.FIND_LOCAL_RECORDS);
+        new RecordFinder(context, state, keyRouter, hasher, QueryProtocol.FIND_LOCAL_RECORDS);
     nextScanId = new AtomicLong(context.createRandom().nextLong());
   }
 
@@ -62,7 +73,10 @@ public final class JoinClient implements JoinReader {
         keyLoop,
         clock,
         clock.getMonotonicMillis() + Timeouts.LOOK_UP_WAIT_MILLIS,
-        () -> sendLookUp(requestId, cut, maxBytes));
+        () ->
+            keyLoop
+                .submit(() -> sendLookUp(requestId, cut, maxBytes))
+                .thenCompose(history -> history));
   }
 
   @Override
@@ -84,7 +98,8 @@ public final class JoinClient implements JoinReader {
   @Override
   public Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures) {
     var layout = ExampleColumns.Layout.of(state.getSchema(), omitFeatures);
-    ScanQuery scan = new ScanQuery(ScanKind.EXAMPLES, 0, query.cut(), query, null, layout, null);
+    ScanQuery scan =
+        new ScanQuery(ScanKind.EXAMPLES, 0, query.cut(), query, null, layout, null, Times.NONE);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
 
@@ -93,8 +108,37 @@ public final class JoinClient implements JoinReader {
       long afterCut, long cut, Shard shard, boolean omitFeatures) {
     var layout = ExampleColumns.Layout.of(state.getSchema(), omitFeatures);
     ScanQuery scan =
-        new ScanQuery(ScanKind.EXAMPLE_CHANGES, afterCut, cut, null, null, layout, shard);
+        new ScanQuery(
+            ScanKind.EXAMPLE_CHANGES,
+            afterCut,
+            cut,
+            null,
+            null,
+            layout,
+            shard,
+            computeLiveFromTime());
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
+  }
+
+  /**
+   * Returns the event time before which predictions have expired, however far the join lags. A
+   * consumer's cursor passes a hidden change permanently, so a step of the clock counts only once a
+   * cut corroborates it.
+   */
+  private long computeLiveFromTime() {
+    ClusterClock clock = context.getClusterClock();
+    CutSummary newest = state.get(StateKeys.NEWEST_CUT);
+    long time = clock.getEventTime();
+    if (newest == null
+        || !clock.isConfirmed()
+        || newest.number() == 0
+        || newest.getCorroboratedTime() < clock.getLastStepTime()) {
+      return Times.NONE;
+    }
+    return time
+        - (newest.time() - newest.getCorroboratedTime())
+        - context.getCluster().config().retentionMillis()
+        - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
   }
 
   @Override
@@ -119,7 +163,14 @@ public final class JoinClient implements JoinReader {
     return openScan(
         ScanType.TRAINING_CHANGES,
         new ScanQuery(
-            ScanKind.TRAINING_CHANGES, query.afterCut(), query.cut(), null, query, null, null),
+            ScanKind.TRAINING_CHANGES,
+            query.afterCut(),
+            query.cut(),
+            null,
+            query,
+            null,
+            null,
+            Times.NONE),
         null);
   }
 
@@ -157,7 +208,7 @@ public final class JoinClient implements JoinReader {
   private <T> Pages<T> openScan(
       ScanType<T> type, ScanQuery query, @Nullable ToLongFunction<T> sortKey) {
     return new ScanReader<>(
-        context, state, scanLoop, nextScanId.incrementAndGet(), type, query, sortKey);
+        context, state, scanLoop, scanRouter, nextScanId.incrementAndGet(), type, query, sortKey);
   }
 
   private CompletableFuture<History> sendLookUp(String requestId, long cut, int maxBytes) {
@@ -166,13 +217,10 @@ public final class JoinClient implements JoinReader {
       throw ServiceException.unavailable("the join's partition table has not arrived");
     }
     PartitionTable.Route route = table.findRoute(HashRange.getSlot(hasher.hash(requestId)));
-    return context
-        .getNetwork()
-        .call(
-            route.ownerId(),
-            QueryProtocol.LOOK_UP,
-            new QueryProtocol.LookUpRequest(route.range(), requestId, cut, maxBytes),
-            LOOK_UP_TIMEOUT_MILLIS + maxBytes / MIN_LINK_BYTES_PER_MILLISECOND,
-            keyLoop);
+    return keyRouter.callOwner(
+        route.ownerId(),
+        QueryProtocol.LOOK_UP,
+        new QueryProtocol.LookUpRequest(route.range(), requestId, cut, maxBytes),
+        LOOK_UP_TIMEOUT_MILLIS + maxBytes / MIN_LINK_BYTES_PER_MILLISECOND);
   }
 }

@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.core.config.Times;
 import labeljoin.core.format.PackedMessage;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader;
@@ -37,7 +38,7 @@ final class QueryProtocol {
           Endpoint.TrafficClass.BULK);
   static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>(
-          "join.scan", 3, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
+          "join.scan", 4, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
 
   /** Keeps the scan's cursors open, those that wait for a slow reader included. */
   static final Endpoint<ScanId, Endpoint.Empty> RENEW_SCAN =
@@ -47,6 +48,12 @@ final class QueryProtocol {
   static final Endpoint<ScanId, Endpoint.Empty> CLOSE_SCAN =
       new Endpoint<>(
           "join.close-scan", 1, ScanId.class, Endpoint.Empty.class, Endpoint.TrafficClass.BULK);
+
+  /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
+  static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
+      List.of(JoinReader.PROBE, LOOK_UP, FIND_RECORDS, FIND_LOCAL_RECORDS, SCAN, RENEW_SCAN, CLOSE_SCAN);
+
+  record RelayRequest(String ownerId, byte[] encodedRequest, long timeoutMillis) {}
 
   record LookUpRequest(HashRange range, String requestId, long cut, int maxBytes) {}
 
@@ -88,9 +95,10 @@ final class QueryProtocol {
       JoinReader.@Nullable ExampleQuery examples,
       JoinReader.@Nullable TrainingQuery training,
       ExampleColumns.@Nullable Layout layout,
-      @Nullable Shard changeShard) {
+      @Nullable Shard changeShard,
+      long changesLiveFromTime) {
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
-      return new ScanQuery(kind, afterCut, cut, null, null, null, null);
+      return new ScanQuery(kind, afterCut, cut, null, null, null, null, Times.NONE);
     }
   }
 
@@ -164,4 +172,13 @@ final class QueryProtocol {
   record ScanId(long scanId) {}
 
   private QueryProtocol() {}
+
+  static <R> Endpoint<RelayRequest, R> createRelayEndpoint(Endpoint<?, R> endpoint) {
+    return new Endpoint<>(
+        endpoint.name() + ".relay",
+        endpoint.formatVersion(),
+        RelayRequest.class,
+        endpoint.replyType(),
+        endpoint.trafficClass());
+  }
 }

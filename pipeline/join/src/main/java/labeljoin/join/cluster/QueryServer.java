@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.Codec;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -28,6 +29,7 @@ final class QueryServer {
   /** Serves on {@code loop}, which must be that of {@code partitions}. */
   void start(Network network, EventLoop loop) {
     network.serve(JoinReader.PROBE, loop, (_, empty) -> CompletableFuture.completedFuture(empty));
+    QueryProtocol.RELAYED_ENDPOINTS.forEach(endpoint -> serveRelay(network, loop, endpoint));
     network.serve(QueryProtocol.LOOK_UP, loop, (_, request) -> lookUp(request));
     network.serve(
         QueryProtocol.FIND_RECORDS,
@@ -52,6 +54,19 @@ final class QueryServer {
           partitions.listOpenStores().forEach(runner -> runner.closeScan(request.scanId()));
           return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
         });
+  }
+
+  private static <Q, R> void serveRelay(Network network, EventLoop loop, Endpoint<Q, R> endpoint) {
+    network.serve(
+        QueryProtocol.createRelayEndpoint(endpoint),
+        loop,
+        (_, relayed) ->
+            network.call(
+                relayed.ownerId(),
+                endpoint,
+                Codec.decode(relayed.encodedRequest(), endpoint.requestType()),
+                relayed.timeoutMillis(),
+                loop));
   }
 
   private CompletableFuture<JoinReader.History> lookUp(QueryProtocol.LookUpRequest request) {

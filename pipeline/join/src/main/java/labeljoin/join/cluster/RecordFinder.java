@@ -46,7 +46,7 @@ final class RecordFinder {
 
   private final NodeContext context;
   private final ClusterState state;
-  private final EventLoop loop;
+  private final OwnerRouter router;
   private final IdHasher hasher;
   private final Endpoint<QueryProtocol.FindRequest, QueryProtocol.FindReply> endpoint;
   private final MemberIndex members;
@@ -56,13 +56,13 @@ final class RecordFinder {
   RecordFinder(
       NodeContext context,
       ClusterState state,
-      EventLoop loop,
+      OwnerRouter router,
       IdHasher hasher,
       Endpoint<QueryProtocol.FindRequest, QueryProtocol.FindReply> endpoint) {
     this.endpoint = endpoint;
     this.context = context;
     this.state = state;
-    this.loop = loop;
+    this.router = router;
     this.hasher = hasher;
     members = new MemberIndex(state::getMembership);
     failedOwners = new FailedPeers(context.getClock());
@@ -139,9 +139,7 @@ final class RecordFinder {
                   ranges.stream().map(range -> range.range).toList(),
                   ranges.stream().map(range -> range.encodedKeys.toByteArray()).toList());
           replies.add(
-              context
-                  .getNetwork()
-                  .call(ownerId, endpoint, request, timeoutMillis, loop)
+              router.callOwner(ownerId, endpoint, request, timeoutMillis)
                   .whenComplete(
                       (reply, failure) -> {
                         recordOutcome(ownerId, failure == null);

@@ -79,6 +79,7 @@ final class ScanReader<T> implements Pages<T> {
   private final NodeContext context;
   private final ClusterState state;
   private final EventLoop loop;
+  private final OwnerRouter router;
   private final long scanId;
   private final ScanType<T> type;
   private final QueryProtocol.ScanQuery query;
@@ -98,6 +99,7 @@ final class ScanReader<T> implements Pages<T> {
       NodeContext context,
       ClusterState state,
       EventLoop loop,
+      OwnerRouter router,
       long scanId,
       ScanType<T> type,
       QueryProtocol.ScanQuery query,
@@ -105,6 +107,7 @@ final class ScanReader<T> implements Pages<T> {
     this.context = context;
     this.state = state;
     this.loop = loop;
+    this.router = router;
     this.scanId = scanId;
     this.type = type;
     this.query = query;
@@ -280,7 +283,7 @@ final class ScanReader<T> implements Pages<T> {
                             reader.range, reader.pageIndex, reader.storeId, reader.cursorId))
                 .toList());
     loop.onComplete(
-        context.getNetwork().call(ownerId, QueryProtocol.SCAN, request, CALL_TIMEOUT_MILLIS, loop),
+        router.callOwner(ownerId, QueryProtocol.SCAN, request, CALL_TIMEOUT_MILLIS),
         reply -> {
           for (int index = 0; index < batch.size(); index++) {
             acceptPage(ownerId, batch.get(index), reply.pages().get(index));
@@ -381,9 +384,7 @@ final class ScanReader<T> implements Pages<T> {
 
   private void notifyOwners(Endpoint<QueryProtocol.ScanId, Endpoint.Empty> endpoint) {
     for (String nodeId : nodesWithCursors) {
-      context
-          .getNetwork()
-          .call(nodeId, endpoint, new QueryProtocol.ScanId(scanId), CALL_TIMEOUT_MILLIS, loop);
+      router.callOwner(nodeId, endpoint, new QueryProtocol.ScanId(scanId), CALL_TIMEOUT_MILLIS);
     }
   }
 }

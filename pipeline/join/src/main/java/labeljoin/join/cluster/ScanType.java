@@ -127,6 +127,7 @@ record ScanType<T>(
                 : store.readExampleChanges(
                     query.afterCut(),
                     query.cut(),
+                    query.changesLiveFromTime(),
                     Objects.requireNonNull(query.changeShard()),
                     layout,
                     request.pageBytes()),

@@ -33,7 +33,6 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestExamples;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One fault at a time. All durations are simulated. */
 class JoinClusterTest {
@@ -111,13 +110,18 @@ class JoinClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "history-3b: a read goes only to a partition's owner, which stays while the controller reaches it",
-      withExceptions = ServiceException.class)
   void anExportSucceedsWithABrokenLinkToOneOwner() {
     simulator.getNetwork().block("reader", joiner.getId());
     cluster.assertReadMatches(0, 0, cluster.getJoinedCut());
+  }
+
+  @Test
+  void aLookUpSucceedsWithABrokenLinkToItsOwner() {
+    simulator.getNetwork().block("reader", joiner.getId());
+    for (int index = 0; index < 20; index++) {
+      var history = cluster.client.lookUp("unknown-" + index, cluster.getJoinedCut(), 1 << 20);
+      assertThat(simulator.await(history, 10_000).records()).isEmpty();
+    }
   }
 
   @Test

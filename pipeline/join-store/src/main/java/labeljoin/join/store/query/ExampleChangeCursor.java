@@ -27,6 +27,10 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   /** As of the start of the scan, so that a slow one omits nothing of a cut. */
   private final long firstRecentCut;
 
+  /** By the reader's clock, which is ahead of the applied cut's time while the join lags. */
+  private final long clockLiveFromTime;
+
+  private final boolean joinStalled;
   private final long initialDroppedTime;
   private long finishedCut;
   private @Nullable CutRange range;
@@ -36,12 +40,15 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
       StoreState state,
       long afterCut,
       long cut,
+      long clockLiveFromTime,
       Shard shard,
       ExampleColumns.Layout layout,
       int batchBytes) {
     this.state = state;
     collector = new ExampleCollector(state, layout, batchBytes);
     lastCut = cut;
+    this.clockLiveFromTime = clockLiveFromTime;
+    joinStalled = state.isJoinStalled();
     this.shard = shard;
     miniblocks = new MiniblockExtents(state);
     finishedCut = afterCut;
@@ -78,10 +85,14 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
     boolean recent = cut >= firstRecentCut;
     long liveFromTime =
         recent
-            ? Math.min(state.getChangesVisibleFromTime(), state.getUnemittedFromTime(finishedCut))
-            : state.hasUnconfirmedStep()
-                ? state.getChangesVisibleFromTime()
-                : state.getVisibleFromTime();
+            ? Math.min(
+                Math.max(state.getChangesVisibleFromTime(), clockLiveFromTime),
+                state.getUnemittedFromTime(finishedCut))
+            : Math.max(
+                clockLiveFromTime,
+                state.hasUnconfirmedStep()
+                    ? state.getChangesVisibleFromTime()
+                    : state.getVisibleFromTime());
     if (liveFromTime < state.getChangesVisibleFromTime()
         && state.getDroppedTime() > initialDroppedTime
         && state.getDroppedTime()
@@ -132,6 +143,11 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
    * hiding it after the second.
    */
   private void checkExpiryIsKnown(ScannedRow row, boolean includesExpired) {
+    // Consumers may have been unable to read this cut, which stays recent until the join advances.
+    if (joinStalled && row.eventTime < clockLiveFromTime) {
+      throw ServiceException.unavailable(
+          "the join is stalled, and its last cuts changed predictions that have expired; retry when it advances");
+    }
     if (!includesExpired && row.eventTime < state.getVisibleFromTime()) {
       throw ServiceException.unavailable(
           "these cuts changed predictions that have expired only by an unconfirmed step of the cluster clock; send a watermark, or run `labeljoin clock confirm`");

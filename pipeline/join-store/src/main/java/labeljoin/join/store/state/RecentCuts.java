@@ -28,6 +28,7 @@ final class RecentCuts {
 
   private long runningMillis;
   private long lastAdvanceMillis;
+  private long lastRecordMillis;
 
   RecentCuts(CutTable cuts, PipelineConfig config) {
     this.cuts = cuts;
@@ -37,6 +38,7 @@ final class RecentCuts {
   }
 
   void recordJoinedCut(long joinedCut, long appliedCut, long monotonicMillis) {
+    lastRecordMillis = monotonicMillis;
     initialCut = initialCut < 0 ? Math.max(joinedCut, appliedCut) : initialCut;
     if (joinedCut > appliedCut || (!advances.isEmpty() && joinedCut <= advances.getLast().cut)) {
       return;
@@ -51,6 +53,10 @@ final class RecentCuts {
     while (advances.getFirst().runningMillis <= runningMillis - wallMillis) {
       settledCut = advances.removeFirst().cut;
     }
+  }
+
+  boolean isStalled() {
+    return !advances.isEmpty() && lastRecordMillis - lastAdvanceMillis >= MAX_WALL_MILLIS;
   }
 
   /** Returns the first recent cut, which is not after {@code appliedCut}. */

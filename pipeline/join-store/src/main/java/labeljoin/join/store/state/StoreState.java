@@ -243,6 +243,13 @@ public final class StoreState {
     return recentCuts.findFirstCut(appliedCut);
   }
 
+  /**
+   * Returns whether the joined cut has not advanced for 15 s, so that no cut ceases to be recent.
+   */
+  public boolean isJoinStalled() {
+    return recentCuts.isStalled();
+  }
+
   public void recordJoinedCut(long joinedCut, long monotonicMillis) {
     recentCuts.recordJoinedCut(joinedCut, appliedCut, monotonicMillis);
   }
