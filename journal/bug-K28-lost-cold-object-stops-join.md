@@ -24,4 +24,4 @@ Giving up the whole file was rejected: it has up to 512 objects.
 
 Format version 2 of the partition's record. As when a whole partition is given up, the cuts since its checkpoint are replayed without the lost rows. One call gives up at most 256 objects for each joiner.
 
-A lost payment that is scored again is a new prediction, so the manifests count its examples twice, and it may be trained on twice. A tester, which is a model, saw that. Only the lost row had the id that could show a repetition.
+A lost payment that is scored again counts twice: see [K28b](bug-K28b-lost-payment-counts-twice.md).

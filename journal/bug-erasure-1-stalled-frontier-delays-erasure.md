@@ -7,7 +7,4 @@
 - **Test.** `ExpiryBoundaryTest.aFrontierThatStandsStillDoesNotPostponeTheErasure`, which failed before the fix. The check passes again. Two tests of a 30-day wait now have a window and `retention` of 60 days instead of 7, and the reference join has the new wait.
 - **Cost.** A frontier that is more than `retention` plus that wait behind loses examples. With the defaults, that takes a watermark that is 128 days behind, instead of 150.
 
-## Still open (erasure-2)
-
-With a `retention` below 1.5 times the longest window, the wait lasts until that age, as in the training sample. An example carries its record, so a watermark that is later than the deadline rules out either the example or the erasure.
-With `retention` equal to the window, an ordinary weekly file would lose most examples and skew the model, as in training-5. So the example wins there. `aRetentionNearTheLongestWindowDoesNotPostponeTheErasure` is expected to fail.
+[erasure-2](bug-erasure-2-late-erasure-at-a-short-retention.md) and [erasure-3](bug-erasure-3-record-erased-before-its-example.md) are still open.

@@ -10,7 +10,7 @@ A model that wrote none of them compared the tests of be8a5b1 and 12c7e18, by re
 | `NaiveJoin` | It has the new wait for a frontier | As strict, but few rows are now expired and still mutable |
 | `RollbackTest` | It deletes a replica group, and checks 42 records | Stricter. Unlike the script of operator-9, it has no drain and no separate roles |
 | `FeedMonitorTest` | One case covers only sources that neither decline nor override, after learning-3 | Narrower: no test has the first quiet weekend of the others |
-| `ExpiryBoundaryTest` | Two cases use 60 days instead of 7 | Narrower: none asserts that the default wait for a frontier lasts 8 days |
+| `ExpiryBoundaryTest` | Two cases use 60 days instead of 7 | Narrower: none asserted that the default wait for a frontier lasts 8 days. `withTheDefaultsAnExpiredRecordWaitsEightDaysForItsExample` now does |
 
 Another such model compared 71227c6 with be8a5b1, and 12c7e18 with 3e57350, by reading and by running the old tests where it had doubts. Six were weaker.
 

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
@@ -218,6 +219,51 @@ class ColdBlocksTest {
     assertThat(small.readExamples(0))
         .hasSize(keptCount)
         .allMatch(example -> example.outcome().label() == 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K28b: a payment that is scored again after its row was lost is a new prediction",
+      withExceptions = AssertionError.class)
+  void aLostPaymentThatIsScoredAgainCountsOnce() {
+    List<String> keys =
+        writeCheckpoint().coldFiles().stream().flatMap(ColdFile::streamKeys).toList();
+    keys.forEach(key -> bucket.replaceObject(StoreFixture.BUCKET.url() + "/" + key, null));
+    fixture.stores.getFirst().dropLostObjects(keys);
+    long afterCut = fixture.cut;
+    fixture.applyCut(List.of(fixture.createRecord("p1", ORIGIN + 1, 0, 1)));
+    assertThat(
+            Descriptions.sumActivity(
+                fixture.readAll(store -> store.readActivity(afterCut, fixture.cut))))
+        .doesNotContainKey("examples 0");
+  }
+
+  /**
+   * A backup needs every object of its checkpoint, and the original has deleted the expired ones.
+   */
+  @Test
+  void anOldCopyNamesNoExpiredObjectOnceItsClockIsConfirmed() {
+    long outageMillis = 200 * DAY;
+    fixture.time += outageMillis;
+    fixture
+        .stores
+        .getFirst()
+        .beginCut(
+            new CutSummary(
+                ++fixture.cut,
+                fixture.time,
+                fixture.frontiers.clone(),
+                new double[fixture.frontiers.length],
+                new long[0],
+                outageMillis),
+            fixture.schema);
+    fixture.endCut();
+    fixture.finishMaintenance(fixture.cut);
+    assertThat(writeCheckpoint().coldFiles()).isNotEmpty();
+
+    fixture.applyCut(List.of());
+    fixture.finishMaintenance(fixture.cut);
+    assertThat(writeCheckpoint().coldFiles()).isEmpty();
   }
 
   private static String createUuid(int index) {

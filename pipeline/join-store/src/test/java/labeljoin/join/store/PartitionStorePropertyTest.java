@@ -32,7 +32,7 @@ import net.jqwik.api.ShrinkingMode;
 class PartitionStorePropertyTest {
   private static final long TICK = StoreFixture.HOUR;
   private static final String CONFIG_YAML =
-          """
+      """
           features: [{name: amount, type: float32}, {name: country, type: string}]
           label_sources: [{name: customer, partitions: 2}, {name: issuer, partitions: 3}]
           windows: [1h, 4h, 20h]
@@ -67,7 +67,8 @@ class PartitionStorePropertyTest {
   /** An expired prediction waits 10 ticks for a frontier. */
   @Property(tries = 20, seed = "3", shrinking = ShrinkingMode.OFF)
   void everyQueryMatchesTheNaiveJoinAtTheMinimumRetention(@ForAll long seed) {
-    new RandomRun(seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 20h"))).runCuts();
+    new RandomRun(seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 20h")))
+        .runCuts();
   }
 
   /** A cursor that is read a page at a time while later cuts are applied. */
@@ -84,11 +85,11 @@ class PartitionStorePropertyTest {
     private long retainedCut;
 
     RandomRun(long seed) {
-this(seed, CONFIG);
-}
+      this(seed, CONFIG);
+    }
 
-RandomRun(long seed, PipelineConfig config) {
-naive = new NaiveJoin(config, StoreFixture.HASHER);
+    RandomRun(long seed, PipelineConfig config) {
+      naive = new NaiveJoin(config, StoreFixture.HASHER);
       random = new SplittableRandom(seed);
       fixture = new StoreFixture(config, 1024 << random.nextInt(7), 2 << random.nextInt(8));
       traffic = new RandomTraffic(fixture, random, TICK);
@@ -283,7 +284,9 @@ naive = new NaiveJoin(config, StoreFixture.HASHER);
     private long pickReadableCut() {
       int applied = (int) getAppliedCut();
       int cut = random.nextInt(applied + 1);
-      return cutTimes.get(cut) + fixture.config.retentionMillis() >= cutTimes.get(applied) ? cut : applied;
+      return cutTimes.get(cut) + fixture.config.retentionMillis() >= cutTimes.get(applied)
+          ? cut
+          : applied;
     }
 
     private long getAppliedCut() {

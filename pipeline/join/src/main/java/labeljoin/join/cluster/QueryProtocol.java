@@ -51,7 +51,14 @@ final class QueryProtocol {
 
   /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
   static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
-      List.of(JoinReader.PROBE, LOOK_UP, FIND_RECORDS, FIND_LOCAL_RECORDS, SCAN, RENEW_SCAN, CLOSE_SCAN);
+      List.of(
+          JoinReader.PROBE,
+          LOOK_UP,
+          FIND_RECORDS,
+          FIND_LOCAL_RECORDS,
+          SCAN,
+          RENEW_SCAN,
+          CLOSE_SCAN);
 
   record RelayRequest(String ownerId, byte[] encodedRequest, long timeoutMillis) {}
 

@@ -19,7 +19,6 @@ import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Endpoint;
-import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.store.HashRange;
 import labeljoin.storage.FailedPeers;
@@ -139,7 +138,8 @@ final class RecordFinder {
                   ranges.stream().map(range -> range.range).toList(),
                   ranges.stream().map(range -> range.encodedKeys.toByteArray()).toList());
           replies.add(
-              router.callOwner(ownerId, endpoint, request, timeoutMillis)
+              router
+                  .callOwner(ownerId, endpoint, request, timeoutMillis)
                   .whenComplete(
                       (reply, failure) -> {
                         recordOutcome(ownerId, failure == null);

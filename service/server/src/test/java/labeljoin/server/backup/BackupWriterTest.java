@@ -31,6 +31,7 @@ import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.storage.FileRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a mock cluster to a mock location. Each snapshot has one join file of its own. */
 class BackupWriterTest {
@@ -211,6 +212,16 @@ class BackupWriterTest {
     assertThatThrownBy(() -> backUp(100, 0, new RestorePoint(1, 0, nowMillis - 3 * DAY)))
         .hasMessageContaining("give each cluster its own location");
     assertThat(findDefaultCut()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "backup-3b: until its source's next backup, a rehearsal looks like a real restore",
+      withExceptions = AssertionError.class)
+  void aRehearsalsBackupIsNeverTheNewestOfItsSource() {
+    backUp(1, -2 * DAY);
+    backUp(100, 0, new RestorePoint(1, 0, nowMillis - DAY));
+    assertThat(findDefaultCut()).isEqualTo(1);
   }
 
   @Test

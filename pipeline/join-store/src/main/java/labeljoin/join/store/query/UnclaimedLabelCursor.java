@@ -32,7 +32,8 @@ public final class UnclaimedLabelCursor implements Cursor<LabelEvent> {
     this.state = state;
     this.cut = cut;
     CutRange.checkCutIsKept(state, cut);
-    liveFromTime = state.getLiveFromTime(Math.min(state.cuts.getClockTime(cut), state.held.getTime()));
+    liveFromTime =
+        state.getLiveFromTime(Math.min(state.cuts.getClockTime(cut), state.held.getTime()));
     position = (long) state.options.range().startSlot() << SLOT_TO_POSITION_SHIFT;
     endPosition = (long) state.options.range().endSlot() << SLOT_TO_POSITION_SHIFT;
     positionCount = endPosition - position;

@@ -43,7 +43,9 @@ public final class CutApplier {
   private final long maxAttemptDelay;
   private final long liveFromTime;
 
-  /** An earlier prediction's events are held. It is after {@code liveFromTime} while deletion lags. */
+  /**
+   * An earlier prediction's events are held. It is after {@code liveFromTime} while deletion lags.
+   */
   private final long matchableFromTime;
 
   /** See {@link StoreState#getMutableFromTime}. */

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,7 +25,6 @@ import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.index.FilterBudget;
 import labeljoin.join.store.index.HashIndex;
 import labeljoin.join.store.table.SortedTable;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,8 @@ public final class HeldLabels {
       SortedTable.State events,
       HashIndex.State index,
       SortedTable.State deadlines,
-      long heldCount, @Nullable Long time) {
+      long heldCount,
+      @Nullable Long time) {
     static final State EMPTY =
         new State(SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0, null);
   }
@@ -260,7 +261,8 @@ public final class HeldLabels {
         events.saveState(files),
         index.saveState(files),
         deadlines.table.saveState(files),
-        heldCount, time);
+        heldCount,
+        time);
   }
 
   OverflowTable.State saveOverflowState(List<PagedFile> files) {

@@ -1,0 +1,7 @@
+# K28b: a lost payment that is scored again counts twice (open)
+
+- **Found by** an independent tester of the fix of K28, which is a model.
+- **Symptom.** After `declare-data-lost` gave up cold objects and their payments were scored again, a manifest had 7,874 examples and the export 5,971.
+- **Cause.** A manifest counts the examples since the cluster's start. The lost row was counted, and its repetition is a new prediction.
+- **Why it is open.** Only the lost row had the id and the time that identify a repetition. The index drops bits of its hashes, so it would also take some new payments for lost ones. Subtracting the lost rows needs their times too, and the learner cannot remove a record that it cannot read. No fix was built.
+- **Test.** `ColdBlocksTest.aLostPaymentThatIsScoredAgainCountsOnce`, expected to fail.
