@@ -1,8 +1,8 @@
-# storage-13: a copy accepts a revoked token after its controller restarts
+# storage-13: a copy accepted a revoked token after its controller restarted
 
-- **Found by:** an independent tester, which is a model.
-- **How it showed:** 401 at first, and 200 after the restart.
-- **Cause:** By reading, a later epoch publishes the copy's tokens over those of the identity directories.
-- **Fix:** Open, and not attempted. The copy's controller would have to commit the identity directories' tokens. The runbook keeps clients away from a copy.
-- **Test:** `RollbackTest.aCopyRefusesARevokedTokenThroughRestarts`, expected to fail.
-- **Cost:** None.
+- **Found by** an independent tester, which is a model.
+- **Symptom.** 401 at first, and 200 after the restart.
+- **Cause.** A later epoch published the copy's tokens over those of the identity directories.
+- **Fix.** The first controller of a copy commits its node's tokens if their epoch is not below its own, which only a run after the copy can cause. The stale tokens of one coordinator with an emptied position thus undo nothing.
+- **Test.** `RollbackTest.aCopyRefusesARevokedTokenThroughRestarts`, which failed before.
+- **Cost.** None.

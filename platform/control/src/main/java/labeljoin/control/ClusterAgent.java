@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -152,6 +154,15 @@ public final class ClusterAgent implements ClusterState {
   /** Returns whether the node's position file is empty, and it has heard of no controller since. */
   public boolean isPositionEmptied() {
     return storage.isPositionEmptied();
+  }
+
+  /** Returns this node's tokens if a term of at least {@code minEpoch} has published them. */
+  public CompletableFuture<Optional<Tokens>> findTokensSince(long minEpoch) {
+    return loop.submit(
+        () ->
+            Optional.ofNullable(stateEntries.findEntry(StateKeys.TOKENS))
+                .filter(entry -> entry.version().epoch() >= minEpoch)
+                .map(entry -> Codec.decode(entry.content(), Tokens.class)));
   }
 
   /** Sets {@link StateKeys#NODE_STOPPING}. */

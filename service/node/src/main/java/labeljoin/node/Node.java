@@ -6,6 +6,7 @@ import labeljoin.control.ClockSynchronizer;
 import labeljoin.control.ClusterAgent;
 import labeljoin.control.Controller;
 import labeljoin.control.CutClient;
+import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.MemberCheck;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.NodeSpec;
@@ -112,6 +113,7 @@ public record Node(
                 term ->
                     state.isPositionEmptied()
                         ? MetadataImport.importIfRestored(term)
+                            .thenCompose(_ -> TokenRegistry.adoptLaterTokens(term, state))
                             .thenCompose(_ -> MetadataImport.skipCutsOfCopy(term))
                         : MetadataImport.importIfRestored(term));
           });

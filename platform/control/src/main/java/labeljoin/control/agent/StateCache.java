@@ -112,6 +112,11 @@ public final class StateCache {
     return durableChanged;
   }
 
+  /** Returns the last published entry of {@code stateKey}, or null. Call it on the writing loop. */
+  public @Nullable StateEntry findEntry(StateKey<?> stateKey) {
+    return received.get(stateKey.name());
+  }
+
   public List<StateEntry> getDurableValues() {
     return received.values().stream().filter(StateEntry::durable).toList();
   }

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directories that go back to an older copy, on more nodes than the cluster can refill. */
 @Timeout(420)
@@ -250,9 +249,6 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "storage-13: a later controller of the copy publishes its old tokens",
-      withExceptions = AssertionError.class)
   void aCopyRefusesARevokedTokenThroughRestarts() throws Exception {
     revokeTokenAfterCopy();
     restoreCopies(NODE_IDS, "data");
