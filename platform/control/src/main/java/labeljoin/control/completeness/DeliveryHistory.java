@@ -53,8 +53,13 @@ public final class DeliveryHistory {
   /** Returns an empty history in which to collect effects for {@link #append}. */
   public DeliveryHistory createBatch() {
     DeliveryHistory batch = new DeliveryHistory(config);
-    batch.feedStarts = FeedStarts.create(config.getFeedCount(), FeedStarts.NEVER);
+    batch.assumeUnreportedImports();
     return batch;
+  }
+
+  /** Makes this history, which must be empty, infer its {@link FeedStarts}. */
+  void assumeUnreportedImports() {
+    feedStarts = FeedStarts.create(config.getFeedCount(), FeedStarts.NEVER);
   }
 
   public void add(LabelEffect effect) {
@@ -100,7 +105,7 @@ public final class DeliveryHistory {
     if (saved.feedStarts() != null) {
       feedStarts = saved.feedStarts();
     } else {
-      feedStarts = FeedStarts.create(config.getFeedCount(), FeedStarts.NEVER);
+      assumeUnreportedImports();
       windows.forEach(this::inferFeedStarts);
     }
   }

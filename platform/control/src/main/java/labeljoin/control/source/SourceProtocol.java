@@ -60,8 +60,8 @@ public final class SourceProtocol {
    */
   public record Resume(int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {}
 
-  /** Announces labels up to {@code labelTime} that one partition delivers for the others. */
-  public record Import(int sourceIndex, long labelTime) {}
+  /** Announces that one partition delivers the others' labels of payments up to {@code endTime}. */
+  public record Import(int sourceIndex, long endTime) {}
 
   public static final Endpoint<Report, Outcome> REPORT =
       new Endpoint<>("source.report", 1, Report.class, Outcome.class, TrafficClass.CONTROL);

@@ -239,7 +239,7 @@ public final class SourceRegistry {
     StoredSource stored = sources.get(report.sourceIndex());
     SourceState state = stored.state;
     Map<String, byte[]> puts = new TreeMap<>();
-    if (report.labelTime() > state.importEndTime()) {
+    if (report.endTime() > state.importEndTime()) {
       putSource(
           report.sourceIndex(),
           new StoredSource(
@@ -248,7 +248,7 @@ public final class SourceRegistry {
                   state.rejectedCount(),
                   state.held(),
                   state.awaitsResend(),
-                  report.labelTime()),
+                  report.endTime()),
               stored.sampleMessageCount,
               stored.sampleRejectedCount,
               stored.resizedCount),

@@ -12,6 +12,7 @@ import labeljoin.core.join.LabelEffect;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feed 1 pauses on day 20, and feed 0 goes on to day 25. Every label is an hour late. */
 class DeliveryPlannerTest {
@@ -154,6 +155,44 @@ class DeliveryPlannerTest {
   void passesAPausedFeedThatHasNeverHadALabel() {
     addEvents(0, true, 0, 19, 10_000);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
+  }
+
+  @Test
+  void doesNotLetAReportedImportDiluteTheShareOfAPartition() {
+    importEndTime = 10 * DAY;
+    addEvents(0, true, 0, 19, 3800);
+    addEvents(1, true, 10, 19, 45);
+    assertHeldAnHourBeforeTheWatermark();
+  }
+
+  @Test
+  void findsTheImportedLabelsInARebuiltHistory() {
+    history.assumeUnreportedImports();
+    addEvents(0, true, 0, 19, 10_000);
+    assertHeldAnHourBeforeTheWatermark();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients-52: an import of any size discards the partitions' shares",
+      withExceptions = AssertionError.class)
+  void passesAPausedFeedWithASmallShareAfterTheImportOfOneLabel() {
+    addEvents(0, true, 0, 19, 10_000);
+    addEvents(1, true, 0, 19, 100);
+    addEvents(0, true, 18, 19, 1);
+    importEndTime = 20 * DAY;
+    assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients-54: a live label hides the end of an import by release 0.3.0",
+      withExceptions = AssertionError.class)
+  void waitsForAnyPartitionAfterAnUnreportedImportThatOverlapsTheFeeds() {
+    restoreAsHistoryOfRelease030();
+    addEvents(0, true, 0, 19, 10_000);
+    addEvents(1, true, 10, 11, 1);
+    assertHeldAnHourBeforeTheWatermark();
   }
 
   /** The imports of that release were not reported. */

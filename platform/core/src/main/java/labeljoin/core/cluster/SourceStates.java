@@ -17,8 +17,8 @@ public record SourceStates(List<SourceState> sources) {
    *     were rejected
    * @param awaitsResend whether the cluster was restored, and no operator has confirmed that the
    *     later labels were sent again. Only a watermark with a stream's range is accepted then
-   * @param importEndTime the latest time of a label that one partition delivered for the others, or
-   *     0
+   * @param importEndTime the latest event time whose labels one partition delivered for the others,
+   *     or 0
    */
   public record SourceState(
       List<PartitionCount> partitionCounts,

@@ -12,8 +12,9 @@ import java.util.Map;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.api.ApiCaller;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks that a running cluster does not take an import for its partitions' shares of the labels.
@@ -29,13 +30,20 @@ class ImportedSharesTest {
   private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
   private static final Instant PAUSE_TIME = START_TIME.plus(Duration.ofHours(12));
 
-  @Test
-  void aPausedPartitionHoldsTheFrontierAfterALaterImport(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedPartitionHoldsTheFrontierAfterALaterImport(
+      boolean hasLabelFileWithDates, @TempDir Path directory) throws Exception {
     List<String> lines =
         new ArrayList<>(List.of("request_id,event_time,merchant_id,amount,label,label_time"));
+    List<String> labelLines = new ArrayList<>(List.of("request_id,label_time,label"));
     for (int index = 0; index < 1000; index++) {
       Instant time = START_TIME.plusSeconds(30L * index);
-      lines.add("p%d,%s,m,1,fraud,%s".formatted(index, time, time.plusSeconds(60)));
+      lines.add(
+          "p%d,%s,m,1,%s"
+              .formatted(
+                  index, time, hasLabelFileWithDates ? "," : "fraud," + time.plusSeconds(60)));
+      labelLines.add("p" + index + ",2026-01-01,fraud");
     }
     Path file = Files.write(directory.resolve("history.csv"), lines);
     try (TestCluster cluster = TestCluster.start(CONFIG, 3)) {
@@ -56,6 +64,16 @@ class ImportedSharesTest {
                 List.of(
                     ApiCaller.createLabel(
                         "live" + partition, START_TIME.plusSeconds(60), "fraud", 0))));
+      }
+      if (hasLabelFileWithDates) {
+        Path labelFile = Files.write(directory.resolve("labels.csv"), labelLines);
+        CommandRunner.runCommand(
+            List.of(
+                "labels",
+                "import",
+                labelFile.toString(),
+                "--source=issuer",
+                "--url=" + cluster.get().getScorerUrls().getFirst()));
       }
       CommandRunner.runCommand(
           List.of(

@@ -63,7 +63,7 @@ class KafkaConnectorTest {
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: outdated, partitions: 2}, {name: grouped, partitions: 2}]
+      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: added, partitions: 2}, {name: outdated, partitions: 2}, {name: grouped, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -122,6 +122,7 @@ class KafkaConnectorTest {
                     "accepted",
                     "trusted",
                     "outdated",
+                    "added",
                     "upgraded")
                 .map(name -> new NewTopic(name, 2, (short) 1))
                 .toList())
@@ -438,9 +439,28 @@ class KafkaConnectorTest {
     cluster.replaceByRestore("--from=" + backup, "--insecure");
     try {
       assertFails(running, "which the restored cluster may lack");
+      sendLabels("added", 0, 4);
+      join(
+          admin
+              .deleteRecords(
+                  Map.of(new TopicPartition("added", 1), RecordsToDelete.beforeOffset(1)))
+              .all());
+      assertFails(startConnector("added", null), "which the restored cluster may lack");
     } finally {
       resumeAllSources();
     }
+    client
+        .sendLabels(
+            LabelBatch.newBuilder()
+                .setSource("added")
+                .setWatermarkMs(TIME.toEpochMilli())
+                .setRange(StreamRange.newBuilder().setStream("other").setStreamId("other"))
+                .build())
+        .join();
+    api.flush();
+    assertThat(readWatermark("added", 0))
+        .as("held by the stopped connector's topic")
+        .isEqualTo(Instant.MIN);
 
     startConnector("outdated", null, Map.of(0, 5L));
     sendWatermarks("outdated", TIME.plusSeconds(2));

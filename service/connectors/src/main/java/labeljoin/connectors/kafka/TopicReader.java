@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import labeljoin.api.v1.LabelReceipt;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.label.LabelSink;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -326,15 +325,18 @@ final class TopicReader implements ConsumerRebalanceListener {
     if (startOffset == 0) {
       return true;
     }
-    LabelReceipt state = createSender(partition, 0).fetchStreamState();
-    if (state.getAwaitsResend()) {
+    // A topic that has reported to partition 0 holds the watermarks of all its partitions.
+    if (createSender(new TopicPartition(settings.topic(), 0), 0)
+        .fetchStreamState()
+        .getAwaitsResend()) {
       // The accepted offset may be from before the restore, when fewer messages were missing.
       throw new ConnectorException(
-          "Kafka has deleted the messages of %s before offset %d, which the restored cluster may lack. Import any labels among them since the backup from a file, for every partition, run `labeljoin sources resume %s`, and start the connector again"
+          "Kafka has deleted the messages of %s before offset %d, which the restored cluster may lack. Import any labels among them since the backup from a file, for every partition, run `labeljoin sources resume %s`, and start the connector again with --accept-deleted-before"
               .formatted(partition, startOffset, sink.source()));
     }
     return startOffset == acceptedOffset
-        || (startOffset < acceptedOffset && !state.getReplacesEarlierId());
+        || (startOffset < acceptedOffset
+            && !createSender(partition, 0).fetchStreamState().getReplacesEarlierId());
   }
 
   private ConnectorException createDeletionFailure(

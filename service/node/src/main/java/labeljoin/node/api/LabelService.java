@@ -74,6 +74,9 @@ public final class LabelService {
   private static final long REPORT_TIMEOUT_MILLIS = 5000;
   private static final int TYPICAL_ENTRY_BYTES = 72;
 
+  /** A label time that is a date, in any time zone, precedes its payment by less than this. */
+  private static final long MAX_LABEL_LEAD_MILLIS = 2 * 86_400_000;
+
   private final PipelineConfig config;
   private final ClusterClock clock;
   private final ClusterState state;
@@ -260,9 +263,11 @@ public final class LabelService {
 
   /** Precedes the labels, so that no frontier is estimated from their partition. */
   private CompletableFuture<?> reportImport(int sourceIndex, List<Label> labels) {
+    long labelTime = labels.stream().mapToLong(Label::labelTime).max().orElseThrow();
     SourceProtocol.Import report =
         new SourceProtocol.Import(
-            sourceIndex, labels.stream().mapToLong(Label::labelTime).max().orElseThrow());
+            sourceIndex,
+            Math.clamp(clock.getEventTime(), labelTime, labelTime + MAX_LABEL_LEAD_MILLIS));
     return state.callController(SourceProtocol.IMPORT, report, REPORT_TIMEOUT_MILLIS, loop);
   }
 
