@@ -2,6 +2,7 @@ package labeljoin.log;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.Role;
+import labeljoin.core.config.Times;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogCollector;
@@ -60,6 +62,35 @@ public final class LogCoordinator implements LogCollector {
 
   private @Nullable Collector collector;
 
+  /**
+   * Accounts for what a copy of the data directories logged before its recovery. Its watermarks are
+   * ignored, since they would pass the labels that the copy lacks, and the groups that it has taken
+   * from a newer node are added. Call it before the term's modules start.
+   */
+  public static CompletableFuture<?> prepareCopy(
+      ControllerTerm term, @Nullable ReplicaGroups laterGroups) {
+    return term.read(CollectorMetadata.KEY_PREFIX)
+        .thenCompose(
+            values -> {
+              Map<String, byte[]> puts = new TreeMap<>();
+              puts.put(CollectorMetadata.RECOVERY_KEY, new byte[] {1});
+              ReplicaGroups stored =
+                  CollectorMetadata.readGroups(values, term.getContext().getCluster());
+              if (laterGroups != null && laterGroups.nextGroupId() > stored.nextGroupId()) {
+                List<Group> groups = new ArrayList<>(stored.groups());
+                laterGroups.groups().stream()
+                    .filter(
+                        group -> group.id() >= stored.nextGroupId() && group.state().needsBarrier())
+                    .forEach(groups::add);
+                CollectorMetadata.putGroups(
+                    puts,
+                    new ReplicaGroups(
+                        laterGroups.version() + 1, laterGroups.nextGroupId(), groups));
+              }
+              return term.write(puts, Set.of());
+            });
+  }
+
   @Override
   public CompletableFuture<?> start(ControllerTerm term) {
     term.reportHealth(HEALTH_COMPONENT, new Health(1, List.of(), List.of()));
@@ -91,6 +122,11 @@ public final class LogCoordinator implements LogCollector {
     /** The newest value written. Nodes see it once it is committed. */
     private ReplicaGroups groups;
 
+    /** See {@link #prepareCopy}. They rise while {@link #recovering}. */
+    private long[] ignoredWatermarks;
+
+    private boolean recovering;
+
     private Health assessedHealth = new Health(1, List.of(), List.of());
 
     /** The scorers that were draining when {@link #assessedHealth} was computed. */
@@ -104,6 +140,8 @@ public final class LogCoordinator implements LogCollector {
       this.status = new ScorerStatus(limits);
       this.gate = new WatermarkGate(CollectorMetadata.readWatermarks(values, term.getContext()));
       this.groups = CollectorMetadata.readGroups(values, cluster);
+      this.ignoredWatermarks = CollectorMetadata.readIgnoredWatermarks(values, term.getContext());
+      this.recovering = values.containsKey(CollectorMetadata.RECOVERY_KEY);
       int groupSize = ReplicaGroups.createInitial(cluster).groups().getFirst().nodeIds().size();
       this.lifecycle = new GroupLifecycle(limits, groupSize, status, this::getProgress);
       groups
@@ -200,16 +238,28 @@ public final class LogCoordinator implements LogCollector {
       if (gate.observeReplies(recentReplies) || sawNewWatermark) {
         CollectorMetadata.putWatermarks(puts, gate.getSeen());
       }
+      if (recovering) {
+        ignoredWatermarks = gate.getSeen();
+        recovering =
+            groups.groups().stream()
+                .anyMatch(
+                    group ->
+                        group.state().needsBarrier() && !roundReplies.hasTwoMemberReports(group));
+        if (!recovering) {
+          CollectorMetadata.putIgnoredWatermarks(puts, ignoredWatermarks);
+          deletes.add(CollectorMetadata.RECOVERY_KEY);
+        }
+      }
       long barrierRound = findLowestRound(GroupProgress::getCoveredRound, round);
       gate.finishRound(
           round, findLowestRound(GroupProgress::getAnsweredRound, round), barrierRound);
       reportHealth(recentReplies);
+      long[] watermarks = gate.copyReleased();
+      Arrays.setAll(
+          watermarks,
+          feed -> watermarks[feed] > ignoredWatermarks[feed] ? watermarks[feed] : Times.NONE);
       return new Proposal(
-          segments,
-          gate.copyReleased(),
-          Math.min(barrierRound, gate.getReleasedRound()),
-          puts,
-          deletes);
+          segments, watermarks, Math.min(barrierRound, gate.getReleasedRound()), puts, deletes);
     }
 
     private List<Segment> coverDurableSegments(long round, long cutNumber, Replies replies) {

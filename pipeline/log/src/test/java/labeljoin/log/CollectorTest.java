@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.log.ReplicaGroups.State;
 import labeljoin.core.log.Segment;
@@ -326,5 +328,60 @@ class CollectorTest {
     Segment segment = new Segment(streamId, 0, offset, offset + entries.length);
     assertThat(cluster.simulator.await(cluster.getReader("c1").read(segment, offset, 1000), 1000))
         .isEqualTo(entries);
+  }
+
+  @Test
+  void aCopyIgnoresTheWatermarksFromBeforeItsRecovery() {
+    LogCluster cluster = LogCluster.startHealthy(31, "a1", "b1", "c1");
+    cluster.stopController();
+    Call early = cluster.history.appendLabels(cluster.getWriter("a1"), 2, false);
+    cluster.simulator.await(early.future, 1000);
+    // Its watermark bypasses the history, which would require it in a cut.
+    cluster.simulator.await(cluster.getWriter("a1").appendLabels(new byte[0], 0, early.id), 1000);
+    prepareCopy(cluster, null);
+
+    for (int term = 0; term < 2; term++) {
+      cluster.startController();
+      cluster.simulator.runForMillis(3000);
+      assertThat(early.isJoined()).isTrue();
+      assertThat(cluster.history.isWatermarkJoined(early)).isFalse();
+    }
+
+    Call later = cluster.history.appendLabels(cluster.getWriter("a1"), 2, true);
+    cluster.simulator.waitUntil(
+        "a later watermark is in a cut", () -> cluster.history.isWatermarkJoined(later), 3000);
+  }
+
+  @Test
+  void aCopyJoinsWhatItLoggedInTheGroupOfANewerNode() {
+    LogCluster cluster = LogCluster.startHealthy(32, "a1", "b1", "c1");
+    cluster.stopController();
+    ReplicaGroups laterGroups =
+        new ReplicaGroups(
+            9, 3, List.of(new ReplicaGroups.Group(2, List.of("a1", "b1", "c2"), State.ACCEPTING)));
+    cluster.addScorer("c2");
+    cluster.startController();
+    cluster.getController().stopRounds();
+    cluster.simulator.runForMillis(100);
+    cluster.published.setValue(StateKeys.REPLICA_GROUPS, laterGroups);
+    cluster.simulator.runForMillis(2000);
+    Call call = cluster.commitPredictions("a1", 2);
+    cluster.removeScorer("c2");
+    prepareCopy(cluster, laterGroups);
+
+    cluster.startController();
+
+    cluster.simulator.waitUntil("the call is joined", call::isJoined, 10_000);
+  }
+
+  private static void prepareCopy(LogCluster cluster, ReplicaGroups laterGroups) {
+    cluster.startController();
+    FakeController term = cluster.getController();
+    term.stopRounds();
+    cluster.simulator.await(
+        term.getLoop()
+            .submit(() -> LogCoordinator.prepareCopy(term, laterGroups).thenApply(_ -> true))
+            .thenCompose(written -> written),
+        1000);
   }
 }

@@ -170,6 +170,15 @@ public final class ClusterAgent implements ClusterState {
     loop.execute(() -> stateEntries.setLocalValue(StateKeys.NODE_STOPPING, true));
   }
 
+  /** Returns the value that a newer peer had given this copy of a data directory, or null. */
+  public <T> @Nullable T findDiscardedValue(StateKey<T> stateKey) {
+    return storage.getDiscardedEntries().stream()
+        .filter(entry -> entry.name().equals(stateKey.name()))
+        .map(entry -> Codec.decode(entry.content(), stateKey.type()))
+        .findFirst()
+        .orElse(null);
+  }
+
   EventLoop getLoop() {
     return loop;
   }

@@ -1,5 +1,7 @@
 package labeljoin.node;
 
+import labeljoin.control.admin.SchemaRegistry;
+import labeljoin.core.cluster.StateKeys;
 import java.util.List;
 import java.util.function.Function;
 import labeljoin.control.ClockSynchronizer;
@@ -115,6 +117,8 @@ public record Node(
                         ? MetadataImport.importIfRestored(term)
                             .thenCompose(_ -> TokenRegistry.adoptLaterTokens(term, state))
                             .thenCompose(_ -> MetadataImport.skipCutsOfCopy(term))
+.thenCompose(_ -> SchemaRegistry.adoptLaterSchema(term, state.findDiscardedValue(StateKeys.SCHEMA)))
+.thenCompose(_ -> LogCoordinator.prepareCopy(term, state.findDiscardedValue(StateKeys.REPLICA_GROUPS)))
                         : MetadataImport.importIfRestored(term));
           });
     }

@@ -19,6 +19,13 @@ public final class CollectorMetadata {
   public static final String KEY_PREFIX = "log.";
   private static final String GROUPS_KEY = KEY_PREFIX + "groups";
   private static final String WATERMARKS_KEY = KEY_PREFIX + "watermarks";
+
+  /** On a copy of the data directories: the highest watermarks from before its recovery. */
+  private static final String IGNORED_WATERMARKS_KEY = KEY_PREFIX + "ignored-watermarks";
+
+  /** Exists until every group has reported those watermarks. */
+  public static final String RECOVERY_KEY = KEY_PREFIX + "recovery";
+
   private static final Envelope ENVELOPE = new Envelope("LJLC", 1);
 
   private static final String OFFSETS_PREFIX = KEY_PREFIX + "offsets.";
@@ -37,6 +44,11 @@ public final class CollectorMetadata {
 
   public static long[] readWatermarks(Map<String, byte[]> values, NodeContext context) {
     byte[] value = values.get(WATERMARKS_KEY);
+    return value == null ? Watermarks.createEmpty(context) : ENVELOPE.decode(value, long[].class);
+  }
+
+  public static long[] readIgnoredWatermarks(Map<String, byte[]> values, NodeContext context) {
+    byte[] value = values.get(IGNORED_WATERMARKS_KEY);
     return value == null ? Watermarks.createEmpty(context) : ENVELOPE.decode(value, long[].class);
   }
 
@@ -67,6 +79,10 @@ public final class CollectorMetadata {
 
   public static void putWatermarks(Map<String, byte[]> puts, long[] watermarks) {
     puts.put(WATERMARKS_KEY, ENVELOPE.encode(watermarks));
+  }
+
+  public static void putIgnoredWatermarks(Map<String, byte[]> puts, long[] watermarks) {
+    puts.put(IGNORED_WATERMARKS_KEY, ENVELOPE.encode(watermarks));
   }
 
   static void putOffsets(Map<String, byte[]> puts, int page, GroupOffsets offsets) {

@@ -87,6 +87,11 @@ public final class Replies {
     return listUpToDateReports(group).size() >= QUORUM_SIZE;
   }
 
+  /** Like {@link #hasQuorum}, but a member that is not up to date counts too. */
+  public boolean hasTwoMemberReports(Group group) {
+    return listMemberReports(group).size() >= QUORUM_SIZE;
+  }
+
   private List<HolderReport> listReports(long groupId, List<String> nodeIds) {
     List<HolderReport> reports = new ArrayList<>();
     for (String nodeId : nodeIds) {

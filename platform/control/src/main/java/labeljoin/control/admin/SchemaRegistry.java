@@ -25,6 +25,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits and publishes {@link StateKeys#SCHEMA}. Every change is idempotent.
@@ -60,15 +61,33 @@ public final class SchemaRegistry {
     this.term = term;
   }
 
+  /**
+   * Stores {@code later} if it has more features, since a copy of the data directories may have
+   * logged records with them. Call it before the term's modules start.
+   */
+  public static CompletableFuture<?> adoptLaterSchema(ControllerTerm term, @Nullable Schema later) {
+    return term.read(KEY)
+        .thenCompose(
+            values ->
+                later != null
+                        && later.features().size() > decodeSchema(term, values).features().size()
+                    ? term.write(Map.of(KEY, ENVELOPE.encode(later)), Set.of(PREVIOUS_KEY))
+                        .thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(true));
+  }
+
+  private static Schema decodeSchema(ControllerTerm term, Map<String, byte[]> values) {
+    byte[] value = values.get(KEY);
+    return value == null
+        ? term.getContext().getCluster().config().initialSchema()
+        : ENVELOPE.decode(value, Schema.class);
+  }
+
   public CompletableFuture<?> loadSchema() {
     return term.read(KEY)
         .thenCompose(
             values -> {
-              byte[] value = values.get(KEY);
-              Schema schema =
-                  value == null
-                      ? term.getContext().getCluster().config().initialSchema()
-                      : ENVELOPE.decode(value, Schema.class);
+              Schema schema = decodeSchema(term, values);
               byte[] previous = values.get(PREVIOUS_KEY);
               if (previous == null) {
                 features.addAll(schema.features());

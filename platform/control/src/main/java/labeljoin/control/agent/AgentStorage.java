@@ -98,6 +98,7 @@ public final class AgentStorage {
   private final AtomicReference<List<StateEntry>> unwrittenAccess = new AtomicReference<>();
   private final MetadataHistory startHistory;
   private final boolean discardedPeerState;
+  private final List<StateEntry> discardedEntries;
   private volatile boolean hasReachedController;
   private volatile MetadataHistory history;
   private byte[] writtenAccess = {};
@@ -125,6 +126,7 @@ public final class AgentStorage {
     MetadataHistory ownHistory =
         startedWithEmptyFile ? openHistoryFile(disk, OWN_HISTORY_PATH).getSaved() : null;
     discardedPeerState = ownHistory != null;
+    discardedEntries = discardedPeerState ? loadDataEntries() : List.of();
     if (discardedPeerState) {
       disk.delete(HISTORY_PATH);
       logDisk.delete(LOG_HISTORY_PATH);
@@ -182,6 +184,7 @@ public final class AgentStorage {
     // A start before the position was emptied has saved the identity's removed nodes in the copy.
     Stream<StateEntry> dataEntries =
         loadDataEntries().stream()
+            .filter(_ -> !discardedPeerState)
             .filter(
                 value ->
                     !startedWithEmptyFile || !value.name().equals(StateKeys.REMOVED_NODES.name()));
@@ -190,7 +193,7 @@ public final class AgentStorage {
 
   private List<StateEntry> loadDataEntries() {
     try {
-      return !discardedPeerState && disk.exists(STATE_ENTRIES_PATH)
+      return disk.exists(STATE_ENTRIES_PATH)
           ? STATE_ENTRIES_ENVELOPE
               .decode(disk.readAll(STATE_ENTRIES_PATH), StoredEntries.class)
               .values()
@@ -257,6 +260,11 @@ public final class AgentStorage {
    */
   public boolean hasDiscardedPeerState() {
     return discardedPeerState;
+  }
+
+  /** Returns the state entries that this start has discarded. */
+  public List<StateEntry> getDiscardedEntries() {
+    return discardedEntries;
   }
 
   /** Call it before a controller's update is applied. */
