@@ -6,5 +6,7 @@
   `OldModelCacheTest` tests the new cache; the full heap was not reproduced.
 - **Open.** The sample's records take up to 128 MiB on any heap, and a checkpoint is encoded in memory. With 512 MiB and every buffer full, a role fails, and the collection before it pauses the scorer.
   A sample that follows the heap would make a model depend on which trainer ran the round, so that a replay or `models reproduce` gave another one. Writing the checkpoint in pieces was not tried.
-- **Not reproduced on processes.** 15,000 payments of 61 kB, a quarter of them fraud, gave checkpoints of 70 MB. With 512 MiB of heap no role failed, and versions kept coming. No export ran meanwhile.
+- **On processes.** 15,000 payments of 61 kB, a quarter of them fraud, gave checkpoints of 70 MB. With 512 MiB of heap no role failed, and versions kept coming. No export ran meanwhile.
+  With 256 MiB, which is half of what the budget needs, 10,600 payments of 50 kB gave archive files of 64 MB. Roles of one node then failed on a full heap and restarted; no process exited.
+- **Why smaller buffers do not fix it.** With 512 MiB their limits add up to 93% of the heap, and the sample with one encoding takes half. Shares of the other half still exceed it, because of their minimums.
 - **Test of the open part.** `MemoryBudgetTest.fitsTheLargestTrainingSampleBesideAllBuffers`, expected to fail. It adds up the limits, and runs no node.
