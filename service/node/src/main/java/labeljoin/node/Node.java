@@ -1,16 +1,16 @@
 package labeljoin.node;
 
-import labeljoin.control.admin.SchemaRegistry;
-import labeljoin.core.cluster.StateKeys;
 import java.util.List;
 import java.util.function.Function;
 import labeljoin.control.ClockSynchronizer;
 import labeljoin.control.ClusterAgent;
 import labeljoin.control.Controller;
 import labeljoin.control.CutClient;
+import labeljoin.control.admin.SchemaRegistry;
 import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.MemberCheck;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
@@ -117,8 +117,14 @@ public record Node(
                         ? MetadataImport.importIfRestored(term)
                             .thenCompose(_ -> TokenRegistry.adoptLaterTokens(term, state))
                             .thenCompose(_ -> MetadataImport.skipCutsOfCopy(term))
-.thenCompose(_ -> SchemaRegistry.adoptLaterSchema(term, state.findDiscardedValue(StateKeys.SCHEMA)))
-.thenCompose(_ -> LogCoordinator.prepareCopy(term, state.findDiscardedValue(StateKeys.REPLICA_GROUPS)))
+                            .thenCompose(
+                                _ ->
+                                    SchemaRegistry.adoptLaterSchema(
+                                        term, state.findDiscardedValue(StateKeys.SCHEMA)))
+                            .thenCompose(
+                                _ ->
+                                    LogCoordinator.prepareCopy(
+                                        term, state.findDiscardedValue(StateKeys.REPLICA_GROUPS)))
                         : MetadataImport.importIfRestored(term));
           });
     }
