@@ -15,7 +15,10 @@ and scales the exposures to match. A source whose labels are not due yet gets th
 These figures precede [a correction](bug-learning-11-12-source-estimate.md), after which days 16 and 17 have 1.80 and 1.52, and no later day has over 1.26.
 
 **Open.** The first two to four days, until a second source's labels are due, or a week with a weekly file. `IndistinguishableCausesTest.slowLabelsEqualLessFraudUntilTheyArrive` builds both causes.
-Without history, only the sources within the longest closed window are known: 1.27 to 1.39 for two more weeks (`2:MERCHANT_JOINS`).
+
+**Without history,** the steps that no row has completed gave every segment the prior's growth, although only slow sources report in them. That growth is now attributed to the sources of the last completed step,
+for established segments too. `2:MERCHANT_JOINS` went from 1.27 to 1.39 on days 18 to 30 to 1.11 to 1.16, and `4:MERCHANT_LEAVES` from 1.35 to 1.38 on days 8 to 13 to 1.01 to 1.11.
+The test is `CalendarTrafficTest.aYoungClusterAttributesItsOpenStepsToTheSlowSources`. I expected it to fix seed 510 too, which has a weekly file, but that stayed at 0.65 to 0.74 on days 17 to 29.
 
 **Test.** `CalendarTrafficTest.isCalibratedOnceASlowerSourceShowsThatItOmitsANewMerchant`.
 

@@ -13,4 +13,4 @@ A new feature that moves the scores ends it only for a change in volume.
 
 **Tests.** `PublicationGateTest`: `anAnchorOfAnOldReleaseDoesNotSkewTheLevelOnceItsFeatureIsRetired`, `anUnusedNewFeatureDoesNotEndTheCheckOfTheRanking`.
 
-**Cost.** Dropping the anchors also ends a hold from before the upgrade.
+**Regression.** Dropping the anchors also ended a hold: see [admin-22](bug-admin-22-upgrade-ends-hold.md).

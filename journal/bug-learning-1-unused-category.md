@@ -5,7 +5,6 @@
 - **Cause.** The parser took a list for ambiguous only if a numerical feature had exactly the range of its codes.
 - **Fix.** Any integer range within the codes, or no range, makes it ambiguous. A feature that is `bool` in the schema is exempt. The tester's model is now refused.
 - **Failed attempt.** That alone refused the correct model of `ModelsCommandTest`, whose flag is sent as a number. So the range 0 to 1 is exempt too, if the list is longer and its owner uses its last code.
-- **Open (learning-1b).** A wrong file of that shape is accepted. So is an ordered column with the categories 0 to n: a second tester saw differences of up to 0.029, apparently for an unlisted value.
-  Both files equal those of common correct models. `refusesEveryAmbiguousList` is expected to fail.
+- **Left open** were the cases of [learning-1b](bug-learning-1b-ambiguous-lists.md), whose fix replaces this one.
 - **Test.** `ImportedCategoriesTest.refusesAListThatFitsAnOrderedColumnWithUnusedCategories`.
 - **Cost.** More correct models are refused: those with a pandas category of numbers beside a small count or a constant feature. Their files equal a wrong model's. The error names two ways to train them.

@@ -8,6 +8,7 @@
 - **A second cause,** which needs no change of the schema, showed in the reruns. In the first hours the false labels raised all scores but those of one risky segment. The correction then lowered that segment to 0.42,
   and it lost 8% of the level, where 10% was allowed. If only the correction lowers a segment, 2% is now allowed.
 - **Open.** Until a source has a finding, its false labels are followed (K13): 2.07 for one day in one run. After the retirement of a strong feature, neither the last model nor the candidate is right. Keeping the last model was tried in training-1, and served 0.19 for 30 days.
-  A correction can also still lower a small segment to a third: in one of a second tester's two runs it was served at 0.34. `aCorrectionCannotHalveASmallSegment` is expected to fail.
+- **A third cause.** A segment that a correction lowered by less than a factor of three was not counted: a second tester saw 0.34. A candidate is now refused if the correction removes 2% of the level
+  from payments that it alone lowers by over 1.5. The test is `aCorrectionCannotHalveASmallSegment`.
 - **Tests.** `PublicationGateTest.retiringAWeakFeatureDoesNotExcuseAFlattenedRanking`, `anAddedFeatureDoesNotExcuseAFlattenedRanking` and `aCorrectionCannotLowerASmallSegmentThatTheCandidateKeeps`.
   `retiringAStrongFeatureDoesNotExcuseAFlattenedRanking` is expected to fail.

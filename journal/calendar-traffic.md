@@ -32,7 +32,9 @@ By reading, the gate compared the ranking only if it had corrected the level. It
 
 Before the fixes of `learning-*` and `calendar-*`, all 13 checks passed with seed 911, and the four that were run with seed 912. `evaluate --disturbances` passed with seeds 911 to 913.
 After them, but before learning-11, no `feed-*` check left its bounds after the change with seed 913, and `blocked-attack` passed. But three of the ten failed on their first model, with 1.11 to 1.13 in one segment against a bound of 1.1.
-Release 0.3.0 does so too: that seed's first model had 1.05 to 1.13 in 14 runs of it, of which one failed, and 1.06 to 1.13 in 17 runs of the new code. The cause was not found.
+Release 0.3.0 does so too: that seed's first model had 1.05 to 1.13 in 14 runs of it, of which one failed, and 1.06 to 1.13 in 17 runs of the new code.
+No fix biased it: on 40 identical inputs in memory, the learners of both gave each segment the same ratio within 0.011. That seed's safest segment has 1.04 times its true rate in the labels.
+With 20 sets of id hashes and start times, which choose the sample, it was scored at 1.03 to 1.14. Ten other seeds, twice each, had 0.94 to 1.06 in every segment.
 
 **Average precision** of `labeljoin replay`, three alternating runs each:
 

@@ -82,23 +82,28 @@ class CalendarTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "calendar-3: the payments that a retired feature had approved stand for all payments",
-      withExceptions = AssertionError.class)
   void isCalibratedAfterRetiringAFeatureThatDecidedDeclines() {
     assertDays(
-        day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
+        day -> {
+          assertThat(day.ratio()).isBetween(0.75, 1.25);
+          assertThat(day.refusals()).isEmpty();
+        },
         new Case("DECLINES FEATURE_RETIRED", 415, 16, 17));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "calendar-4: a change of the mix just before a retirement is counted twice",
-      withExceptions = AssertionError.class)
   void namesNoSourceIfAFeatureIsRetiredJustAfterAMerchantLeaves() {
     assertDays(
         day -> assertThat(day.warnings()).noneMatch(warning -> warning.startsWith("feed_changed")),
         new Case("WORKING_DAYS MERCHANT_LEAVES REPEATED_REPORTS FEATURE_RETIRED", 407, 16, 18));
+  }
+
+  @Test
+  void aYoungClusterAttributesItsOpenStepsToTheSlowSources() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
+        new Case("MERCHANT_JOINS", 2, 18, 21),
+        new Case("MERCHANT_LEAVES", 4, 8, 11));
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
 
@@ -157,6 +158,17 @@ final class LabelHistory {
     return state.sources().stream()
         .flatMap(days -> days.subMap(fromDay, toDay).values().stream())
         .flatMapToLong(day -> Arrays.stream(day.fraudCounts()))
+        .sum();
+  }
+
+  /** Returns the fraud labels from {@code fromDay} up to each source's day in {@code endDays}. */
+  long countDeliveredFrauds(int fromDay, int[] endDays) {
+    return IntStream.range(0, endDays.length)
+        .mapToLong(
+            source ->
+                countRetractions(fromDay, Math.max(fromDay, endDays[source]))
+                    .get(source)
+                    .fraudCount())
         .sum();
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +40,8 @@ final class LevelGuard {
    * @param retractions by source, for the same weeks and as of the same time
    * @param meanScore on the payments of that time; 0 in an anchor of release 0.3.0
    * @param featureCount of the schema of that time
+   * @param delivered null in an anchor of release 0.3.0
+   * @param suspect whether a source had a finding then
    */
   record Anchor(
       int day,
@@ -49,12 +50,34 @@ final class LevelGuard {
       long fraudCount,
       List<LabelHistory.RetractionCounts> retractions,
       double meanScore,
-      int featureCount) {
+      int featureCount,
+      @Nullable DeliveredFrauds delivered,
+      boolean suspect) {
     Anchor withMeanScore(double newMeanScore, int newFeatureCount) {
       return new Anchor(
-          day, artifact, paymentCount, fraudCount, retractions, newMeanScore, newFeatureCount);
+          day,
+          artifact,
+          paymentCount,
+          fraudCount,
+          retractions,
+          newMeanScore,
+          newFeatureCount,
+          delivered,
+          suspect);
+    }
+
+    /** Returns the fraud labels per payment, which is the fraud rate of steady traffic. */
+    double computeLabelRate() {
+      return (fraudCount + 0.5) / (paymentCount + 1);
     }
   }
+
+  /**
+   * The part of an anchor's {@code fraudCount} that its watermarks had passed.
+   *
+   * @param endDays by source: the first label day that is not counted
+   */
+  record DeliveredFrauds(int[] endDays, long count) {}
 
   /**
    * The fixed reference, since {@code startDay}.
@@ -93,8 +116,12 @@ final class LevelGuard {
    *
    * @param payments chosen whatever their labels
    * @param frauds those that were reported or declined, the latest labeled first
+   * @param sourceFrauds the latest frauds of each source, however old, in the same order
    */
-  record Samples(List<RecordSample.Row> payments, List<RecordSample.Row> frauds) {}
+  record Samples(
+      List<RecordSample.Row> payments,
+      List<RecordSample.Row> frauds,
+      List<RecordSample.Row> sourceFrauds) {}
 
   private static final int ANCHOR_SPACING_DAY_COUNT = 7;
   private static final int NEW_BASELINE_DAY_COUNT = 14;
@@ -111,6 +138,9 @@ final class LevelGuard {
 
   /** An anchor was trained on other data if the counts before it have changed by this factor. */
   private static final double MAX_REVISION_FACTOR = 1.2;
+
+  /** Under a hold no candidate can replace it, so it stays unless their ratio changes this much. */
+  private static final double MAX_HELD_REVISION_FACTOR = 1.6;
 
   /** A day with this many times a source's median fraud labels is a flood. */
   private static final double MIN_FLOOD_FACTOR = 3;
@@ -267,9 +297,18 @@ final class LevelGuard {
   }
 
   /**
-   * Offers a model that passed the gate, and that was fitted to all that is known on {@code today}.
+   * Offers a model that passed the gate, and that was fitted to all that is known.
+   *
+   * @param suspect whether a source has a finding
    */
-  void offerAnchor(int today, byte[] artifact, boolean corrected, Samples samples, Schema schema) {
+  void offerAnchor(
+      int[] completeDays,
+      byte[] artifact,
+      boolean corrected,
+      boolean suspect,
+      Samples samples,
+      Schema schema) {
+    int today = Arrays.stream(completeDays).max().orElseThrow();
     // A corrected model is a late resort, for an anchor that was itself wrong.
     int spacing = corrected ? LabelEvidence.BASELINE_DAY_COUNT : ANCHOR_SPACING_DAY_COUNT;
     if (hold == null && (anchors.isEmpty() || today - anchors.getLast().day() >= spacing)) {
@@ -282,7 +321,10 @@ final class LevelGuard {
               history.countFrauds(fromDay, today),
               history.countRetractions(fromDay, today),
               computeMeanScore(artifact, samples, schema),
-              schema.features().size()));
+              schema.features().size(),
+              new DeliveredFrauds(
+                  completeDays, history.countDeliveredFrauds(fromDay, completeDays)),
+              suspect));
       mix.offerReference(artifact, samples, schema);
       while (anchors.size() > 2) {
         anchors.removeFirst();
@@ -326,19 +368,25 @@ final class LevelGuard {
         .sum();
   }
 
-  /** Gives the anchors of release 0.3.0 a mean score, or drops them if it is too late for that. */
+  /**
+   * Gives the anchors of release 0.3.0 a mean score. If one reads a retired feature, its scores
+   * have moved, so the fraud labels per payment of its time stand for it.
+   */
   private void completeOldAnchors(Samples samples, Schema schema) {
-    if (anchors.stream()
-        .anyMatch(anchor -> anchor.meanScore() == 0 && readsRetiredFeature(anchor, schema))) {
+    // That estimate is inexact, so such an anchor stays only if a hold needs it.
+    if (hold == null
+        && anchors.stream()
+            .anyMatch(anchor -> anchor.meanScore() == 0 && readsRetiredFeature(anchor, schema))) {
       anchors.clear();
-      hold = null;
     }
     anchors.replaceAll(
         anchor ->
             anchor.meanScore() > 0 || samples.payments().size() < MIN_ROW_COUNT
                 ? anchor
                 : anchor.withMeanScore(
-                    computeMeanScore(anchor.artifact(), samples, schema),
+                    readsRetiredFeature(anchor, schema)
+                        ? anchor.computeLabelRate()
+                        : computeMeanScore(anchor.artifact(), samples, schema),
                     countReadFeatures(anchor)));
   }
 
@@ -422,6 +470,10 @@ final class LevelGuard {
       minMove *= Math.min(1, formerMove);
       maxMove *= Math.max(1, formerMove);
     }
+    if (anchor.suspect()) {
+      // The anchor may be too low itself, so a rise to the labels' own rate needs no support.
+      maxMove = Math.max(maxMove, anchor.computeLabelRate() / move.getMeanAnchorScore());
+    }
     double evenFactor = move.findEvenFactor(minMove / tolerance, maxMove * tolerance);
     if (mayRerank) {
       double meanFactor = move.findMeanFactor(minMove / tolerance, maxMove * tolerance);
@@ -469,7 +521,7 @@ final class LevelGuard {
           "unsupported_move: the candidate lowers the scores of a large segment, whose fraud labels continue";
     } else if (!anchorSkewed
         && !hasNewFeature
-        && listOrders(selectFraudsOfLosingSources(samples.frauds(), findings))
+        && listOrders(selectFraudsOfLosingSources(samples.sourceFrauds(), findings))
             .map(computeScores)
             .allMatch(
                 frauds ->
@@ -491,6 +543,11 @@ final class LevelGuard {
         && move.computeLargestGroupMove(factor) > MAX_GROUP_MOVE_FACTOR * anchorErrorFactor) {
       holdReason =
           "unsupported_move: while a source's labels have changed, the candidate shifts the fraud rate between risky and safe payments";
+    } else if (corrected
+        && !mayRerank
+        && move.computeShareLostToCorrection(factor) > MAX_CORRECTED_FALLEN_SHARE) {
+      holdReason =
+          "unsupported_move: while a source's labels have changed, correcting the candidate's level would lower the scores of a segment";
     }
     return new Correction(factor, holdReason, findings);
   }
@@ -563,16 +620,32 @@ final class LevelGuard {
       anchors.removeIf(
           anchor -> !isMature(anchor) && today - anchor.day() > 2 * ANCHOR_SPACING_DAY_COUNT + 1);
     }
-    Predicate<Anchor> isOutdated =
-        anchor -> {
-          int fromDay = anchor.day() - LabelEvidence.BASELINE_DAY_COUNT;
-          return isRevised(anchor.paymentCount(), history.countPayments(fromDay, anchor.day()))
-              || isRevised(anchor.fraudCount(), history.countFrauds(fromDay, anchor.day()));
-        };
-    if (!anchors.isEmpty() && isOutdated.test(anchors.getFirst())) {
+    if (!anchors.isEmpty() && isOutdated(anchors.getFirst())) {
       anchors.clear();
       hold = null;
     }
+  }
+
+  /** Labels that the anchor's watermarks had not passed revise nothing that it was trained on. */
+  private boolean isOutdated(Anchor anchor) {
+    int fromDay = anchor.day() - LabelEvidence.BASELINE_DAY_COUNT;
+    DeliveredFrauds delivered = anchor.delivered();
+    long earlierFraudCount = delivered == null ? anchor.fraudCount() : delivered.count();
+    long fraudCount =
+        delivered == null
+            ? history.countFrauds(fromDay, anchor.day())
+            : history.countDeliveredFrauds(fromDay, delivered.endDays());
+    long paymentCount = history.countPayments(fromDay, anchor.day());
+    double rateRatio =
+        (fraudCount + 0.5)
+            / (earlierFraudCount + 0.5)
+            * (anchor.paymentCount() + 1)
+            / (paymentCount + 1);
+    return (isRevised(anchor.paymentCount(), paymentCount)
+            || isRevised(earlierFraudCount, fraudCount))
+        && (hold == null
+            || anchor.suspect()
+            || Math.max(rateRatio, 1 / rateRatio) > MAX_HELD_REVISION_FACTOR);
   }
 
   private static boolean isRevised(long earlierCount, long count) {

@@ -42,7 +42,7 @@ final class LevelMove {
 
   private static final double MIN_SEGMENT_Z_SCORE = 4;
   private static final int MIN_FRAUD_COUNT = 16;
-  private static final int RECENT_FRAUD_COUNT = 96;
+  static final int RECENT_FRAUD_COUNT = 96;
   private static final double MIN_CONTRADICTION_Z_SCORE = 3;
 
   /** A rise on a larger share of the payments is a surge, which needs a second source. */
@@ -218,6 +218,23 @@ final class LevelMove {
   boolean lowersFallenSegments() {
     int[] rows = listRows().filter(row -> hasFallen(payments, row)).toArray();
     return computeMove(rows, 1) < 1 / MIN_OWN_MOVE_FACTOR;
+  }
+
+  /**
+   * Returns the share of the anchor's level that {@code factor} alone removes, on the payments that
+   * the candidate does not lower and that the factor lowers markedly.
+   */
+  double computeShareLostToCorrection(double factor) {
+    int[] rows =
+        listRows()
+            .filter(
+                row ->
+                    payments.getMove(row) >= 1
+                        && computeMove(new int[] {row}, factor) < 1 / MIN_OWN_MOVE_FACTOR)
+            .toArray();
+    return rows.length == 0
+        ? 0
+        : computeShare(payments.anchor(), rows) * (1 - computeMove(rows, factor));
   }
 
   /**

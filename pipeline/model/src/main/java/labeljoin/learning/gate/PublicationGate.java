@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,7 +41,8 @@ public final class PublicationGate {
       List<RecordSample.Row> rows,
       List<RecordSample.Row> fraudRows,
       long acceptedCut,
-      DeclineForecast.@Nullable State declines) {}
+      DeclineForecast.@Nullable State declines,
+      @Nullable List<RecordSample.Row> sourceFraudRows) {}
 
   static final Envelope ENVELOPE = new Envelope("LJPG", 2, 1);
   private static final int SAMPLE_CAPACITY = 2048;
@@ -59,6 +61,9 @@ public final class PublicationGate {
   private final RecordSample fraudSample;
   private long acceptedCut;
 
+  /** Each source's latest rows of {@code fraudSample}, which stay when its labels stop. */
+  private List<RecordSample.Row> sourceFraudRows;
+
   /** Creates a gate that is told of every payment from {@code startTime} on. */
   public PublicationGate(PipelineConfig config, long startTime) {
     this(
@@ -70,6 +75,7 @@ public final class PublicationGate {
             new ArrayList<>(),
             new ArrayList<>(),
             0,
+            null,
             null));
   }
 
@@ -82,6 +88,7 @@ public final class PublicationGate {
     sample = new RecordSample(state.rows(), SAMPLE_CAPACITY);
     fraudSample = new RecordSample(state.fraudRows(), FRAUD_SAMPLE_CAPACITY);
     acceptedCut = state.acceptedCut();
+    sourceFraudRows = Objects.requireNonNullElse(state.sourceFraudRows(), List.of());
   }
 
   /** Returns the gate whose {@link #saveState} gave {@code state}. */
@@ -99,7 +106,8 @@ public final class PublicationGate {
             sample.getRows(),
             fraudSample.getRows(),
             acceptedCut,
-            declines.getState()));
+            declines.getState(),
+            sourceFraudRows));
   }
 
   /** Adds a round's counts. */
@@ -128,6 +136,8 @@ public final class PublicationGate {
       declines.addChange(change, score);
     }
     fraudSample.removeRecords(retractedIdHashes);
+    sourceFraudRows =
+        sourceFraudRows.stream().filter(row -> !retractedIdHashes.contains(row.idHash())).toList();
   }
 
   /**
@@ -155,7 +165,13 @@ public final class PublicationGate {
     highScores.finishRound(today, cut.getExpiryTime() - config.retentionMillis());
 
     RoundResult.Candidate candidate = learned;
-    LevelGuard.Samples samples = new LevelGuard.Samples(sample.getRows(), fraudSample.getRows());
+    sourceFraudRows =
+        fraudSample.mergeBySource(
+            sourceFraudRows,
+            LevelMove.RECENT_FRAUD_COUNT,
+            cut.getExpiryTime() - config.retentionMillis());
+    LevelGuard.Samples samples =
+        new LevelGuard.Samples(sample.getRows(), fraudSample.getRows(), sourceFraudRows);
     LevelGuard.Correction correction =
         level.reviewRound(
             completeDays, samples, schema, candidate == null ? null : loadModel(candidate));
@@ -190,7 +206,13 @@ public final class PublicationGate {
               (double) approved.size() / sample.getRows().size());
     }
     if (holdReason == null && candidate != null && refitted) {
-      level.offerAnchor(today, candidate.artifact(), shift != 0, samples, schema);
+      level.offerAnchor(
+          completeDays,
+          candidate.artifact(),
+          shift != 0,
+          !correction.findings().isEmpty(),
+          samples,
+          schema);
     }
     List<Double> matchRates = checkMatches(cut, correction.findings(), warnings);
     return new Verdict(

@@ -1,9 +1,14 @@
 package labeljoin.learning.gate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
@@ -102,6 +107,24 @@ final class RecordSample {
       byteCount += rows.get(count).record().length;
     }
     rows.subList(count, rows.size()).clear();
+  }
+
+  /**
+   * Returns up to {@code sourceCapacity} frauds of each source, by descending priority, from this
+   * sample and {@code previousRows}. None precedes {@code minEventTime}.
+   */
+  List<Row> mergeBySource(List<Row> previousRows, int sourceCapacity, long minEventTime) {
+    Map<Integer, List<Row>> rowsBySource = new TreeMap<>();
+    Set<Long> idHashes = new HashSet<>();
+    for (Row row : Stream.concat(rows.stream(), previousRows.stream()).toList()) {
+      if (idHashes.add(row.idHash()) && row.sourceIndex() != Outcome.NO_SOURCE) {
+        rowsBySource.computeIfAbsent(row.sourceIndex(), _ -> new ArrayList<>()).add(row);
+      }
+    }
+    rowsBySource
+        .values()
+        .forEach(sourceRows -> new RecordSample(sourceRows, sourceCapacity).trimRows(minEventTime));
+    return rowsBySource.values().stream().flatMap(List::stream).sorted(ORDER).toList();
   }
 
   /** Scores {@code rows} with their features as served. */

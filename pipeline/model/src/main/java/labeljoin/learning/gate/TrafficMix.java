@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +72,9 @@ final class TrafficMix {
   private static final int STEADY_DAY_COUNT = 3;
 
   private static final double MAX_STEADY_FACTOR = 1.25;
+
+  /** The sample has practically no payment that is older. */
+  private static final int SAMPLED_DAY_COUNT = 7;
 
   private final int sourceCount;
   private final TreeMap<Integer, double[]> factors;
@@ -171,8 +176,15 @@ final class TrafficMix {
     int day = factors.isEmpty() ? 0 : factors.lastKey();
     // A slow source's frauds may predate a feature, and would be in other strata than the payments.
     long startTime = findFeatureStartTime(artifact, samples, schema);
+    // The factors are those of the newer half, and the older half may predate a change of the mix.
+    boolean changing = hasChanged(day - SAMPLED_DAY_COUNT, day, MAX_STEADY_FACTOR);
+    int paymentCount = samples.payments().size();
     List<RecordSample.Row> rows =
-        samples.payments().stream().filter(row -> row.eventTime() >= startTime).toList();
+        samples.payments().stream()
+            .sorted(Comparator.comparingLong(RecordSample.Row::eventTime))
+            .skip(changing ? Math.min(paymentCount / 2, paymentCount - MIN_ROW_COUNT) : 0)
+            .filter(row -> row.eventTime() >= startTime)
+            .toList();
     List<RecordSample.Row> frauds =
         samples.frauds().stream().filter(row -> row.eventTime() >= startTime).toList();
     if (rows.size() < MIN_ROW_COUNT) {
@@ -182,8 +194,13 @@ final class TrafficMix {
     Arrays.sort(scores);
     double[] bounds = new double[SCORE_BOUND_COUNT];
     Arrays.setAll(bounds, index -> scores[scores.length - (scores.length >> (index + 1))]);
-    Strata strata =
-        new Strata(artifact, bounds, listLargeMerchants(rows, schema, MIN_MERCHANT_SHARE));
+    Set<Integer> merchantHashes =
+        new TreeSet<>(listLargeMerchants(rows, schema, MIN_MERCHANT_SHARE));
+    if (changing && reference != null) {
+      // The frauds of a merchant that has left must not count for the others' score strata.
+      merchantHashes.addAll(reference.strata().merchantHashes());
+    }
+    Strata strata = new Strata(artifact, bounds, List.copyOf(merchantHashes));
     int[][] fraudCounts = new int[sourceCount][];
     Arrays.setAll(
         fraudCounts,

@@ -67,7 +67,7 @@ final class ForestCompiler {
     }
   }
 
-  private static void collectFeatures(Node node, NavigableSet<Integer> features) {
+  static void collectFeatures(Node node, NavigableSet<Integer> features) {
     if (node instanceof Split split) {
       features.add(split.feature());
       collectFeatures(split.left(), features);

@@ -12,12 +12,10 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.DoublePredicate;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
-import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.importer.SourceModel.Leaf;
 import labeljoin.learning.importer.SourceModel.Node;
@@ -37,8 +35,7 @@ final class LightgbmParser {
   private static final Pattern CATEGORICAL_PARAMETER =
       Pattern.compile("^\\[categorical_feature: ([0-9,]+)]$", Pattern.MULTILINE);
   private static final Pattern PANDAS_CATEGORIES = Pattern.compile("\npandas_categorical:([^\n]*)");
-  private static final Pattern INTEGER_RANGE = Pattern.compile("\\[\\d+:(\\d{1,9})]");
-  private static final String CATEGORY_ADVICE =
+  static final String CATEGORY_ADVICE =
       "train with the unordered category dtype for exactly the categorical features";
 
   private final Map<String, String> fields;
@@ -76,7 +73,7 @@ final class LightgbmParser {
     return new SourceModel(
         "lightgbm",
         List.of(getField(header, "feature_names").split(" ")),
-        parseCategories(header, text.substring(treesEnd), schema),
+        parseCategories(header, text.substring(treesEnd), schema, trees),
         /* roundsToFloat32= */ false,
         0,
         trees);
@@ -113,7 +110,8 @@ final class LightgbmParser {
 
   /** The file lists the values of pandas' category columns in order, without the columns' names. */
   private static Map<Integer, List<JsonNode>> parseCategories(
-      Map<String, String> header, String trailer, Schema schema) throws JsonProcessingException {
+      Map<String, String> header, String trailer, Schema schema, List<Node> trees)
+      throws JsonProcessingException {
     Matcher pandas = PANDAS_CATEGORIES.matcher(trailer);
     JsonNode lists = new ObjectMapper().readTree(pandas.find() ? pandas.group(1) : "null");
     Map<Integer, List<JsonNode>> categoriesByFeature = new HashMap<>();
@@ -135,73 +133,16 @@ final class LightgbmParser {
               .formatted(lists.size(), features.size(), CATEGORY_ADVICE));
     }
     List<String> names = List.of(getField(header, "feature_names").split(" "));
-    List<String> boolNames =
-        schema.features().stream()
-            .filter(feature -> feature.type() == FeatureType.BOOL)
-            .map(Schema.Feature::name)
-            .toList();
-    IntPredicate mayBeOrdered =
-        index -> !features.contains(index) && !boolNames.contains(names.get(index));
+    List<List<JsonNode>> categoryLists =
+        lists.valueStream().map(list -> list.valueStream().toList()).toList();
     for (int feature : features) {
-      List<JsonNode> categories = lists.path(categoriesByFeature.size()).valueStream().toList();
-      checkCategoryOwner(names, ranges, feature, categories, mayBeOrdered);
-      categoriesByFeature.put(feature, categories);
+      categoriesByFeature.put(feature, categoryLists.get(categoriesByFeature.size()));
     }
+    NavigableSet<Integer> usedFeatures = new TreeSet<>();
+    trees.forEach(tree -> ForestCompiler.collectFeatures(tree, usedFeatures));
+    new CategoryAssignment(names, ranges, features, categoryLists, schema)
+        .checkUnique(usedFeatures);
     return categoriesByFeature;
-  }
-
-  /**
-   * Refuses {@code categories} if they may be those of an ordered column, which is a numerical
-   * feature, while {@code feature} is a plain integer column. The feature's type reveals that for a
-   * list of strings.
-   */
-  private static void checkCategoryOwner(
-      List<String> names,
-      List<String> ranges,
-      int feature,
-      List<JsonNode> categories,
-      IntPredicate mayBeOrdered) {
-    int maxCode =
-        ranges.get(feature).equals("none")
-            ? -1
-            : Arrays.stream(ranges.get(feature).split(":"))
-                .mapToInt(Integer::parseInt)
-                .max()
-                .orElse(-1);
-    if (maxCode >= categories.size()) {
-      throw ServiceException.invalid(
-          "feature %s has the code %d, but its list in pandas_categorical has %d values; %s"
-              .formatted(names.get(feature), maxCode, categories.size(), CATEGORY_ADVICE));
-    }
-    // A feature of 0 and 1 is taken for a flag if the list is longer, and fits its owner exactly.
-    boolean exemptsFlags = categories.size() > 2 && maxCode == categories.size() - 1;
-    int otherFeature =
-        IntStream.range(0, ranges.size())
-            .filter(mayBeOrdered)
-            .filter(index -> !(exemptsFlags && ranges.get(index).equals("[0:1]")))
-            .filter(index -> isCodeRange(ranges.get(index), categories.size()))
-            .findFirst()
-            .orElse(-1);
-    if (otherFeature >= 0
-        && IntStream.range(0, categories.size())
-            .anyMatch(
-                code ->
-                    categories.get(code).isNumber() && categories.get(code).asDouble() != code)) {
-      throw ServiceException.invalid(
-          "the list of feature %s in pandas_categorical also fits feature %s; train with strings as its categories, or with a plain integer column"
-              .formatted(names.get(feature), names.get(otherFeature)));
-    }
-  }
-
-  /**
-   * Returns whether a numerical feature's {@code range} fits the codes of {@code categoryCount}
-   * categories, of which any may be unused. A feature that is nearly constant has no range.
-   */
-  private static boolean isCodeRange(String range, int categoryCount) {
-    Matcher bounds = INTEGER_RANGE.matcher(range);
-    return bounds.matches()
-        ? Integer.parseInt(bounds.group(1)) < categoryCount
-        : range.equals("none");
   }
 
   /** A negative {@code node} is the complement of a leaf's index. */

@@ -101,6 +101,16 @@ final class DevelopmentFactors {
     return factor;
   }
 
+  /** Returns the window's exposure by the delay prior alone, unless its next step has history. */
+  double computePriorExposure(PipelineConfig config, int windowIndex) {
+    return windowIndex == earlyShares.length || hasHistory(windowIndex)
+        ? exposures[windowIndex]
+        : config
+                .delayPrior()
+                .computeShare((double) config.windows().get(windowIndex).lengthMillis())
+            / config.delayPrior().computeShare((double) config.windows().getLast().lengthMillis());
+  }
+
   /** Returns whether the frauds that have completed the step span a week. */
   boolean hasFullWeek(int step) {
     LongSummaryStatistics times = closedTimes.get(step);

@@ -45,6 +45,9 @@ final class ForestFit {
   private final double blendWeight;
   private final long workCount;
 
+  /** A retired feature has selected the earlier rows, so they favour a level that is too low. */
+  private final int firstComparableRow;
+
   /**
    * @param rows those of {@code sample}; at least one is labeled
    * @param steps see {@link FraudCounts#summarizeSteps}
@@ -84,7 +87,12 @@ final class ForestFit {
     maturity.applyPostponedReports(sample, exposures);
     ExposureCheck.raiseContradicted(
         sample, rows, exposures, maturity.computeTimelessExposures(config));
-    SourceMixCorrection sourceMix = new SourceMixCorrection(sample, rows);
+    SourceMixCorrection sourceMix =
+        new SourceMixCorrection(
+            sample,
+            rows,
+            factors::getExposure,
+            stage -> getFactors().computePriorExposure(config, stage));
     sourceMix.correctExposures(columns, exposures);
 
     int[] labeledRows = selectRows(0, sample::isLabeled);
@@ -141,6 +149,12 @@ final class ForestFit {
     trees.forEach(tree -> tree.addValues(columns, labeledRows.clone(), margins));
     double[] labeledMargins = Arrays.stream(labeledRows).mapToDouble(row -> margins[row]).toArray();
     double shift = calibration.solveShift(labeledMargins);
+    int retirementRow = RetirementShift.findFirstRowAfterRetirement(schema, rows);
+    double retirementShift =
+        RetirementShift.computeShift(
+            retirementRow, sample, rows, exposures, columns, trees, intercept + shift);
+    firstComparableRow = retirementShift > 0 ? retirementRow : 0;
+    shift += retirementShift;
     recentRates = calibration.computeRecentRates(labeledMargins, shift);
     trees.add(new TreeNode.Leaf((float) shift));
     for (int index = 0; index < patterns.size(); index++) {
@@ -187,7 +201,9 @@ final class ForestFit {
     int firstRow =
         fraudRows.length == 0 ? 0 : fraudRows[(int) (fraudRows.length * (1 - GATE_SHARE))];
     int[] holdoutRows =
-        selectRows(firstRow, row -> holdout.containsRow(row) && sample.isLabeled(row));
+        selectRows(
+            Math.max(firstRow, firstComparableRow),
+            row -> holdout.containsRow(row) && sample.isLabeled(row));
     Observations observations = createObservations(holdoutRows);
     PredictionRecord record = new PredictionRecord(schema);
     long[] keys = new long[model.inputs().size()];

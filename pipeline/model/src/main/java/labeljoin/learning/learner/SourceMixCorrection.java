@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import labeljoin.core.join.DailyCount;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Corrects the exposures of a new merchant or string value whose fraud other sources report than
@@ -18,6 +20,9 @@ import labeljoin.core.join.DailyCount;
  * show whether they report the segment. So its fraud rate is compared with that of the other rows
  * source by source, within each stage and event day. The mean of these ratios, weighted by the
  * sources' shares of mature fraud, is the ratio that the exposures must give. They are only raised.
+ *
+ * <p>On a young cluster no row has completed the last steps, so every segment is new to them. Their
+ * growth is attributed to the sources that reported in the last completed step.
  */
 final class SourceMixCorrection {
   /** The longest window that this many frauds have reached gives the sources' shares. */
@@ -41,8 +46,14 @@ final class SourceMixCorrection {
   private final int[] fraudRows;
   private final int matureStage;
 
-  /** By {@link SampledRow#firstSourceNumber}: the share of the frauds from {@code matureStage}. */
-  private final double[] matureShares;
+  /** The number of values of {@link SampledRow#firstSourceNumber}. */
+  private final int sourceCount;
+
+  /** The frauds that are reported after {@code matureStage}, for each one within it. */
+  private final double openGrowth;
+
+  /** The same by the delay prior, if that is more and the next step has no history. */
+  private final double maxOpenGrowth;
 
   /** By row: the index of its stage and event day. */
   private final int[] cohortIndexes;
@@ -50,7 +61,15 @@ final class SourceMixCorrection {
   private final int cohortCount;
   private long workCount;
 
-  SourceMixCorrection(TrainingSample sample, List<SampledRow> rows) {
+  /**
+   * @param getExposure returns a stage's mean exposure
+   * @param getMinExposure returns the same without the evidence of the open steps' reports so far
+   */
+  SourceMixCorrection(
+      TrainingSample sample,
+      List<SampledRow> rows,
+      IntToDoubleFunction getExposure,
+      IntToDoubleFunction getMinExposure) {
     this.rows = rows;
     weights =
         rows.stream().mapToDouble(row -> row.isDeclined() ? 0 : sample.getWeight(row)).toArray();
@@ -58,15 +77,9 @@ final class SourceMixCorrection {
     int[] stages = Arrays.stream(fraudRows).map(row -> rows.get(row).getStage()).sorted().toArray();
     matureStage =
         stages.length < MIN_MATURE_FRAUD_COUNT ? 0 : stages[stages.length - MIN_MATURE_FRAUD_COUNT];
-    matureShares =
-        new double[1 + rows.stream().mapToInt(SampledRow::firstSourceNumber).max().orElse(0)];
-    for (int row : fraudRows) {
-      if (rows.get(row).getStage() >= matureStage) {
-        matureShares[rows.get(row).firstSourceNumber()] += weights[row];
-      }
-    }
-    double matureCount = Arrays.stream(matureShares).sum();
-    Arrays.setAll(matureShares, source -> matureShares[source] / matureCount);
+    sourceCount = 1 + rows.stream().mapToInt(SampledRow::firstSourceNumber).max().orElse(0);
+    openGrowth = Math.max(0, 1 / getExposure.applyAsDouble(matureStage) - 1);
+    maxOpenGrowth = Math.max(openGrowth, 1 / getMinExposure.applyAsDouble(matureStage) - 1);
     Map<Long, Integer> cohorts = new HashMap<>();
     cohortIndexes = new int[rows.size()];
     for (int row = 0; row < rows.size(); row++) {
@@ -84,7 +97,10 @@ final class SourceMixCorrection {
 
   /** Corrects {@code exposures}, by row, in the new segments that have the most frauds. */
   void correctExposures(List<Column> columns, double[] exposures) {
-    record Segment(Column column, int bin, int fraudCount) {}
+    if (matureStage == 0) {
+      return;
+    }
+    record Segment(Column column, int bin, int fraudCount, boolean established) {}
     List<Segment> segments = new ArrayList<>();
     for (Column column : columns.stream().filter(Column::categorical).toList()) {
       int[] counts = new int[column.upperKeys().length];
@@ -94,16 +110,72 @@ final class SourceMixCorrection {
         matureCounts[column.bins()[row] & 0xFF] += rows.get(row).getStage() >= matureStage ? 1 : 0;
       }
       for (int bin = 1; bin < counts.length - 1; bin++) {
-        if (counts[bin] >= MIN_SEGMENT_FRAUD_COUNT && matureCounts[bin] < MIN_SEGMENT_FRAUD_COUNT) {
-          segments.add(new Segment(column, bin, counts[bin]));
+        boolean established = matureCounts[bin] >= MIN_SEGMENT_FRAUD_COUNT;
+        if (counts[bin] >= MIN_SEGMENT_FRAUD_COUNT && (!established || openGrowth > 0)) {
+          segments.add(new Segment(column, bin, counts[bin], established));
         }
       }
     }
+    double previousCount = projectMatureFrauds(exposures);
     segments.stream()
-        .sorted(Comparator.comparingInt(segment -> -segment.fraudCount()))
+        .sorted(
+            Comparator.comparing(Segment::established)
+                .thenComparingInt(segment -> -segment.fraudCount()))
         .limit(MAX_SEGMENT_COUNT)
         .forEachOrdered(
             segment -> correctSegment(segment.column().bins(), (byte) segment.bin(), exposures));
+    // If the reports so far have lowered the mean growth, the corrected segments explain that.
+    double factor =
+        Math.max(
+            projectMatureFrauds(exposures) / previousCount, (1 + openGrowth) / (1 + maxOpenGrowth));
+    for (int row = 0; row < exposures.length; row++) {
+      exposures[row] *= rows.get(row).getStage() <= matureStage ? factor : 1;
+    }
+  }
+
+  /** Returns the final number of frauds of the rows that have reached {@code matureStage}. */
+  private double projectMatureFrauds(double[] exposures) {
+    return Arrays.stream(fraudRows)
+        .filter(row -> rows.get(row).getStage() >= matureStage)
+        .mapToDouble(row -> weights[row] / exposures[row])
+        .sum();
+  }
+
+  /**
+   * Returns each source's share of the final frauds outside a segment, or null if too few of those
+   * have reached {@code matureStage}.
+   */
+  private double @Nullable [] estimateFinalShares(byte[] bins, byte bin) {
+    Totals mature = new Totals();
+    Totals late = new Totals();
+    double totalCount = 0;
+    double totalLateCount = 0;
+    for (int row : fraudRows) {
+      if (rows.get(row).getStage() >= matureStage) {
+        int lateFactor = rows.get(row).wasFraudAt(matureStage - 1) ? 0 : 1;
+        totalCount += weights[row];
+        totalLateCount += lateFactor * weights[row];
+        if (bins[row] != bin) {
+          mature.addFraud(row, 1);
+          late.addFraud(row, lateFactor);
+        }
+      }
+    }
+    if (!(mature.computeEffectiveCount() >= MIN_SEGMENT_FRAUD_COUNT)) {
+      return null;
+    }
+    double lateScale =
+        late.fraudCount == 0
+            ? 0
+            : Math.min(
+                openGrowth * totalCount / totalLateCount,
+                maxOpenGrowth * mature.fraudCount / late.fraudCount);
+    return IntStream.range(0, sourceCount)
+        .mapToDouble(
+            source ->
+                (mature.sourceCounts[source] + lateScale * late.sourceCounts[source])
+                    / (mature.fraudCount + lateScale * late.fraudCount))
+        .toArray();
   }
 
   private void correctSegment(byte[] bins, byte bin, double[] exposures) {
@@ -133,15 +205,19 @@ final class SourceMixCorrection {
         && computeLogRatio(inside, outside) >= MIN_LOG_RATIO)) {
       return;
     }
+    double[] finalShares = estimateFinalShares(bins, bin);
+    if (finalShares == null) {
+      return;
+    }
     // A lower exposure would take a slow source's sooner labels for many times more fraud.
     double factor =
         Math.max(
             1,
             inside.fraudCount
                 / countByExposure
-                / estimateMatureRatio(inside, outside, countByExposure));
+                / estimateMatureRatio(inside, outside, countByExposure, finalShares));
     for (int row = 0; row < bins.length; row++) {
-      if (bins[row] == bin && rows.get(row).getStage() < matureStage) {
+      if (bins[row] == bin && rows.get(row).getStage() <= matureStage) {
         exposures[row] = Math.min(factor * exposures[row], Math.max(1, exposures[row]));
       }
     }
@@ -151,7 +227,7 @@ final class SourceMixCorrection {
   private double computeLogRatio(Totals inside, Totals outside) {
     double totalCount = inside.computeEffectiveCount() + outside.computeEffectiveCount();
     double logRatio = 0;
-    for (int source = 0; source < matureShares.length; source++) {
+    for (int source = 0; source < sourceCount; source++) {
       double pooledShare =
           (inside.computeEffectiveCount() * inside.computeShare(source)
                   + outside.computeEffectiveCount() * outside.computeShare(source))
@@ -172,11 +248,12 @@ final class SourceMixCorrection {
    * not due yet gets the mean ratio. The frauds of one that hardly reports the other rows keep the
    * usual exposure, at which those rows would have {@code countByExposure} frauds.
    */
-  private double estimateMatureRatio(Totals inside, Totals outside, double countByExposure) {
+  private double estimateMatureRatio(
+      Totals inside, Totals outside, double countByExposure, double[] matureShares) {
     double ratio = inside.fraudCount / outside.fraudCount;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       double meanRatio = 0;
-      for (int source = 0; source < matureShares.length; source++) {
+      for (int source = 0; source < sourceCount; source++) {
         double count = inside.sourceCounts[source];
         double expectedCount = outside.sourceCounts[source];
         if (count > ratio * expectedCount
@@ -198,7 +275,7 @@ final class SourceMixCorrection {
   private final class Totals {
     private final double[] paymentCounts = new double[cohortCount];
     private final double[] exposureSums = new double[cohortCount];
-    private final double[] sourceCounts = new double[matureShares.length];
+    private final double[] sourceCounts = new double[sourceCount];
     private double fraudCount;
     private double squaredWeightSum;
 

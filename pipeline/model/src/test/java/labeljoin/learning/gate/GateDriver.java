@@ -84,6 +84,7 @@ final class GateDriver {
   /** The share of the issuer's sampled fraud labels that is lost. */
   double issuerLostShare;
 
+  int chargebackWatermarkDay = Integer.MAX_VALUE;
   int day;
   Schema schema = CONFIG.initialSchema();
 
@@ -161,7 +162,12 @@ final class GateDriver {
     }
     long time = day * DAY;
     CutSummary cut =
-        new CutSummary(day, time, new long[2], new double[2], new long[] {time, time, time});
+        new CutSummary(
+            day,
+            time,
+            new long[2],
+            new double[2],
+            new long[] {time, time, Math.min(time, chargebackWatermarkDay * DAY)});
     gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
     gate.addChanges(
         cut,
@@ -190,6 +196,14 @@ final class GateDriver {
     DailyCount.Sum counts = new DailyCount.Sum();
     IntStream.range(0, day).forEach(labelDay -> drawLabels(source, labelDay, counts));
     gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
+  }
+
+  /** Adds as many payments and labels again to all the days so far. */
+  void duplicatePastTraffic() {
+    DailyCount.Sum counts = new DailyCount.Sum();
+    IntStream.range(0, day).forEach(eventDay -> counts.addPredictions(eventDay, paymentsPerDay));
+    gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
+    IntStream.range(0, SHARES.length).forEach(this::addPastLabels);
   }
 
   /** Retracts all of the issuer's fraud labels of the days in {@code [fromDay, toDay)}. */

@@ -62,6 +62,26 @@ class GateLimitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "admin-26: `models resume` removes a correction that the learner still needs",
+      withExceptions = AssertionError.class)
+  void acceptingSlowerLabelsKeepsTheLevel() {
+    GateDriver driver = new GateDriver(1, 7500);
+    driver.playRound(CHANGE_DAY, 1, 1);
+    driver.labelFactor =
+        (source, eventDay, labelDay) ->
+            source != GateDriver.ISSUER || eventDay < CHANGE_DAY
+                ? 1
+                : labelDay - eventDay <= 4 ? 0 : 2;
+    driver.playDays(5, 0.125, 1);
+    driver.acceptedCut = driver.day;
+
+    driver.playRound(1, 0.125, 1);
+
+    assertThat(driver.getServedLevel()).isGreaterThan(1.0 / 3);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "K13, K58: a changed feed skews the level until its change is significant",
       withExceptions = AssertionError.class)
   void fasterLabelsKeepTheLevelFromTheFirstDay() {

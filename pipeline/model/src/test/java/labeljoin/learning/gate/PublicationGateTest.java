@@ -208,9 +208,6 @@ class PublicationGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-5: the gate does not know which segments a source without labels reported",
-      withExceptions = AssertionError.class)
   void aTotalLossDoesNotLowerASegmentThatOnlyItsSourceReports() {
     assertSegmentSurvivesLoss(1, 0.1);
   }
@@ -221,15 +218,13 @@ class PublicationGateTest {
     driver.playDays(15, 1, 5);
     driver.issuerLostShare = lostShare;
     driver.labelFactor = (source, _, _) -> source == ISSUER ? 1 - lostShare : 1;
-    driver.playDays(lostShare < 1 ? 40 : 150, 1, 5);
-    driver.playRound(1, 1, 5 * segmentMove);
+    driver.playDays(40, 1, 5);
+
+    driver.playDays(lostShare < 1 ? 1 : 111, 1, 5 * segmentMove);
     assertThat(driver.getSegmentScore()).isCloseTo(0.05, within(0.01));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-4: a correction may lower a small segment to a third",
-      withExceptions = AssertionError.class)
   void aCorrectionCannotHalveASmallSegment() {
     driver.segmentPeriod = 50;
     driver.attackRate = 0.04;
@@ -534,6 +529,58 @@ class PublicationGateTest {
     assertThat(driver.playRound(1, 1, 1).holdReason()).startsWith("unsupported_move");
     driver.attackRate = 0;
     assertThat(driver.playDays(5, 1, 1).getLast().holdReason()).isNull();
+  }
+
+  @Test
+  void anUpgradeAfterARetirementKeepsAHold() {
+    driver.schema =
+        new Schema(
+            List.of(
+                driver.schema.features().getFirst(),
+                new Schema.Feature("attacked", FeatureType.BOOL, true)));
+    assertHoldSurvives(driver::restartFromOldRelease);
+  }
+
+  @Test
+  void anImportOfMorePastPaymentsKeepsAHold() {
+    assertHoldSurvives(driver::duplicatePastTraffic);
+  }
+
+  private void assertHoldSurvives(Runnable event) {
+    driver.labelFactor =
+        (source, _, labelDay) -> source == ISSUER && labelDay >= CHANGE_DAY ? 0.2 : 1;
+    driver.playDays(10, 1, 1);
+    event.run();
+    driver.playDays(3, 0.2, 1);
+    assertThat(driver.getServedLevel()).isBetween(0.85, 1.1);
+  }
+
+  @Test
+  void aFileThatAdvancesItsWatermarkKeepsAHold() {
+    GateDriver monthly = new GateDriver(13, 7500);
+    monthly.chargebackWatermarkDay = 75;
+    monthly.labelFactor =
+        (source, _, labelDay) ->
+            source == 2 && labelDay >= 75
+                ? 0
+                : source == ISSUER && labelDay >= CHANGE_DAY ? 0.2 : 1;
+    monthly.playRound(CHANGE_DAY, 1, 1);
+    monthly.playDays(5, 1, 1);
+    monthly.labelFactor = (source, _, labelDay) -> source == ISSUER ? 0.2 : labelDay >= 75 ? 1 : 0;
+    monthly.addPastLabels(2);
+    monthly.chargebackWatermarkDay = Integer.MAX_VALUE;
+    monthly.playDays(3, 0.2, 1);
+    assertThat(monthly.getServedLevel()).isBetween(0.85, 1.1);
+  }
+
+  @Test
+  void aFirstAnchorThatLostLabelsHaveSkewedDoesNotLowerABetterModel() {
+    GateDriver lossy = new GateDriver(14, 7500);
+    lossy.labelFactor =
+        (source, _, labelDay) -> source == ISSUER && labelDay >= CHANGE_DAY - 5 ? 0.2 : 1;
+    lossy.playRound(CHANGE_DAY, 0.2, 1);
+    lossy.playDays(3, 0.7, 1);
+    assertThat(lossy.getServedLevel()).isCloseTo(0.7, within(0.02));
   }
 
   @Test

@@ -46,14 +46,14 @@ class TrafficMixTest {
                 createRows(FEATURE_DAY - 1, 400, Outcome.NO_SOURCE, _ -> false),
                 createRows(FEATURE_DAY, 1600, Outcome.NO_SOURCE, _ -> false))
             .toList();
-    mix.offerReference(ARTIFACT, new LevelGuard.Samples(payments, frauds), SCHEMA);
+    mix.offerReference(ARTIFACT, new LevelGuard.Samples(payments, frauds, List.of()), SCHEMA);
 
     payments = createRows(FEATURE_DAY + 1, 2000, Outcome.NO_SOURCE, _ -> false).toList();
-    mix.observeSamples(new LevelGuard.Samples(payments, frauds), SCHEMA);
+    mix.observeSamples(new LevelGuard.Samples(payments, frauds, List.of()), SCHEMA);
     assertThat(mix.getFactor(GateDriver.ISSUER, FEATURE_DAY + 1)).isEqualTo(1);
 
     payments = createRows(FEATURE_DAY + 2, 2000, Outcome.NO_SOURCE, row -> row % 2 == 0).toList();
-    mix.observeSamples(new LevelGuard.Samples(payments, frauds), SCHEMA);
+    mix.observeSamples(new LevelGuard.Samples(payments, frauds, List.of()), SCHEMA);
     assertThat(mix.getFactor(GateDriver.ISSUER, FEATURE_DAY + 2)).isBetween(0.45, 0.55);
   }
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportedCategoriesTest {
   @ParameterizedTest
@@ -51,15 +50,21 @@ class ImportedCategoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-1b: an ambiguous list of 0 to n, or one beside a flag, is accepted",
-      withExceptions = AssertionError.class)
   void refusesEveryAmbiguousList() {
     Schema schema = createSchema(FeatureType.INT64);
     assertThatThrownBy(() -> compileModel(schema, "[0:2]", "-1:0:1", "[0, 1, 2]"))
         .isInstanceOf(ServiceException.class);
     assertThatThrownBy(() -> compileModel(schema, "[0:1]", "-1:0:1:2", "[1, 2, 3]"))
         .isInstanceOf(ServiceException.class);
+  }
+
+  @Test
+  void refusesAListOfStringsThatMayBelongToAnUnusedFeature() {
+    Schema schema = createSchema(FeatureType.STRING);
+    String lists = "[\"app\", \"web\"], [\"DE\", \"FR\"]";
+    assertThatThrownBy(
+            () -> compileFile(schema, "channel category tier", "[0:1] -1:0:1 -1:0:1", lists))
+        .hasMessageContaining("also fits feature category");
   }
 
   /** The two names have the same 32-bit hash. */
@@ -88,15 +93,19 @@ class ImportedCategoriesTest {
     return compileModel(schema, "[0:2]", codes, categories);
   }
 
-  /** Returns a model whose only split gives the code 0 a high score. */
   private static Model compileModel(
       Schema schema, String tierRange, String codes, String categories) {
+    return compileFile(schema, "tier category", tierRange + " " + codes, categories);
+  }
+
+  /** Returns a model that gives the code 0 a high score, and has a slight split on the tier. */
+  private static Model compileFile(Schema schema, String names, String ranges, String categories) {
     String text =
         """
         tree
         objective=binary sigmoid:1
-        feature_names=tier category
-        feature_infos=%s %s
+        feature_names=%s
+        feature_infos=%s
         Tree=0
         num_leaves=2
         split_feature=1
@@ -107,10 +116,19 @@ class ImportedCategoriesTest {
         leaf_value=1 -1
         cat_boundaries=0 1
         cat_threshold=1
+        Tree=1
+        num_leaves=2
+        split_feature=%d
+        decision_type=0
+        threshold=0.5
+        left_child=-1
+        right_child=-2
+        leaf_value=0 0.01
+
         end of trees
         pandas_categorical:[%s]
         """
-            .formatted(tierRange, codes, categories);
+            .formatted(names, ranges, List.of(names.split(" ")).indexOf("tier"), categories);
     return Artifacts.load(
         ImportedModel.compileFile(text.getBytes(StandardCharsets.UTF_8), schema).artifact(),
         List.of());

@@ -44,7 +44,7 @@ class SourceMixCorrectionTest {
             ConfigParser.parse(
                 "{features: [{name: amount, type: float32}], label_sources: [{name: issuer}], windows: [7d, 60d]}"),
             TrainingSample.createState());
-    new SourceMixCorrection(sample, rows)
+    new SourceMixCorrection(sample, rows, _ -> 1, _ -> 1)
         .correctExposures(
             List.of(new Column(new Input(Input.Kind.MERCHANT, 0, null), new long[3], true, bins)),
             exposures);

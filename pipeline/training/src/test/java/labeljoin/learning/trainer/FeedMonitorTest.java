@@ -294,6 +294,20 @@ class FeedMonitorTest {
   }
 
   @Test
+  void learnsTheFirstWeekendOfAFeedThatDeclinesOrOverrides() {
+    monitor.setAdditiveSources(List.of(1));
+    Rates weekday = new Rates(5000, 100, 0, 10);
+    Rates weekend = new Rates(5000, 0, 0, 10);
+    run(5 * BUCKETS_PER_DAY, weekday);
+    run(2 * BUCKETS_PER_DAY, weekend);
+    assertThat(monitor.findHoldReason()).startsWith("feed_silent: source customer");
+    run(3 * BUCKETS_PER_DAY, weekday);
+    assertNeverHeld(2 * BUCKETS_PER_DAY, weekday);
+    assertNeverHeld(2 * BUCKETS_PER_DAY, weekend);
+    assertNeverHeld(5 * BUCKETS_PER_DAY, weekday);
+  }
+
+  @Test
   void aFirstWeekendWithoutABacklogEndsWithinTheWeek() {
     run(5 * BUCKETS_PER_DAY, NORMAL);
     Rates weekend = new Rates(5000, 100, 5, 0);
