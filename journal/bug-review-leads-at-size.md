@@ -8,8 +8,5 @@ An independent reviewer, which is a model, found these by reading. None was run 
 | One outage made `feed_silent` insensitive for good | A gap counts as usual for 90 to 180 days unless it recurs. A yearly holiday that is over twice the usual gap can therefore hold the model each year | `FeedMonitorTest.anOutageStopsCountingAsUsualUnlessItRecurs`, `weekendsStayUsual` |
 | All certificates expired on one day without a warning | A gauge, and an alert 30 days before | `AccessTest.reportsWhenItsCertificateExpires`, `deploy/alerts.test.yaml` |
 | A selective HTTP scan failed after 10 minutes without a row | The server sends the headers after 25 s, and waits for as long as the client stays and the scan advances | `PagedChunksTest` |
-| The round after a flood hold has no bound | Not changed. It has no timeout, so it ends, but a failover repeats it. Splitting it would train on cuts that have the flood without its corrections | None |
-| K32: the join lagged while a zone was refilled at 650,000/s | Not reproduced, since it needs that cluster. A lag loses nothing | None |
-| K37: growth without a bound | Aliases, and the join without a trainer, are in `bug-K42-K43-erasure.md`. The metadata's growth was not examined | None |
 
-One further lead was not changed. `UploadOrigin` keeps one key for each term with cold storage, which would pass ZooKeeper's reply limit at about 27,000 terms. The replay after an upgrade is in `bug-upgrade-2-replay-changes-joined-cuts.md`.
+flood-1, K32 and K37 have their own entries. One further lead was not changed. `UploadOrigin` keeps one key for each term with cold storage, which would pass ZooKeeper's reply limit at about 27,000 terms. The replay after an upgrade is in `bug-upgrade-2-replay-changes-joined-cuts.md`.

@@ -10,11 +10,12 @@ import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BrokenFeedTest {
   private static final long TIMEOUT_MILLIS = TrainingFixture.TIMEOUT_MILLIS;
 
-  private final TrainingFixture fixture = new TrainingFixture(1, 3);
+  private TrainingFixture fixture = new TrainingFixture(1, 3);
 
   @ParameterizedTest
   @CsvSource({"SILENT,feed_silent", "ALL_FRAUD,feed_all_fraud"})
@@ -45,6 +46,28 @@ class BrokenFeedTest {
     fixture.waitForVersions(2, 10_000);
     fixture.assertExactCounts(fixture.reader.getManifests(0).getLast());
     fixture.assertReproducible(fixture.getProgress().modelVersion());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "flood-1: the round after a flood reads all the cuts of the hold",
+      withExceptions = AssertionError.class)
+  void theRoundAfterAFloodIsBounded() {
+    fixture =
+        new TrainingFixture(
+            1, 3, SteadyTraffic.CONFIG_YAML.replace("retention: 20d", "retention: 128d"));
+    fixture.simulator.runForMillis(20_000);
+    fixture.traffic.setFeedMode(FeedMode.ALL_FRAUD);
+    fixture.simulator.runForMillis(60_000);
+    var held = fixture.getProgress();
+    var trainer = fixture.simulator.getMachine(held.trainerNodeId()).getProcess();
+    double initialRoundCount = trainer.getMetrics().getValue("training_rounds_total");
+    fixture.traffic.setFeedMode(FeedMode.HEALTHY);
+    fixture.waitForProgress(
+        "training resumes", progress -> progress.trainedCut() > held.trainedCut(), TIMEOUT_MILLIS);
+    double roundCount = trainer.getMetrics().getValue("training_rounds_total") - initialRoundCount;
+    assertThat((fixture.getProgress().trainedCut() - held.trainedCut()) / roundCount)
+        .isLessThanOrEqualTo((double) trainer.getLimits().training().maxRoundCutCount());
   }
 
   @Test

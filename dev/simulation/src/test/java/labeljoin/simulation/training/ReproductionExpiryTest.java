@@ -8,7 +8,6 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReproductionExpiryTest {
   private static final long HOUR = 3_600_000;
@@ -31,9 +30,6 @@ class ReproductionExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "storage-3: the round after an outage has read rows that are due for erasure",
-      withExceptions = AssertionError.class)
   void theFirstVersionAfterAnOutageOfTrainingIsReproducible() {
     // A thirty-second of the retention lasts 4 s, and the outage's cuts fit into one round.
     fixture = new TrainingFixture(3, 3, CONFIG_YAML.replace("speed: 3600", "speed: 43200"));

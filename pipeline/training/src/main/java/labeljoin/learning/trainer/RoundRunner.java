@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class RoundRunner {
   /** A round that has run. */
-  record FinishedRound(TrainingRound round, JoinActivity activity, TrainingState.Result result) {}
+  record FinishedRound(
+      TrainingRound round, long afterCutTime, JoinActivity activity, TrainingState.Result result) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RoundRunner.class);
 
@@ -162,6 +163,7 @@ final class RoundRunner {
   }
 
   CompletableFuture<FinishedRound> runRound(TrainingRound round, JoinActivity activity) {
+    long afterCutTime = state.getTotals().cutTime();
     usesOtherLearnerVersion |= round.learnerVersion() != Learner.VERSION;
     return scope
         .retry(
@@ -177,7 +179,10 @@ final class RoundRunner {
                             scope.compute(
                                 () ->
                                     new FinishedRound(
-                                        round, activity, state.finishRound(round, schema)))));
+                                        round,
+                                        afterCutTime,
+                                        activity,
+                                        state.finishRound(round, schema)))));
   }
 
   private CompletableFuture<?> trainOnChanges(TrainingRound round, Schema schema, int sampleShift) {

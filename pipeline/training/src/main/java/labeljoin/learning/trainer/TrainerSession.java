@@ -46,6 +46,11 @@ final class TrainerSession {
   private static final long POLL_MILLIS = 50;
   private static final long MIN_ROUND_SPACING_MILLIS = 900;
 
+  private static final long MIN_OUTAGE_MILLIS = 5000;
+
+  /** The round that an outage interrupts, and the one that reads the outage's cuts. */
+  private static final int MAX_SKIPPED_OFFER_COUNT = 2;
+
   private static final int ROUNDS_PER_RETENTION = 64;
   private static final int FLOOD_ROUNDS_PER_RETENTION = 32;
 
@@ -65,6 +70,7 @@ final class TrainerSession {
   private @Nullable FinishedRound lastReplayedRound;
   private @Nullable String holdReason;
   private List<String> feedWarnings = List.of();
+  private int consecutiveOutageRoundCount;
   private long trainedCut;
   private long examinedCut;
   private long nextRoundTime = Times.NONE;
@@ -361,6 +367,7 @@ final class TrainerSession {
         && holdReason == null
         && !getAssignment().pinned()
         && !finished.round().intermediate()
+        && !postponeOfferAfterOutage(finished)
         && isComplete(finished.round().cut())) {
       Map<String, String> notes = new TreeMap<>(learned.notes());
       notes.putAll(verdict.notes());
@@ -373,6 +380,33 @@ final class TrainerSession {
               notes));
     }
     return checkpoints.checkpointIfDue(state, monitor, getMonotonicMillis() - startMillis);
+  }
+
+  /**
+   * Leaves the offer to an immediate next round, which starts from a newer base checkpoint. It does
+   * so only twice in a row, since every round of a fast clock may be as long as an outage.
+   */
+  private boolean postponeOfferAfterOutage(FinishedRound finished) {
+    consecutiveOutageRoundCount = spansOutage(finished) ? consecutiveOutageRoundCount + 1 : 0;
+    if (consecutiveOutageRoundCount == 0 || consecutiveOutageRoundCount > MAX_SKIPPED_OFFER_COUNT) {
+      return false;
+    }
+    nextRoundTime = Times.NONE;
+    return true;
+  }
+
+  /**
+   * Returns whether the round started from a cut so old that its records may be erased while its
+   * version must still be reproducible.
+   */
+  private boolean spansOutage(FinishedRound finished) {
+    NodeContext context = services.context();
+    CutSummary newest = services.state().get(StateKeys.NEWEST_CUT);
+    return newest != null
+        && finished.afterCutTime() != Times.NONE
+        && newest.getCorroboratedTime() - finished.afterCutTime()
+            > context.getCluster().config().retentionMillis() / ROUNDS_PER_RETENTION
+                + context.getClusterClock().toEventDuration(MIN_OUTAGE_MILLIS);
   }
 
   /** The completeness gate: every window that has a frontier must meet the threshold there. */
