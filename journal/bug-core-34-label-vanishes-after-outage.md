@@ -5,6 +5,7 @@
 - **Cause.** Reads hide a prediction by the clock. Holding went by the time of deletion, which lags after a jump of the clock.
 - **Fix.** Both follow the cut's corroborated time, as frontiers do: that of the newest watermark. Such a label is held, and also applied while its prediction is mutable.
   Before a watermark passes the outage, a label is matched as it would have been without the outage, and expires with its payment.
+  [join-41](bug-join-41-early-labels-after-a-corrected-clock.md) and [join-42](bug-join-42-label-behind-a-trailing-watermark.md) correct this fix.
 - **Rejected.** The clock alone. A wrong step in every zone would make all early labels unmatched for good.
 - **Test.** `ExpiryBoundaryTest.aLabelOfAPaymentThatExpiredInAnOutageIsHeld` and `aHeldLabelBecomesUnmatchedDuringAnExpiryLag`, which failed before the fix.
 - **Cost.** One more field in the store's manifest.

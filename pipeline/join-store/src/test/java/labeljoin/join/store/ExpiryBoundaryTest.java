@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
@@ -242,6 +243,47 @@ class ExpiryBoundaryTest {
       assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
           .containsExactly(label);
     }
+  }
+
+  @Test
+  void earlyLabelsOutlastAWrongStepThatAWatermarkCorroborated() {
+    fixture.setTime(ORIGIN + 2 * HOUR);
+    fixture.applyCut(List.of(createFraud("before", ORIGIN)));
+    fixture.time += 365 * DAY;
+    applyLaggingCut(365 * DAY, List.of(createFraud("during", ORIGIN)));
+    fixture.reopenStore(0);
+    fixture.time -= 365 * DAY;
+    fixture.applyCut(List.of(createFraud("after", ORIGIN)));
+    assertThat(getStore().getHeldLabelCount()).isEqualTo(3);
+    fixture.applyCut(
+        Stream.of("before", "during", "after", "late")
+            .map(id -> fixture.createRecord(id, ORIGIN, 0, 1))
+            .toList());
+    fixture.applyCut(List.of(createFraud("late", ORIGIN)));
+    assertThat(listLabels()).containsExactly(1, 1, 1, 1);
+    assertThat(getStore().getHeldLabelCount()).isZero();
+  }
+
+  @Test
+  void aLabelIsHeldByTheClockOnceAWatermarkHasPassedTheOutage() {
+    fixture.applyCut(List.of(createPayment(ORIGIN)));
+    fixture.advanceTime(ORIGIN + RETENTION - 3 * HOUR);
+    fixture.setTime(ORIGIN + RETENTION - HOUR);
+    applyLaggingCut(2 * HOUR, List.of());
+    getStore()
+        .beginCut(
+            new CutSummary(
+                ++fixture.cut,
+                ORIGIN + RETENTION + MINUTE,
+                fixture.frontiers.clone(),
+                new double[2],
+                new long[] {fixture.time},
+                2 * HOUR),
+            fixture.schema);
+    LabelEvent label = createFraud("pay", ORIGIN + RETENTION);
+    fixture.applyEntries(List.of(label));
+    fixture.endCut();
+    assertThat(fixture.lookUp("pay", fixture.cut).labels()).containsExactly(label);
   }
 
   @Test

@@ -80,7 +80,9 @@ public final class CutApplier {
     mutableFromTime = state.getMutableFromTime(state.getAppliedCut(), cut);
     corroboratedTime = summary.getCorroboratedTime();
     state.directory.setTime(time);
-    state.held.advanceTime(legacy ? time : corroboratedTime);
+    // Watermarks always trail the clock, so they only have to pass its last step.
+    long holdTime = corroboratedTime < state.cuts.getLastStepTime() ? corroboratedTime : clockTime;
+    state.held.advanceTime(legacy ? time : holdTime, time);
     matchableFromTime = state.getLiveFromTime(state.held.getTime());
     state.journal.beginCut(cut);
   }

@@ -81,6 +81,9 @@ public final class HeldLabels {
   private long heldCount;
   private long time;
 
+  /** Never falls, so every decision that cannot be undone uses it instead of {@code time}. */
+  private long deletionTime;
+
   HeldLabels(
       StoreDirectory directory,
       StoreOptions options,
@@ -98,7 +101,8 @@ public final class HeldLabels {
     deadlines = new DeadlineTable(directory, options, overflow::isUsed, state.deadlines);
     maxInlineCount = options.getMaxInlineCount();
     heldCount = state.heldCount;
-    time = Objects.requireNonNullElse(state.time, directory.getTime());
+    deletionTime = directory.getTime();
+    time = Objects.requireNonNullElse(state.time, deletionTime);
   }
 
   public long getSizeBytes() {
@@ -153,11 +157,15 @@ public final class HeldLabels {
     return time;
   }
 
-  void advanceTime(long newTime) {
-    if (newTime <= time) {
-      return;
-    }
-    if (heldCount > 0) {
+  /**
+   * {@code newTime} is at least {@code newDeletionTime}, and falls when a step of the clock is
+   * undone.
+   */
+  void advanceTime(long newTime, long newDeletionTime) {
+    deletionTime = newDeletionTime;
+    if (newTime < time) {
+      heldCount += sumDeadlines(newTime, time);
+    } else if (heldCount > 0) {
       heldCount -= sumDeadlines(time, newTime);
     }
     time = newTime;
@@ -195,7 +203,7 @@ public final class HeldLabels {
 
   void holdEvent(long idHash, LabelEvent event, long cut) {
     lastClaims.remove(idHash);
-    HeldEvent held = new HeldEvent(event, cut, time);
+    HeldEvent held = new HeldEvent(event, cut, deletionTime);
     long expiryTime = held.getExpiryTime(retentionMillis);
     if (mayHaveEvents(idHash) && loadEvents(idHash).size() >= maxInlineCount) {
       overflow.addEntry(
@@ -212,8 +220,8 @@ public final class HeldLabels {
   }
 
   /**
-   * Removes and passes on the id's events from {@code minLabelTime} that no earlier cut has shown
-   * as unmatched.
+   * Removes and passes on the id's events from {@code minLabelTime} that had not become unmatched
+   * by {@code deletionTime} in an earlier cut.
    */
   void claimEvents(
       long idHash, String requestId, long minLabelTime, long cut, Consumer<HeldEvent> claimant) {
@@ -225,9 +233,9 @@ public final class HeldLabels {
         scanEvents(
             idHash,
             requestId,
-            time,
+            deletionTime,
             (held, overflowKey) -> {
-              if ((!isHeld(held) && held.arrivalCut() != cut)
+              if ((!isHeld(held, deletionTime) && held.arrivalCut() != cut)
                   || held.event().labelTime() < minLabelTime) {
                 return;
               }
@@ -269,8 +277,8 @@ public final class HeldLabels {
     return overflow.saveState(files);
   }
 
-  private boolean isHeld(HeldEvent held) {
-    return held.event().labelTime() >= time - retentionMillis;
+  private boolean isHeld(HeldEvent held, long nowTime) {
+    return held.event().labelTime() >= nowTime - retentionMillis;
   }
 
   /**
@@ -319,9 +327,9 @@ public final class HeldLabels {
   }
 
   private void countEvent(long idHash, HeldEvent held, int change) {
-    if (isHeld(held)) {
+    if (isHeld(held, deletionTime)) {
       deadlines.addChange(idHash, held.event().labelTime(), change);
-      heldCount += change;
+      heldCount += isHeld(held, time) ? change : 0;
     }
   }
 
