@@ -488,6 +488,27 @@ class ClockScenarioTest {
   }
 
   @Test
+  void aScorerThatHasMissedASmallStepLowersNoWatermarkAndFollowsTheNextCut() {
+    SimulatedMachine scorer = listRunningScorers().getFirst();
+    simulator.runForMillis(1500);
+    scorer.setPaused(true);
+    stepAllClocks(20_000, false);
+    scorer.setWallOffsetMillis(0);
+    simulator.runForMillis(4000);
+    long watermark = simulator.getEventTime() + 18_000;
+    scorer.setPaused(false);
+    CompletableFuture<?> reply =
+        cluster.sendLabels(
+            scorer.getId(), new LabelBatch("issuer", 0, List.of(), watermark), TIMEOUT_MILLIS);
+    simulator.runForMillis(800);
+
+    assertThat(scorer.getProcess().getClusterClock().getEventTime())
+        .isCloseTo(simulator.getEventTime() + 20_000, within(1000L));
+    assertThat(reply.isCompletedExceptionally() || cluster.flush().watermarks()[0] == watermark)
+        .isTrue();
+  }
+
+  @Test
   void aRetryThatExpiresDuringItsLookUpIsNotScoredAgain() {
     ScoreRequest request =
         new ScoreRequest(

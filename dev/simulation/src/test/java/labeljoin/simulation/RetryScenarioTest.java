@@ -306,6 +306,18 @@ class RetryScenarioTest {
   }
 
   @Test
+  void beforeItsRecordIsJoinedWhileColdStorageFails() {
+    simulator.runForMillis(6000);
+    failColdLookups();
+    scenario.findMachine("controller").kill();
+    ScoreRequest payment = createPayment(HORIZON_MILLIS - 50);
+    ScoreReply first = scorePayment(payment, 0);
+    simulator.runForMillis(100);
+
+    assertThat(scorePayment(payment, 1)).isEqualTo(first);
+  }
+
+  @Test
   void whileTheWholeClusterStartsSlowly() {
     ScoreRequest payment = createPayment(15_000);
     ScoreReply first = scorePayment(payment, 0);

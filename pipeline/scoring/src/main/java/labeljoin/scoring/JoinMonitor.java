@@ -152,6 +152,13 @@ final class JoinMonitor {
                         && !reason.contains(JoinReader.COLD_DELETION_PROBLEM));
   }
 
+  boolean isJoinWaitingForBucket() {
+    Health health = state.get(StateKeys.HEALTH);
+    return health != null
+        && health.waitReasons().stream()
+            .anyMatch(reason -> reason.contains(JoinReader.COLD_WAIT_PROBLEM));
+  }
+
   /** Makes the next tick check that the joiners answer. */
   void noteWaitingLookup() {
     lookupWaiting = true;

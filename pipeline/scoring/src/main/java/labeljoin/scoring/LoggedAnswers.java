@@ -56,7 +56,10 @@ final class LoggedAnswers {
   private static final long VERSION_OVERLAP_WALL_MILLIS = 2 * ClusterClock.MAX_SKEW_MILLIS;
 
   private record Lookup(
-      List<RecordKey> keys, long startMillis, CompletableFuture<List<List<byte[]>>> result) {}
+      List<RecordKey> keys,
+      long startMillis,
+      AtomicBoolean attempted,
+      CompletableFuture<List<List<byte[]>>> result) {}
 
   private final NodeContext context;
   private final ClusterState state;
@@ -93,7 +96,11 @@ final class LoggedAnswers {
    */
   CompletableFuture<List<List<byte[]>>> findRecords(List<RecordKey> keys) {
     Lookup lookup =
-        new Lookup(keys, context.getClock().getMonotonicMillis(), new CompletableFuture<>());
+        new Lookup(
+            keys,
+            context.getClock().getMonotonicMillis(),
+            new AtomicBoolean(),
+            new CompletableFuture<>());
     probeLoop.execute(
         () -> {
           probeLoop.onComplete(
@@ -114,7 +121,8 @@ final class LoggedAnswers {
       monitor.startFlush();
       openBreaker(lookup);
     } else if (getWaitedMillis(lookup) >= COLD_STORAGE_WAIT_MILLIS
-        && monitor.isColdStorageFailing()) {
+        && monitor.isColdStorageFailing()
+        && (lookup.attempted().get() || monitor.isJoinWaitingForBucket())) {
       CompletableFuture<List<List<byte[]>>> localRecords =
           join.findLocalRecords(lookup.keys(), TIMEOUT_MILLIS);
       probeLoop.onComplete(
@@ -167,6 +175,7 @@ final class LoggedAnswers {
     if (lookup.result().isDone()) {
       return;
     }
+    lookup.attempted().set(true);
     long timeoutMillis = TIMEOUT_MILLIS + (monitor.isJoinDown() ? 0 : getWaitedMillis(lookup));
     probeLoop.onComplete(
         join.findRecords(lookup.keys(), timeoutMillis),

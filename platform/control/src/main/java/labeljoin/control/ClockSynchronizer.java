@@ -89,6 +89,7 @@ public final class ClockSynchronizer {
   private boolean controllerAnswers;
   private long nextRefreshMillis = Long.MIN_VALUE;
   private long round;
+  private boolean behindCut;
   private CompletableFuture<Boolean> runningPeerCheck = CompletableFuture.completedFuture(true);
   private @Nullable CompletableFuture<Boolean> nextPeerCheck;
 
@@ -121,7 +122,28 @@ public final class ClockSynchronizer {
         .getClusterClock()
         .setPeerCheck(
             () -> loop.submit(synchronizer::requestPeerCheck).thenCompose(check -> check));
+    agent.subscribe(StateKeys.NEWEST_CUT, loop, synchronizer::compareWithCut);
     loop.execute(synchronizer::checkClock);
+  }
+
+  /**
+   * A cut that is ahead exposes a pause that neither clock has counted. Only the first counts,
+   * since the cuts stay ahead after every zone has stepped back.
+   */
+  private void compareWithCut(CutSummary cut) {
+    boolean wasBehind = behindCut;
+    behindCut =
+        cut.number() > 0
+            && clusterClock.getReferenceOffsetMillis().stream()
+                .anyMatch(
+                    offsetMillis ->
+                        clusterClock.toWallMillis(cut.time())
+                            > clock.getMonotonicMillis() + offsetMillis + MAX_PEER_LEAD_MILLIS);
+    if (behindCut && !wasBehind) {
+      clusterClock.suspectStep();
+      // A sample that differs from the wall clock too counts only in a second round.
+      loop.scheduleMillis(UNCONFIRMED_INTERVAL_MILLIS, this::startRound);
+    }
   }
 
   /** The callers during one check share the next. */

@@ -26,6 +26,9 @@ public interface JoinReader {
   /** Is part of such a reason if the problem affects no read. */
   String COLD_DELETION_PROBLEM = "expired objects are not deleted: ";
 
+  /** Is part of such a reason if no cut is joined because of the problem. */
+  String COLD_WAIT_PROBLEM = "the join waits: ";
+
   /** Holds one record of the largest size with its examples, and fits in a peer message. */
   int MAX_HISTORY_BYTES = 40 << 20;
 

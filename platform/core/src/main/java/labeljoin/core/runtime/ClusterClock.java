@@ -101,6 +101,22 @@ public final class ClusterClock {
     return stepped;
   }
 
+  /**
+   * Has the effect of a forward step of the wall clock, for other evidence of a pause. Call it on
+   * the thread that sets the reference.
+   */
+  public void suspectStep() {
+    Reference current = reference;
+    reference =
+        new Reference(
+            current.offsetMillis(),
+            current.uncertaintyMillis(),
+            getWallOffsetMillis() - MAX_TRUSTED_STEP_MILLIS,
+            current.highestTime());
+    stepReported.set(true);
+    stepListener.run();
+  }
+
   /** {@code listener} runs on the first thread that notices an unchecked step. */
   public void setStepListener(Runnable listener) {
     stepListener = listener;

@@ -147,7 +147,28 @@ public final class LabelService {
     return delay.thenCompose(_ -> awaitClockCheck(timeoutMillis - CLOCK_POLL_MILLIS));
   }
 
+  /** Only a clock that another zone has confirmed may lower a watermark by more than the skew. */
   private CompletableFuture<Receipt> confirmAndAppend(Batch batch) {
+    if (batch.watermark()
+        <= clock.getEventTime() + clock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS)) {
+      return confirmSourcesAndAppend(batch);
+    }
+    return clock
+        .checkWithPeer()
+        .thenComposeAsync(
+            confirmed ->
+                confirmed
+                    ? confirmSourcesAndAppend(batch)
+                    : CompletableFuture.failedFuture(createUnconfirmedClockFailure()),
+            loop);
+  }
+
+  private static ServiceException createUnconfirmedClockFailure() {
+    return ServiceException.unavailable(
+        "watermark cannot be checked until other nodes confirm this scorer's clock; retry on any scorer");
+  }
+
+  private CompletableFuture<Receipt> confirmSourcesAndAppend(Batch batch) {
     try {
       return state.isCurrent() || !needsCurrentSources(batch)
           ? encodeAndAppend(batch)
@@ -216,8 +237,7 @@ public final class LabelService {
     int labelCount = batch.labels().size();
     RequestRules.checkLabelCount(labelCount);
     if (batch.watermark() != Times.NONE && !clock.isConfirmed()) {
-      throw ServiceException.unavailable(
-          "watermark cannot be checked until other nodes confirm this scorer's clock; retry on any scorer");
+      throw createUnconfirmedClockFailure();
     }
     if (batch.watermark() != Times.NONE && batch.range() == null) {
       checkLabelsWereResent(sourceIndex, batch.source());
