@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Knows whether a coordinator may lack archive files whose write it acknowledged. The key of the
- * last stored file is in the identity directory, where it exposes an empty or older data directory.
+ * last such file is in the identity directory, where it exposes an empty or older data directory.
  * Not thread-safe, and its calls block on the disk.
  */
 final class ArchiveLossTracker {
@@ -77,8 +77,10 @@ final class ArchiveLossTracker {
 
   /** Call it once the file of {@code key} is durable, before any acknowledgement. */
   void recordWrite(String key) {
-    lastKey = key;
-    savePosition();
+    if (!index.isDeleted(key)) {
+      lastKey = key;
+      savePosition();
+    }
   }
 
   void recordLoss(String key) {

@@ -78,7 +78,16 @@ public final class ArchiveReplica {
     files.startScrubbing(index::listFiles);
     int maxListedCount = context.getLimits().storage().maxListedCount();
     Network network = context.getNetwork();
-    network.serve(ArchiveProtocol.STORE, loop, this::storeFile);
+    network.serve(
+        ArchiveProtocol.STORE,
+        loop,
+        (senderId, request) ->
+            storeFile(senderId, request)
+                .thenApply(
+                    reply -> {
+                      losses.recordWrite(ArchiveIndex.getKey(request.file()));
+                      return reply;
+                    }));
     network.serve(
         ArchiveProtocol.FIND,
         loop,
@@ -147,7 +156,6 @@ public final class ArchiveReplica {
         copy,
         _ -> {
           if (index.add(file)) {
-            losses.recordWrite(ArchiveIndex.getKey(file));
             result.complete(Endpoint.Empty.INSTANCE);
             return;
           }
@@ -211,7 +219,6 @@ public final class ArchiveReplica {
       }
       files.write(file.name(), content);
       index.add(file);
-      losses.recordWrite(key);
     }
     return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
   }

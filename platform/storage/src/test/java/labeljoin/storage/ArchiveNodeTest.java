@@ -277,6 +277,26 @@ class ArchiveNodeTest {
     assertThat(listFiles()).hasSize(1);
   }
 
+  @Test
+  void theRepairOfAnOldFileDoesNotHideALaterRollback() {
+    putFile("1", 100);
+    simulator.runForMillis(1000);
+    Map<String, byte[]> snapshot = getDisk(0).takeSnapshot();
+    killCoordinator(2);
+    putFile("2", 100);
+    snapshot.keySet().forEach(getDisk(0)::wipe);
+    startNode(coordinatorIds.get(0));
+    simulator.runForMillis(10_000);
+    killCoordinator(1);
+    killCoordinator(0);
+    getDisk(0).restoreSnapshot(snapshot);
+    startNode(coordinatorIds.get(0));
+    startNode(coordinatorIds.get(2));
+    simulator.runForMillis(5000);
+
+    assertFails(this::listFiles, ErrorCode.UNAVAILABLE);
+  }
+
   private List<FileRef> listFiles() {
     SimulatedProcess caller = simulator.getMachine(coordinatorIds.get(0)).getProcess();
     EventLoop loop = caller.createLoop("listing");

@@ -122,6 +122,12 @@ class RollbackTest {
         "n4 is refused or admitted",
         () ->
             isForkNamed("n4") || admin.get("/v1/status?allow_stale=true").get("nodes").size() == 4);
+    if (admin.get("/v1/status?allow_stale=true").get("nodes").size() == NODE_IDS.size()) {
+      commitPayment("beside");
+      for (String requestId : requestIds) {
+        assertThat(admin.get("/v1/predictions/" + requestId).get("records")).hasSize(1);
+      }
+    }
     // A starting node fetches the groups from every member.
     stopNodes(NODE_IDS);
     startNodes(NODE_IDS);
