@@ -7,5 +7,6 @@
   The tester's script gives 0.71 to 1.07.
 - **Failed attempt.** With a factor of 1.5 the segment still fell to 0.52, since the anchor had scored it at 0.89.
 - **A total loss.** The source's frauds then left the gate's sample, and nothing contradicted the fall. The gate now keeps each source's latest 96 frauds, within `retention`: up to 96 KiB of state a source.
+- **Open.** A loss that no candidate follows still becomes the baseline. `aTotalLossThatHasMaturedDoesNotLowerItsSegment` is expected to fail.
 - **Tests.** `PublicationGateTest.lostLabelsDoNotLowerASegmentThatOnlyTheirSourceReports`. `aTotalLossDoesNotLowerASegmentThatOnlyItsSourceReports` covers the total loss.
 - **Cost.** If an attack ends while a slow source loses labels, its scores stay high until that source's latest frauds have left it.

@@ -44,3 +44,5 @@ With 20 sets of id hashes and start times, which choose the sample, it was score
 | Bank Marketing | 0.649, 0.650, 0.648 | 0.650, 0.648, 0.654 |
 
 After the last fix of the learner, claims had 0.223, 0.221 and 0.222, and Bank Marketing 0.650 and 0.648.
+
+**After the fixes of calendar-3, calendar-4 and the open steps of K20,** the days of seeds 502, 507, 510 and 511 that missed fell from 35 to 19, but each seed still misses.

@@ -626,10 +626,10 @@ final class LevelGuard {
     }
   }
 
-  /** Labels that the anchor's watermarks had not passed revise nothing that it was trained on. */
+  /** Under a hold, labels that the anchor's watermarks had not passed do not revise it. */
   private boolean isOutdated(Anchor anchor) {
     int fromDay = anchor.day() - LabelEvidence.BASELINE_DAY_COUNT;
-    DeliveredFrauds delivered = anchor.delivered();
+    DeliveredFrauds delivered = hold == null ? null : anchor.delivered();
     long earlierFraudCount = delivered == null ? anchor.fraudCount() : delivered.count();
     long fraudCount =
         delivered == null

@@ -26,6 +26,9 @@ final class RetirementShift {
 
   private static final int MIN_REFERENCE_ROW_COUNT = 500;
   private static final int ITERATION_COUNT = 4;
+  private static final int MAX_TREE_COUNT = 20;
+  private static final TreeGrower.Options OPTIONS =
+      new TreeGrower.Options(4, 0.5, 11, TreeGrower.RIDGE, true);
 
   private RetirementShift() {}
 
@@ -73,7 +76,7 @@ final class RetirementShift {
                 1,
                 sumWeighted.applyAsDouble(approvedRows, getServed)
                     / sumWeighted.applyAsDouble(approvedRows, getFitted));
-    if (!(priorFactor > 1)) {
+    if (!(priorFactor > 1) || explainsDeclines(columns, rows, referenceRows)) {
       return 0;
     }
     int[] laterRows =
@@ -99,6 +102,31 @@ final class RetirementShift {
                       row -> Observations.computeSigmoid(margins[row] + previousShift)));
     }
     return shift;
+  }
+
+  /** Returns whether {@code columns} predict most of the declines among {@code referenceRows}. */
+  private static boolean explainsDeclines(
+      List<Column> columns, List<SampledRow> rows, int[] referenceRows) {
+    Observations declines = new Observations(referenceRows.length);
+    for (int index = 0; index < referenceRows.length; index++) {
+      declines.labels[index] = rows.get(referenceRows[index]).isDeclined();
+    }
+    int[] declinedIndexes =
+        IntStream.range(0, referenceRows.length).filter(index -> declines.labels[index]).toArray();
+    double share = (double) declinedIndexes.length / referenceRows.length;
+    Arrays.fill(declines.margins, Observations.computeLogit(share));
+    Booster booster =
+        new Booster(
+            columns.stream().map(column -> column.selectRows(referenceRows)).toList(),
+            declines,
+            OPTIONS);
+    booster.addTrees(Booster.Scope.WITHOUT_TIME, MAX_TREE_COUNT);
+    booster.finishTrees();
+    return Arrays.stream(declinedIndexes)
+            .mapToDouble(index -> Observations.computeSigmoid(declines.margins[index]))
+            .average()
+            .orElseThrow()
+        > (1 + share) / 2;
   }
 
   /** Returns 0 without a retired feature, or if {@link #FINAL_FRAUD_COUNT} frauds follow it. */

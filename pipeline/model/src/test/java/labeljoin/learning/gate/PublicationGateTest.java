@@ -574,6 +574,53 @@ class PublicationGateTest {
   }
 
   @Test
+  void aLateBacklogReplacesAnAnchorWithoutAHold() {
+    GateDriver late = new GateDriver(15, 7500);
+    late.chargebackWatermarkDay = 0;
+    late.labelFactor = (source, _, _) -> source == 2 ? 0 : 1;
+    late.playRound(CHANGE_DAY, 0.4, 1);
+    late.labelFactor = (_, _, _) -> 1;
+    late.addPastLabels(2);
+    late.chargebackWatermarkDay = Integer.MAX_VALUE;
+
+    late.playDays(3, 1, 1);
+
+    assertThat(late.getServedLevel()).isCloseTo(1, within(0.02));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "learning-5: a loss that no candidate follows becomes the baseline",
+      withExceptions = AssertionError.class)
+  void aTotalLossThatHasMaturedDoesNotLowerItsSegment() {
+    driver.issuerOwnsSegment = true;
+    driver.attackRate = 0.05;
+    driver.playDays(15, 1, 5);
+    driver.issuerLostShare = 1;
+    driver.labelFactor = (source, _, _) -> source == ISSUER ? 0 : 1;
+    driver.playDays(150, 1, 5);
+
+    driver.playRound(1, 1, 0.5);
+
+    assertThat(driver.getSegmentScore()).isCloseTo(0.05, within(0.01));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "learning-43: a model from before a source's first watermark is a mature anchor",
+      withExceptions = AssertionError.class)
+  void aModelFromBeforeAFirstWatermarkIsNoMatureAnchor() {
+    GateDriver late = new GateDriver(16, 7500);
+    late.chargebackWatermarkDay = 0;
+    late.playRound(CHANGE_DAY, 0.4, 1);
+    late.chargebackWatermarkDay = Integer.MAX_VALUE;
+
+    late.playDays(3, 1, 1);
+
+    assertThat(late.getServedLevel()).isCloseTo(1, within(0.02));
+  }
+
+  @Test
   void aFirstAnchorThatLostLabelsHaveSkewedDoesNotLowerABetterModel() {
     GateDriver lossy = new GateDriver(14, 7500);
     lossy.labelFactor =

@@ -1,0 +1,7 @@
+# user-5b: a merchant that left before the first model suppresses a surge (open)
+
+- **Found by** one run of user-5's script on an overloaded machine.
+- **Symptom.** The first model came two days after the merchant had left. A later surge was served at 0.43 to 0.48.
+- **Cause.** By reading, `TrafficMix` had no reference from before the change.
+- **Fix.** None was tried.
+- **Test.** None.
