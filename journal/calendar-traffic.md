@@ -46,3 +46,15 @@ With 20 sets of id hashes and start times, which choose the sample, it was score
 After the last fix of the learner, claims had 0.223, 0.221 and 0.222, and Bank Marketing 0.650 and 0.648.
 
 **After the fixes of calendar-3, calendar-4 and the open steps of K20,** the days of seeds 502, 507, 510 and 511 that missed fell from 35 to 19, but each seed still misses.
+
+**Sixth set,** untuned, before the fixes of learning-41 and learning-42: 14 of seeds 601 to 620 passed. The aim is still missed. The earlier code was not run on these seeds.
+
+| Misses of the sixth set | Seeds | Ratio |
+|---|---|---|
+| A new merchant without history, for two days each | 605, 619 | Up to 1.72 and 1.66 |
+| The gate raised a correct model: around a holiday for four days, and after a real fall for one | 603, 613 | 1.27; 1.74 |
+| Three days of the first week, with history and working days | 606 | Up to 1.30 |
+| No history, a weekly file and a holiday, for three days | 616 | 0.67 |
+
+**Checks of that code,** at a load average of 130 to 230, with seeds 921 to 923. `feed-inverted`, `feed-disputes`, `feed-batched`, `feed-segment-lost` and `feed-retracted` passed.
+`feed-cleared` and `feed-backdated` failed only on their first model, with 1.10 and 1.12 (seed 922). `blocked-attack` aborted on a payment that was older than `retention`. The others were not completed.
