@@ -4,4 +4,4 @@
 - **Symptom.** After an irrelevant feature was retired, scores were about four times the fraud rate.
 - **Cause.** `RetirementShift` took inflated served scores of declined payments for the effect of the retired feature.
 - **Fix.** It does not apply if trees on the remaining features predict most declines. A pinned model that declines by a log-only feature is not covered.
-- **Test.** Only the tester's script. The project has no test of it.
+- **Test.** `RetirementShiftTest.retiringAnIrrelevantFeatureIgnoresAPinnedModelsInflatedScores`.

@@ -22,3 +22,13 @@ Another such model compared 71227c6 with be8a5b1, and 12c7e18 with 3e57350, by r
 | The auditor | It allowed for late attempts, untested | `AuditorTest` plants a fault on each side of the limit |
 | `TestBroker` | It gave the connector the setting of ci-1's fix | It does not |
 | `NaiveJoin` of the store | It follows five changed rules, and the old model fails against them | See the store's tests |
+
+The testers of the later fixes, which are models too, checked the changes from 3e57350 to 3fce765 by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `HungDiskTest` | It waits for a term, instead of throwing if none runs at that instant | It was wrong, and is as strict |
+| `RetryScenarioTest` | K15b's case stops nodes as SIGTERM does, instead of killing them | As strict for a rolling restart |
+| `RollbackTest` | It committed and read only after a new restart | Weaker; it now does so before it too |
+| `PublicationGateTest` | learning-5's case got another workload | Weaker. The former case still fails, and is back as an expected failure |
+| `DeliveryPlannerTest` | Five cases cover only a history of 0.3.0 | Narrower; the gap was clients-55 and clients-56 |

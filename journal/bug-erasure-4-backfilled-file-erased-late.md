@@ -1,4 +1,4 @@
-# erasure-3: a file with backfilled records was erased at the edge of the deadline
+# erasure-4: a file with backfilled records was erased at the edge of the deadline
 
 - **Found by** `ErasureTest`, after an unrelated change had shifted its trace.
 - **Symptom.** On 12 seeds the erasure took 0.119 to 0.129 of `retention`, against the test's 0.125. The test does not use the 5 minutes that rule 13 adds on a fast clock.
