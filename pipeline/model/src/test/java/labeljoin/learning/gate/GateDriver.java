@@ -84,6 +84,15 @@ final class GateDriver {
   /** The share of the issuer's sampled fraud labels that is lost. */
   double issuerLostShare;
 
+  /** Whether the segment's payments have a merchant id of their own. */
+  boolean segmentIsMerchant;
+
+  /** If false, every approved payment is outside the segment. */
+  boolean segmentHasPayments = true;
+
+  /** If false, the gate reviews each round without a candidate. */
+  boolean hasCandidate = true;
+
   int chargebackWatermarkDay = Integer.MAX_VALUE;
   int day;
   Schema schema = CONFIG.initialSchema();
@@ -172,7 +181,12 @@ final class GateDriver {
     gate.addChanges(
         cut,
         IntStream.range(0, ROWS_PER_DAY)
-            .mapToObj(row -> drawChange(time - DAY + row, row % segmentPeriod == 0, row % 20 == 1))
+            .mapToObj(
+                row ->
+                    drawChange(
+                        time - DAY + row,
+                        segmentHasPayments && row % segmentPeriod == 0,
+                        row % 20 == 1))
             .toList(),
         schema,
         0);
@@ -184,7 +198,12 @@ final class GateDriver {
         schema,
         0);
     Verdict verdict =
-        gate.reviewRound(cut, schema, acceptedCut, createCandidate(level, segmentFactor), true);
+        gate.reviewRound(
+            cut,
+            schema,
+            acceptedCut,
+            hasCandidate ? createCandidate(level, segmentFactor) : null,
+            hasCandidate);
     if (verdict.candidate() != null) {
       servedModel = Artifacts.load(verdict.candidate().artifact(), List.of());
     }
@@ -252,6 +271,9 @@ final class GateDriver {
   private TrainingChange drawChange(long eventTime, boolean inSegment, boolean attacked) {
     record.score = (float) computeScore(inSegment, attacked);
     record.eventTime = eventTime;
+    if (segmentIsMerchant) {
+      record.setMerchantId(inSegment ? "segment" : "other");
+    }
     boolean fraud =
         (segmentLabeled || !inSegment)
             && random.nextDouble()

@@ -14,6 +14,7 @@ import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrafficMixTest {
   private static final Schema SCHEMA = GateDriver.CONFIG.initialSchema();
@@ -55,6 +56,41 @@ class TrafficMixTest {
     payments = createRows(FEATURE_DAY + 2, 2000, Outcome.NO_SOURCE, row -> row % 2 == 0).toList();
     mix.observeSamples(new LevelGuard.Samples(payments, frauds, List.of()), SCHEMA);
     assertThat(mix.getFactor(GateDriver.ISSUER, FEATURE_DAY + 2)).isBetween(0.45, 0.55);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "user-5b: a merchant that left before the first model suppresses a surge",
+      withExceptions = AssertionError.class)
+  void aMerchantThatLeftBeforeTheFirstModelDoesNotSuppressASurge() {
+    int departureDay = 100;
+    int surgeDay = 112;
+    GateDriver driver = new GateDriver(17, 7500);
+    driver.segmentIsMerchant = true;
+    driver.issuerOwnsSegment = true;
+    driver.segmentPeriod = 10;
+    driver.attackRate = 0.08;
+    // The factors before departureDay follow from the merchant's share and fraud rate.
+    driver.labelFactor =
+        (source, eventDay, _) -> {
+          if (eventDay < departureDay) {
+            return source == GateDriver.ISSUER ? 3.2 : 0.9;
+          }
+          return eventDay < surgeDay ? 1 : 3;
+        };
+    driver.hasCandidate = false;
+    driver.playRound(departureDay - 15, 1, 8);
+    driver.playDays(15, 1, 8);
+    driver.segmentHasPayments = false;
+    driver.playDays(2, 1, 8);
+    driver.hasCandidate = true;
+    driver.playDays(surgeDay - driver.day, 1, 8);
+
+    Verdict verdict = driver.playDays(12, 3, 8).getLast();
+
+    assertThat(driver.getServedLevel())
+        .as("served level, with warnings %s", verdict.warnings())
+        .isBetween(2.4, 3.1);
   }
 
   private static Stream<RecordSample.Row> createRows(
