@@ -22,6 +22,7 @@ import labeljoin.log.protocol.StreamIds;
 import labeljoin.log.protocol.StreamKind;
 import labeljoin.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts, barriers, truncation and the life of groups. */
 class CollectorTest {
@@ -350,6 +351,35 @@ class CollectorTest {
     Call later = cluster.history.appendLabels(cluster.getWriter("a1"), 2, true);
     cluster.simulator.waitUntil(
         "a later watermark is in a cut", () -> cluster.history.isWatermarkJoined(later), 3000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-43: the recovery ends before the third member reports its watermarks",
+      withExceptions = AssertionError.class)
+  void aCopyIgnoresAWatermarkThatOnlyItsLastStartedMemberLogged() {
+    LogCluster cluster = LogCluster.startHealthy(33, "a1", "b1", "c1");
+    cluster.stopController();
+    Call early = cluster.history.appendLabels(cluster.getWriter("c1"), 2, false);
+    cluster.simulator.await(early.future, 1000);
+    cluster.simulator.runForMillis(100);
+    Stream.of("a1", "b1").forEach(nodeId -> cluster.getMachine(nodeId).kill());
+    // Without a quorum, c1 logs this watermark but does not acknowledge it.
+    var _ = cluster.getWriter("c1").appendLabels(new byte[0], 0, early.id);
+    cluster.simulator.runForMillis(1000);
+    cluster.getMachine("c1").kill();
+    Stream.of("a1", "b1").forEach(cluster::startScorer);
+    prepareCopy(cluster, null);
+    cluster.startController();
+    cluster.simulator.runForMillis(3000);
+
+    cluster.startScorer("c1");
+    cluster.simulator.runForMillis(10_000);
+
+    assertThat(early.isJoined()).as("the labels are joined").isTrue();
+    assertThat(cluster.history.isWatermarkJoined(early))
+        .as("the watermark from before the recovery is in a cut")
+        .isFalse();
   }
 
   @Test
