@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.join.Shard;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.simulation.SimulatedCluster;
+import labeljoin.testkit.TestExamples;
 import labeljoin.workload.api.ClusterReader;
 import labeljoin.workload.api.Example;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledJoinExpiryTest {
   private static final long DAY = 86_400_000;
@@ -37,6 +42,40 @@ class StalledJoinExpiryTest {
         .map(example -> example.record().request().requestId())
         .contains("live")
         .doesNotContain("expired");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "join-43: a reboot counts as a clock step, which no cut corroborates during a stall",
+      withExceptions = AssertionError.class)
+  void anExpiredPredictionLeavesTheChangeFeedOfARebootedScorer() {
+    long cut = stallJoinPastAnExpiry();
+    // While the join is far behind, only a write causes a cut.
+    fixture.traffic.stopPayments();
+    fixture.traffic.stopFeeds();
+    fixture.simulator.runForMillis(5000);
+    String scorerId = fixture.cluster.getScorerIds().getLast();
+    fixture.simulator.getMachine(scorerId).losePower();
+    fixture.cluster.start(scorerId);
+    fixture.simulator.runForMillis(15_000);
+    assertThat(readChangedRequestIds(scorerId, cut))
+        .filteredOn(List.of("live", "expired")::contains)
+        .containsOnly("live");
+  }
+
+  private List<String> readChangedRequestIds(String scorerId, long cut) {
+    var batches =
+        fixture.cluster.call(
+            scorerId,
+            TIMEOUT_MILLIS,
+            scorer ->
+                SimulatedCluster.readAll(
+                    scorer.services().join().readExampleChanges(0, cut, Shard.ALL, false)));
+    var record = new PredictionRecord(fixture.simulator.getCluster().config().initialSchema());
+    return fixture.simulator.await(batches, TIMEOUT_MILLIS).stream()
+        .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
+        .map(example -> record.decodeHeader(example.record()).getRequestId())
+        .toList();
   }
 
   /** Returns a cut with two predictions, of which one has expired 30 s ago. */

@@ -287,6 +287,22 @@ class ExpiryBoundaryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "copies-44: at a second step, the time of held labels falls to the newest watermark",
+      withExceptions = AssertionError.class)
+  void aLabelOfAPaymentThatExpiredBeforeASecondOutageIsHeld() {
+    fixture.applyCut(List.of(createPayment(ORIGIN), createFraud("unknown", ORIGIN)));
+    fixture.advanceTime(ORIGIN + RETENTION - 3 * HOUR);
+    fixture.setTime(ORIGIN + RETENTION - HOUR);
+    applyLaggingCut(2 * HOUR, List.of());
+    // The payment expires, and the label of "unknown" becomes unmatched.
+    applyCutWithoutNewWatermark(ORIGIN + RETENTION + MINUTE, 2 * HOUR, List.of());
+    LabelEvent label = createFraud("pay", ORIGIN + RETENTION);
+    applyCutWithoutNewWatermark(ORIGIN + RETENTION + MINUTE + 2 * HOUR, 4 * HOUR, List.of(label));
+    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut))).containsExactly(label);
+  }
+
+  @Test
   void withTheDefaultsAnExpiredRecordWaitsEightDaysForItsExample() {
     assertExampleIsEmittedAfterExpiry(8);
   }
@@ -503,6 +519,16 @@ class ExpiryBoundaryTest {
                 new long[] {fixture.time},
                 lagMillis),
             fixture.schema);
+    fixture.applyEntries(entries);
+    fixture.endCut();
+  }
+
+  private void applyCutWithoutNewWatermark(long time, long lagMillis, List<?> entries) {
+    long[] watermarks = {fixture.time};
+    var summary =
+        new CutSummary(
+            ++fixture.cut, time, fixture.frontiers.clone(), new double[2], watermarks, lagMillis);
+    getStore().beginCut(summary, fixture.schema);
     fixture.applyEntries(entries);
     fixture.endCut();
   }
