@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.labeljoin</groupId>
   <artifactId>labeljoin</artifactId>
-  <version>0.3.1-SNAPSHOT</version>
+  <version>0.4.0-SNAPSHOT</version>
   <packaging>pom</packaging>
 
   <modules>
@@ -30,6 +30,7 @@
     <module>dev/evaluation</module>
     <module>dev/tools</module>
     <module>dev/benchmarks</module>
+    <module>dev/system-tests</module>
   </modules>
 
   <properties>

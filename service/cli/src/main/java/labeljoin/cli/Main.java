@@ -37,7 +37,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "labeljoin",
     description = "Scores payments, joins them to delayed labels and retrains.",
-    version = "labeljoin 0.3.1",
+    version = "labeljoin 0.4.0",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true)

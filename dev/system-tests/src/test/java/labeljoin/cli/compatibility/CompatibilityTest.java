@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,15 +21,35 @@ import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.cli.cluster.LocalNode;
 import labeljoin.learning.learner.Learner;
 import labeljoin.server.identity.JsonFiles;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data that a release wrote opens, whole, in every later one. See {@link StoredCluster}. */
 class CompatibilityTest {
+  private static FileChannel portLockFile;
+
+  /** The fixtures have fixed ports, so the runs on one machine take turns. */
+  @BeforeAll
+  static void lockPorts() throws Exception {
+    portLockFile =
+        FileChannel.open(
+            Path.of(System.getProperty("java.io.tmpdir"), "labeljoin-fixture-ports.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    portLockFile.lock();
+  }
+
+  @AfterAll
+  static void unlockPorts() throws Exception {
+    portLockFile.close();
+  }
+
   @ParameterizedTest
-  @CsvSource({"0.1.0, 9, 0", "0.2.0, 10, 1", "0.3.0, 12, 3"})
+  @CsvSource({"0.1.0, 9, 0", "0.2.0, 10, 1", "0.3.0, 12, 3", "0.3.1, 12, 4"})
   void opensAStoredClusterAndGoesOn(
       String release, int answerCount, int learnerVersion, @TempDir Path directory)
       throws Exception {
@@ -82,9 +104,10 @@ class CompatibilityTest {
     }
   }
 
-  @Test
-  void restoresAStoredBackup(@TempDir Path directory) throws Exception {
-    extractFixture("0.3.0", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.3.1"})
+  void restoresAStoredBackup(String release, @TempDir Path directory) throws Exception {
+    extractFixture(release, directory);
     Path output = directory.resolve("restored");
     CommandRunner.runCommand(
         List.of(
