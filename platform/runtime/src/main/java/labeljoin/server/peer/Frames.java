@@ -35,15 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   /** Must rise with each release that changes a message between nodes. */
-  static final int PROTOCOL_VERSION = 4;
-
-  /** Ends the refusal of another version, by which it is recognized. It is as in 0.3.0. */
-  static final String VERSION_REFUSAL_SUFFIX = "; every node must run the same release";
-
-  static final int RELEASE_030_PROTOCOL_VERSION = 3;
-
-  /** That of the releases up to 0.2.0, whose hello has no constants. */
-  static final int EARLIER_PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 5;
 
   /** The call id of a failure that refuses the whole connection. */
   static final long CONNECTION_CALL_ID = 0;
@@ -67,7 +59,12 @@ final class Frames {
       Endpoint.TrafficClass trafficClass,
       @Nullable ClusterConstants constants) {}
 
-  record Failure(ErrorCode code, String message) {}
+  /**
+   * A failed call, or a refused connection.
+   *
+   * @param protocolVersion that of the sender; the releases before 0.4 omit it, so it reads as 0
+   */
+  record Failure(ErrorCode code, String message, int protocolVersion) {}
 
   private Frames() {}
 

@@ -215,7 +215,9 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
   private void sendFailure(long callId, ServiceException failure) {
     send(
         Frames.encode(
-            Frames.FAILURE, callId, new Frames.Failure(failure.getCode(), failure.getMessage())));
+            Frames.FAILURE,
+            callId,
+            new Frames.Failure(failure.getCode(), failure.getMessage(), Frames.PROTOCOL_VERSION)));
   }
 
   private void send(ByteBuf frame) {

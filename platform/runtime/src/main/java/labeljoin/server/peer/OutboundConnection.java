@@ -47,9 +47,9 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
   private final long createdNanos = System.nanoTime();
   private volatile boolean closed;
   private volatile boolean awaitsReply;
-  private volatile boolean accepted;
+  private boolean accepted;
   private volatile @Nullable String refusalReason;
-  private final boolean sendsHistory;
+  private volatile boolean hasOtherProtocolVersion;
   private int silentChecks;
   private MetadataHistory sentHistory = MetadataHistory.NONE;
   private MetadataHistory peerHistory = MetadataHistory.NONE;
@@ -62,7 +62,6 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
       PeerPolicy policy,
       long maxBufferedBytes) {
     this.policy = policy;
-    sendsHistory = hello.protocolVersion() == Frames.PROTOCOL_VERSION;
     this.peer = peer;
     this.maxBufferedBytes = maxBufferedBytes;
     connected =
@@ -105,18 +104,9 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
     return closed && System.nanoTime() - createdNanos > RECONNECT_DELAY_NANOS;
   }
 
-  /** Returns whether the peer has served the connection. */
-  boolean isAccepted() {
-    return accepted;
-  }
-
-  boolean isRefused() {
-    return refusalReason != null;
-  }
-
-  boolean isRefusedForVersion() {
-    String reason = refusalReason;
-    return reason != null && reason.endsWith(Frames.VERSION_REFUSAL_SUFFIX);
+  /** Returns whether a peer with another protocol version has refused the connection. */
+  boolean hasOtherProtocolVersion() {
+    return hasOtherProtocolVersion;
   }
 
   void close() {
@@ -166,7 +156,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
   /** Runs on the channel's thread. */
   private void writeHistoryIfNew(Channel channel) {
     MetadataHistory history = policy.getHistory();
-    if (sendsHistory && history.commitCount() > sentHistory.commitCount()) {
+    if (history.commitCount() > sentHistory.commitCount()) {
       boolean isSameTerm = history.getLastTermId() == sentHistory.getLastTermId();
       sentHistory = history;
       channel.write(
@@ -206,6 +196,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
       long callId = frame.readLong();
       if (kind == Frames.FAILURE && callId == Frames.CONNECTION_CALL_ID) {
         Frames.Failure refusal = Frames.decode(frame, Frames.Failure.class);
+        hasOtherProtocolVersion = refusal.protocolVersion() != Frames.PROTOCOL_VERSION;
         refusalReason = refusal.message();
         policy.onAnswer(peer.id(), new ServiceException(refusal.code(), refusal.message()));
         close();

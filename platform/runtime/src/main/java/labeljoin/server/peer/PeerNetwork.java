@@ -237,13 +237,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
     return connections.compute(
         route,
-        (key, current) ->
-            current != null && !current.isReplaceable()
-                ? current
-                : connect(route, Frames.PROTOCOL_VERSION));
+        (key, current) -> current != null && !current.isReplaceable() ? current : connect(route));
   }
 
-  private OutboundConnection connect(Route route, int protocolVersion) {
+  private OutboundConnection connect(Route route) {
     NodeSpec peer = nodes.get(route.nodeId);
     if (peer == null) {
       throw ServiceException.unavailable(
@@ -254,41 +251,30 @@ public final class PeerNetwork implements Network, AutoCloseable {
             route.trafficClass == Endpoint.TrafficClass.SCORING ? scoringThreads : threads),
         peer,
         new Frames.Hello(
-            protocolVersion, clusterId, self.id(), peer.id(), route.trafficClass, constants),
+            Frames.PROTOCOL_VERSION,
+            clusterId,
+            self.id(),
+            peer.id(),
+            route.trafficClass,
+            constants),
         clientTls,
         policy,
         MAX_BUFFERED_BYTES);
   }
 
-  /**
-   * Contacts a node, so that the policy learns its answer. Release 0.3.0 refuses this protocol
-   * version. Those before it close the connection without an answer, so silence is followed by a
-   * hello in their version.
-   */
-  public CompletableFuture<Boolean> runsEarlierRelease(String nodeId, EventLoop replyLoop) {
+  /** Contacts a node, so that the policy learns its answer. A node that is down gives false. */
+  public CompletableFuture<Boolean> runsOtherRelease(String nodeId, EventLoop replyLoop) {
     if (nodeId.equals(self.id())) {
       return CompletableFuture.completedFuture(false);
     }
-    return greet(nodeId, Frames.PROTOCOL_VERSION, replyLoop)
-        .thenCompose(
-            connection ->
-                connection.isAccepted() || connection.isRefused()
-                    ? CompletableFuture.completedFuture(connection.isRefusedForVersion())
-                    : greet(nodeId, Frames.EARLIER_PROTOCOL_VERSION, replyLoop)
-                        .thenApply(OutboundConnection::isAccepted));
-  }
-
-  private CompletableFuture<OutboundConnection> greet(
-      String nodeId, int protocolVersion, EventLoop replyLoop) {
-    OutboundConnection connection =
-        connect(new Route(nodeId, GREET.trafficClass()), protocolVersion);
+    OutboundConnection connection = connect(new Route(nodeId, GREET.trafficClass()));
     PendingCall<Endpoint.Empty> call = new PendingCall<>(GREET.replyType(), replyLoop);
     connection.send(GREET, Endpoint.Empty.INSTANCE, CONNECT_TIMEOUT_MILLIS, call);
     return call.getResult()
         .handle(
             (_, _) -> {
               connection.close();
-              return connection;
+              return connection.hasOtherProtocolVersion();
             });
   }
 
@@ -321,23 +307,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
           certifiedId,
           ErrorCode.UNAVAILABLE,
           "node " + senderId + " has a certificate whose common name is " + certifiedId);
-    } else if (hello.protocolVersion() == Frames.EARLIER_PROTOCOL_VERSION
-        && hello.constants() != null) {
-      throw ServiceException.unavailable("node " + self.id() + " does not run an earlier release");
     } else if (hello.protocolVersion() != Frames.PROTOCOL_VERSION || hello.constants() == null) {
-      // CONFLICT makes a node of 0.3.0 exit once most coordinators have refused it. That node
-      // appends advice about identity.json, and does not look for the suffix.
       throw refuseSender(
           senderId,
           ErrorCode.CONFLICT,
-          "node %s has peer protocol version %d, and node %s has %d"
-                  .formatted(senderId, hello.protocolVersion(), self.id(), Frames.PROTOCOL_VERSION)
-              + Frames.VERSION_REFUSAL_SUFFIX
-              + (hello.protocolVersion() <= Frames.RELEASE_030_PROTOCOL_VERSION
-                  ? ". Upgrade node "
-                      + senderId
-                      + ". Its identity.json is not the cause, so ignore any advice to restore a file"
-                  : ""));
+          "node %s has peer protocol version %d, and node %s has %d; every node must run the same release"
+              .formatted(senderId, hello.protocolVersion(), self.id(), Frames.PROTOCOL_VERSION));
     }
     List<String> fields = constants.listDifferences(hello.constants());
     if (!fields.isEmpty()) {

@@ -45,7 +45,6 @@ import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -260,30 +259,32 @@ class PeerNetworkTest {
     }
   }
 
-  /** A node of 0.3.0 exits once most coordinators have refused it with {@code CONFLICT}. */
-  @Test
-  void refusesTheProtocolVersionOfRelease030() throws IOException {
+  /** A node exits once most coordinators have refused it with {@code CONFLICT}. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, Frames.PROTOCOL_VERSION + 1})
+  void refusesAnotherProtocolVersion(int protocolVersion) throws IOException {
     start("a", 1);
     Frames.Hello hello =
         new Frames.Hello(
-            3, "a", "n1", "n2", ECHO.trafficClass(), ClusterConstants.compute(createSpec("a")));
+            protocolVersion,
+            "a",
+            "n1",
+            "n2",
+            ECHO.trafficClass(),
+            ClusterConstants.compute(createSpec("a")));
 
     assertThatThrownBy(() -> networks.getFirst().checkHello(hello, null))
         .hasMessageContaining("every node must run the same release")
-        .hasMessageContaining("Upgrade node n1")
+        .hasMessageContaining("node n1 has peer protocol version " + protocolVersion)
         .isInstanceOfSatisfying(
             ServiceException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CONFLICT));
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "node n1 has peer protocol version 4, and node n2 has 3; every node must run the same release | true",
-        "node n2 does not know the cluster's members yet | false"
-      })
-  void detectsRelease030ByItsRefusal(String refusal, boolean expected) throws IOException {
+  @ValueSource(booleans = {false, true})
+  void detectsAnEarlierReleaseByItsRefusal(boolean expected) throws IOException {
+    record FailureOfRelease031(ErrorCode code, String message) {}
     NodeSpec peer = nodes.get(1);
     try (ServerSocket server =
         new ServerSocket(peer.getPeerPort(), 1, InetAddress.getByName(peer.host()))) {
@@ -291,13 +292,15 @@ class PeerNetworkTest {
           Frames.encode(
               Frames.FAILURE,
               Frames.CONNECTION_CALL_ID,
-              new Frames.Failure(ErrorCode.UNAVAILABLE, refusal));
+              expected
+                  ? new FailureOfRelease031(ErrorCode.CONFLICT, "refused")
+                  : new Frames.Failure(ErrorCode.CONFLICT, "refused", Frames.PROTOCOL_VERSION));
       byte[] bytes = ByteBufUtil.getBytes(frame);
       frame.release();
       // The greeting's timeout runs on this loop, so it cannot pass before the refusal is read.
       CompletableFuture<Void> refusalRead = new CompletableFuture<>();
       clientLoop.execute(refusalRead::join);
-      CompletableFuture<Boolean> result = start("a", 0).runsEarlierRelease("n2", clientLoop);
+      CompletableFuture<Boolean> result = start("a", 0).runsOtherRelease("n2", clientLoop);
 
       try (Socket socket = server.accept()) {
         socket.getOutputStream().write(bytes);

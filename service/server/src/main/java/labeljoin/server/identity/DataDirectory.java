@@ -46,7 +46,9 @@ public final class DataDirectory implements AutoCloseable {
    * Follows the node id in an owner file once this release has run there. Every earlier release
    * then refuses the directory as another node's, where it would take newer formats for damage.
    */
-  private static final String RELEASE_SUFFIX = " (release 0.3.1 or later)";
+  private static final String RELEASE_SUFFIX = " (release 0.4 or later)";
+
+  private static final String RELEASE_031_SUFFIX = " (release 0.3.1 or later)";
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
@@ -220,13 +222,16 @@ public final class DataDirectory implements AutoCloseable {
     unmarkedDisksByFile.put(name, ownedDisk);
     if (actual == null) {
       ownedDisk.writeAtomically(name, ENVELOPE.encode(owner));
-    } else if (!actual.equals(owner)) {
+      return;
+    }
+    String actualNodeId = actual.nodeId.replace(RELEASE_SUFFIX, "").replace(RELEASE_031_SUFFIX, "");
+    if (!owner.equals(new Owner(actual.clusterId, actualNodeId))) {
       throw ServiceException.invalid(
           "the %s directory %s belongs to node %s of %s cluster"
               .formatted(
                   kind,
                   directory,
-                  actual.nodeId.replace(RELEASE_SUFFIX, ""),
+                  actualNodeId,
                   actual.clusterId.equals(owner.clusterId) ? "this" : "another"));
     }
   }

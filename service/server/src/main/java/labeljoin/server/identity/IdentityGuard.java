@@ -101,7 +101,7 @@ public final class IdentityGuard implements PeerPolicy {
    */
   public void checkCoordinators(PeerNetwork network) {
     List<CompletableFuture<Boolean>> checks =
-        coordinatorIds.stream().map(nodeId -> network.runsEarlierRelease(nodeId, loop)).toList();
+        coordinatorIds.stream().map(nodeId -> network.runsOtherRelease(nodeId, loop)).toList();
     for (int index = 0; index < checks.size(); index++) {
       if (checks.get(index).join()) {
         throw ServiceException.invalid(

@@ -79,7 +79,7 @@ class DataDirectoryTest {
     claimAndRelease(dataPath, logPath);
 
     for (Path file : files) {
-      assertThat(readOwner(file).nodeId()).isEqualTo("n1 (release 0.3.1 or later)");
+      assertThat(readOwner(file).nodeId()).isEqualTo("n1 (release 0.4 or later)");
     }
   }
 
