@@ -18,6 +18,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.Shard;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -41,6 +42,12 @@ class RecordEncodingPropertyTest {
     -0x1p63,
     0x1p31,
     0.1
+  };
+  private static final float[] DECISIONS = {
+    Decisions.pack(true, 1),
+    Decisions.pack(true, 0.05f),
+    Decisions.pack(false, 0.05f),
+    Decisions.pack(false, 0)
   };
   private static final int STYLE_COUNT = 12;
 
@@ -135,6 +142,31 @@ class RecordEncodingPropertyTest {
     }
   }
 
+  @Test
+  void featuresBeyondTheLimitOfCallersSurvive() {
+    StoreFixture fixture = new StoreFixture(StoreFixture.CONFIG, 1 << 20, 64);
+    List<Schema.Feature> features = new ArrayList<>(fixture.schema.features());
+    IntStream.range(features.size(), Schema.MAX_FEATURE_COUNT + 256)
+        .forEach(
+            index -> features.add(new Schema.Feature("f" + index, FeatureType.FLOAT32, false)));
+    fixture.schema = new Schema(features);
+    List<PredictionRecord> records = new ArrayList<>();
+    for (int row = 0; row < 100; row++) {
+      records.add(fixture.createRecord("id-" + row, StoreFixture.ORIGIN, 0, 1));
+      for (int index = Schema.MAX_FEATURE_COUNT + row % 2; index < features.size(); index++) {
+        records.getLast().setFloat32(index, index * row / 7f);
+      }
+    }
+    fixture.setTime(StoreFixture.ORIGIN + StoreFixture.HOUR);
+    fixture.applyCut(records);
+    fixture.reopenStore(0);
+
+    assertThat(fixture.readExamples(0))
+        .extracting(example -> example.record())
+        .containsExactlyInAnyOrderElementsOf(
+            records.stream().map(PredictionRecord::encode).toList());
+  }
+
   private static List<PredictionRecord> createRecords(Schema schema, RandomGenerator random) {
     int featureCount = schema.features().size();
     int[] styles = random.ints(featureCount + 3, 0, STYLE_COUNT).toArray();
@@ -142,6 +174,7 @@ class RecordEncodingPropertyTest {
     int outlierPeriod = random.nextBoolean() ? Integer.MAX_VALUE : 300;
     IntUnaryOperator pickStyle =
         index -> random.nextInt(outlierPeriod) == 0 ? random.nextInt(STYLE_COUNT) : styles[index];
+    int decisionPercent = new int[] {0, 100, 50, 1}[random.nextInt(4)];
     Map<String, PredictionRecord> records = new LinkedHashMap<>();
     for (int row = 1 << random.nextInt(13); row > 0; row--) {
       PredictionRecord record = new PredictionRecord(schema);
@@ -151,6 +184,9 @@ class RecordEncodingPropertyTest {
       record.attempt = random.nextInt(outlierPeriod) == 0 ? Integer.MAX_VALUE : 0;
       record.score = (float) createNumber(pickStyle.applyAsInt(featureCount + 2), random);
       record.derivedFeatures[0] = random.nextBoolean() ? Float.NaN : record.score;
+      if (random.nextInt(100) < decisionPercent) {
+        record.decision = DECISIONS[random.nextInt(DECISIONS.length)];
+      }
       for (int index = 0; index < featureCount; index++) {
         if (random.nextInt(100) < presentPercent) {
           setFeature(record, index, pickStyle.applyAsInt(index), random);

@@ -24,7 +24,7 @@ import labeljoin.core.record.Schema;
  * little-endian, as in a {@link PredictionRecord}. A missing derived feature is a present NaN.
  */
 public final class ExampleColumns {
-  /** The columns that have a value in every row. */
+  /** The columns that every layout has. All but {@link #DECISION} have a value in every row. */
   public enum Field {
     REQUEST_ID(0),
     MERCHANT_ID(0),
@@ -38,7 +38,9 @@ public final class ExampleColumns {
     WEIGHT(1),
     SOURCE_INDEX(1),
     REVISION(Integer.BYTES),
-    CUT(Long.BYTES);
+    CUT(Long.BYTES),
+    /** {@link PredictionRecord#decision}, absent in a row without one. */
+    DECISION(Float.BYTES);
 
     private final int width;
 
@@ -161,7 +163,8 @@ public final class ExampleColumns {
     columns = new Column[columnCount];
     for (int index = 0; index < columnCount; index++) {
       columns[index] = readColumn(reader, widths[index]);
-      boolean required = index < FIELD_COUNT + layout.getDerivedCount();
+      boolean required =
+          index != Field.DECISION.ordinal() && index < FIELD_COUNT + layout.getDerivedCount();
       if (!columns[index].isConsistent() || (required && columns[index].presentCount != rowCount)) {
         throw new CorruptDataException(
             "column " + index + " does not fit " + rowCount + " examples");

@@ -7,6 +7,7 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.ExampleColumns.Field;
 import labeljoin.core.join.ExampleColumns.Layout;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 
@@ -143,6 +144,11 @@ public final class ExampleColumnsWriter {
     getField(Field.ATTEMPT).values.writeInt(record.attempt);
     getField(Field.MODEL_VERSION).values.writeInt(record.modelVersion);
     getField(Field.SCORE).values.writeFloat(record.score);
+    if (Decisions.isPresent(record.decision)) {
+      getField(Field.DECISION).values.writeFloat(record.decision);
+    } else {
+      getField(Field.DECISION).markAbsent(recordCount, recordCount + 1);
+    }
     for (int index = 0; index < layout.getDerivedCount(); index++) {
       getDerivedFeature(index).values.writeFloat(record.derivedFeatures[index]);
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.ExampleColumns.Column;
 import labeljoin.core.join.ExampleColumns.Field;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 
@@ -18,6 +19,7 @@ public final class ExampleRowReader {
   private final int[] readBytes;
   private int requestIdBytes;
   private int merchantIdBytes;
+  private int decisionCount;
   private int row = -1;
 
   public ExampleRowReader(ExampleColumns examples) {
@@ -42,6 +44,11 @@ public final class ExampleRowReader {
     record.attempt = getInt(Field.ATTEMPT);
     record.modelVersion = getInt(Field.MODEL_VERSION);
     record.score = Float.intBitsToFloat(getInt(Field.SCORE));
+    Column decisions = examples.getField(Field.DECISION);
+    record.decision =
+        decisions.isPresent(row)
+            ? Float.intBitsToFloat((int) decisions.getBits(decisionCount++))
+            : Decisions.NONE;
     for (int index = 0; index < examples.getLayout().getDerivedCount(); index++) {
       record.derivedFeatures[index] =
           Float.intBitsToFloat((int) examples.getDerivedFeature(index).getBits(row));

@@ -24,14 +24,18 @@ public final class BatchEntryWriter {
 
   /**
    * Writes one entry with the first records from {@code start} before {@code end}, which share a
-   * schema, and returns the index after its last.
+   * schema, and returns the index after its last. Either all of its rows have a decision, or none.
    *
    * @param scoredTime the cluster time, which the join uses for an {@code attempt} above 0
    */
   public int writeEntry(PredictionRecord[] records, int start, int end, long scoredTime) {
     rowCount = 0;
+    int derivedCount = records[start].getDerivedCount();
     for (int byteCount = 0;
-        start + rowCount < end && rowCount < MAX_ROW_COUNT && byteCount < TARGET_RECORD_BYTES;
+        start + rowCount < end
+            && rowCount < MAX_ROW_COUNT
+            && byteCount < TARGET_RECORD_BYTES
+            && records[start + rowCount].getDerivedCount() == derivedCount;
         rowCount++) {
       rows[rowCount] = records[start + rowCount];
       byteCount += rows[rowCount].getMaxFeatureBytes();
@@ -93,10 +97,10 @@ public final class BatchEntryWriter {
       values[row] = Float.floatToRawIntBits(rows[row].score);
     }
     writeNumbers(values, rowCount, Float.BYTES, 0);
-    output.writeByte(rows[0].derivedFeatures.length);
-    for (int index = 0; index < rows[0].derivedFeatures.length; index++) {
+    output.writeByte(rows[0].getDerivedCount());
+    for (int index = 0; index < rows[0].getDerivedCount(); index++) {
       for (int row = 0; row < rowCount; row++) {
-        values[row] = Float.floatToRawIntBits(rows[row].derivedFeatures[index]);
+        values[row] = Float.floatToRawIntBits(rows[row].getDerivedValue(index));
       }
       writeFloats(rowCount, Float.BYTES);
     }

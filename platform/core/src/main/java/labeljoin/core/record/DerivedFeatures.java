@@ -2,7 +2,10 @@ package labeljoin.core.record;
 
 import java.util.List;
 
-/** The float32 features that a model version adds at scoring time. The list only grows. */
+/**
+ * The float32 features that a model version adds at scoring time. The list is fixed, since a
+ * record's decision follows them.
+ */
 public final class DerivedFeatures {
   public static final List<String> NAMES = List.of("merchant_volume", "merchant_fraud_rate");
 

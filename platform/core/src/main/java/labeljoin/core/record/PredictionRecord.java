@@ -12,14 +12,20 @@ import labeljoin.core.format.CorruptDataException;
  *
  * <pre>
  * request id (u8 length, UTF-8) | event time (i64) | attempt (i32) | model version (i32) | score (f32)
- * | derived count (u8) | derived features (f32 each) | merchant id (u8 length, UTF-8)
+ * | derived count (u8) | derived features (f32 each) | decision (f32, if present)
+ * | merchant id (u8 length, UTF-8)
  * | feature count (u16: the last present index + 1) | presence bitmap | present values, by index
  * </pre>
  *
- * <p>A value is an f32, an f64, an i64, a u8, or a u16 length and UTF-8.
+ * <p>A value is an f32, an f64, an i64, a u8, or a u16 length and UTF-8. The derived count includes
+ * the decision, so a record without one spends no byte on it.
  */
 public final class PredictionRecord {
   public static final int MAX_ID_BYTES = 128;
+
+  /** The position of {@link #decision} among the floats that follow the derived count. */
+  public static final int DECISION_INDEX = DerivedFeatures.NAMES.size();
+
   static final int STRING_PREFIX_BYTES = Short.BYTES;
   static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
 
@@ -31,6 +37,9 @@ public final class PredictionRecord {
   public int attempt;
   public int modelVersion;
   public float score;
+
+  /** Packed by {@link Decisions}. */
+  public float decision = Decisions.NONE;
 
   /** By index in {@link DerivedFeatures#NAMES}; NaN is missing. */
   public final float[] derivedFeatures = new float[DerivedFeatures.NAMES.size()];
@@ -160,6 +169,14 @@ public final class PredictionRecord {
     return Long.BYTES * types.length + strings.getSize();
   }
 
+  int getDerivedCount() {
+    return Decisions.isPresent(decision) ? DECISION_INDEX + 1 : DECISION_INDEX;
+  }
+
+  float getDerivedValue(int index) {
+    return index == DECISION_INDEX ? decision : derivedFeatures[index];
+  }
+
   public byte[] encode() {
     ByteWriter writer = new ByteWriter(768);
     encode(writer);
@@ -173,9 +190,10 @@ public final class PredictionRecord {
     writer.writeInt(attempt);
     writer.writeInt(modelVersion);
     writer.writeFloat(score);
-    writer.writeByte(derivedFeatures.length);
-    for (float value : derivedFeatures) {
-      writer.writeFloat(value);
+    int derivedCount = getDerivedCount();
+    writer.writeByte(derivedCount);
+    for (int index = 0; index < derivedCount; index++) {
+      writer.writeFloat(getDerivedValue(index));
     }
     writer.writeByte(merchantIdLength);
     writer.writeBytes(merchantId, 0, merchantIdLength);
@@ -236,11 +254,11 @@ public final class PredictionRecord {
     attempt = reader.readInt();
     modelVersion = reader.readInt();
     score = reader.readFloat();
-    int derivedCount =
-        checkLimit("derived feature count", reader.readUnsignedByte(), derivedFeatures.length);
+    int derivedCount = checkLimit("derived count", reader.readUnsignedByte(), DECISION_INDEX + 1);
     for (int index = 0; index < derivedFeatures.length; index++) {
       derivedFeatures[index] = index < derivedCount ? reader.readFloat() : Float.NaN;
     }
+    decision = derivedCount > DECISION_INDEX ? reader.readFloat() : Decisions.NONE;
     merchantIdLength = readId(reader, merchantId);
   }
 

@@ -85,17 +85,23 @@ class BatchEntryTest {
   }
 
   private static PredictionRecord[] createRecords(Random random) {
-    FeatureType[] types = new FeatureType[random.nextInt(20)];
+    FeatureType[] types =
+        new FeatureType
+            [random.nextInt(100) == 0 ? Schema.MAX_FEATURE_COUNT + 256 : random.nextInt(20)];
     Arrays.setAll(types, _ -> FeatureType.values()[random.nextInt(FeatureType.values().length)]);
     int[] bitCounts = random.ints(types.length + 1, 0, Long.SIZE + 1).toArray();
     long[] bases = random.longs(types.length + 1).map(base -> base >> random.nextInt(64)).toArray();
     double irregularShare = random.nextBoolean() ? 0 : Math.pow(random.nextDouble(), 4);
     double missingShare = random.nextBoolean() ? 0 : random.nextDouble();
+    double decisionShare = new double[] {0, 1, 0.9}[random.nextInt(3)];
     PredictionRecord[] records = new PredictionRecord[1 + random.nextInt(1 << random.nextInt(8))];
     for (int row = 0; row < records.length; row++) {
       PredictionRecord record = new PredictionRecord(types);
       records[row] = record;
       setFixedFields(record, random, random.nextDouble() < irregularShare);
+      if (random.nextDouble() < decisionShare) {
+        record.decision = new float[] {1, 1, 1, 0.05f, -0.05f, -0.0f}[random.nextInt(6)];
+      }
       for (int index = 0; index <= types.length; index++) {
         long number = bases[index] + (random.nextLong() & BatchFormat.getLowBits(bitCounts[index]));
         if (index == types.length) {

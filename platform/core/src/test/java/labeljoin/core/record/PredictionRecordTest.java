@@ -23,6 +23,9 @@ class PredictionRecordTest {
     PredictionRecord expected = new PredictionRecord(new Schema(features));
     expected.setRequestId("request");
     expected.setMerchantId("merchant");
+    if (random.nextBoolean()) {
+      expected.decision = Decisions.pack(random.nextBoolean(), random.nextFloat());
+    }
     IntStream.range(0, features.size())
         .filter(_ -> random.nextInt(4) > 0)
         .forEach(index -> setRandomValue(expected, index, random));
@@ -32,6 +35,7 @@ class PredictionRecordTest {
     for (int index = 0; index < features.size(); index++) {
       assertThat(getValue(actual, index)).isEqualTo(getValue(expected, index));
     }
+    assertThat(Float.valueOf(actual.decision)).isEqualTo(Float.valueOf(expected.decision));
     assertThat(actual.encode()).isEqualTo(encoded);
     for (int length = 0; length < encoded.length; length++) {
       byte[] prefix = Arrays.copyOf(encoded, length);

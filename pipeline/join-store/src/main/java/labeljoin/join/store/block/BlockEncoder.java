@@ -12,7 +12,7 @@ import labeljoin.join.store.column.Slices;
  *
  * <pre>
  * keys:    event time | arrival cut | request id
- * payload: attempt | model version | score | derived count | derived features | merchant id
+ * payload: attempt | model version | score | derived count | derived features | decision | merchant id
  *          | shape (feature count and presence bitmap) | features | remainder
  * </pre>
  *

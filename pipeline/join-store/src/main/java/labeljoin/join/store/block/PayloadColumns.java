@@ -6,6 +6,7 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumns.Field;
 import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.join.ExampleColumnsWriter.ColumnBuffer;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.join.store.column.BytesColumn;
 import labeljoin.join.store.column.ColumnReader;
@@ -119,7 +120,7 @@ final class PayloadColumns {
     scratch.truncate(0);
     derivedCount.writeValues(reader, rows, scratch, null);
     for (int index = 0; index < rows.getCount(); index++) {
-      if (scratch.getArray()[index] != layout.getDerivedCount()) {
+      if (scratch.getArray()[index] < layout.getDerivedCount()) {
         return false;
       }
     }
@@ -133,6 +134,17 @@ final class PayloadColumns {
     copyColumn(modelVersion, reader, rows, writer.getField(Field.MODEL_VERSION));
     copyColumn(score, reader, rows, writer.getField(Field.SCORE));
     copyColumn(merchantId, reader, rows, writer.getField(Field.MERCHANT_ID));
+    int firstRow = writer.getRecordCount();
+    ColumnBuffer decisions = writer.getField(Field.DECISION);
+    if (derivedFeatures.length > PredictionRecord.DECISION_INDEX) {
+      copyColumn(
+          derivedFeatures[PredictionRecord.DECISION_INDEX],
+          reader,
+          shapes.selectRowsWithDecision(derivedCount, reader, rows, decisions, firstRow),
+          decisions);
+    } else {
+      decisions.markAbsent(firstRow, firstRow + rows.getCount());
+    }
     if (writer.getLayout().omitFeatures()) {
       return;
     }
@@ -140,7 +152,6 @@ final class PayloadColumns {
       copyColumn(derivedFeatures[index], reader, rows, writer.getDerivedFeature(index));
     }
     shapes.readShapes(shape, reader, rows);
-    int firstRow = writer.getRecordCount();
     int next = 0;
     for (int feature = 0; feature < writer.getLayout().getFeatureCount(); feature++) {
       ColumnBuffer target = writer.getFeature(feature);

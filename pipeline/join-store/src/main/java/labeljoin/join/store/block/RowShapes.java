@@ -1,18 +1,21 @@
 package labeljoin.join.store.block;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.ExampleColumnsWriter.ColumnBuffer;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.column.BytesColumn;
 import labeljoin.join.store.column.ColumnReader;
 import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.column.MiniblockRows;
 
-/** Which features some rows of a miniblock have. Its buffers are reused. */
+/** Which optional values some rows of a miniblock have. Its buffers are reused. */
 final class RowShapes {
   private final ByteWriter shapes = new ByteWriter(0);
   private final ByteWriter lengths = new ByteWriter(0);
+  private final ByteWriter derivedCounts = new ByteWriter(0);
   private final int[] offsets = new int[ColumnWriter.MINIBLOCK_ROW_COUNT + 1];
   private final MiniblockRows presentRows = new MiniblockRows();
   private boolean uniform;
@@ -40,9 +43,34 @@ final class RowShapes {
     if (uniform && BlockEncoder.isPresent(shapes.getArray(), 0, feature)) {
       return rows;
     }
+    return selectRows(
+        index -> BlockEncoder.isPresent(shapes.getArray(), offsets[index], feature),
+        rows,
+        target,
+        firstTargetRow);
+  }
+
+  /** Like {@link #selectPresentRows}, for the rows whose derived count includes a decision. */
+  MiniblockRows selectRowsWithDecision(
+      BytesColumn derivedCount,
+      ColumnReader reader,
+      MiniblockRows rows,
+      ColumnBuffer target,
+      int firstTargetRow) {
+    derivedCounts.truncate(0);
+    derivedCount.writeValues(reader, rows, derivedCounts, null);
+    return selectRows(
+        index -> derivedCounts.getArray()[index] > PredictionRecord.DECISION_INDEX,
+        rows,
+        target,
+        firstTargetRow);
+  }
+
+  private MiniblockRows selectRows(
+      IntPredicate isPresent, MiniblockRows rows, ColumnBuffer target, int firstTargetRow) {
     presentRows.clear();
     for (int index = 0; index < rows.getCount(); index++) {
-      if (BlockEncoder.isPresent(shapes.getArray(), offsets[index], feature)) {
+      if (isPresent.test(index)) {
         presentRows.addRow(rows.getRow(index));
       } else {
         target.markAbsent(firstTargetRow + index, firstTargetRow + index + 1);

@@ -1,0 +1,35 @@
+package labeljoin.core.record;
+
+/**
+ * Packs a policy's decision and its {@code approve_probability} into one float32, which is how
+ * records and replies carry them. The magnitude is the probability, and the sign bit is set for a
+ * decline, so -0.0 is a decline without a chance of approval.
+ */
+public final class Decisions {
+  /** No policy applied to the request. */
+  public static final float NONE = Float.NaN;
+
+  private Decisions() {}
+
+  public static float pack(boolean approved, float approveProbability) {
+    return approved ? approveProbability : -approveProbability;
+  }
+
+  public static boolean isPresent(float decision) {
+    return !Float.isNaN(decision);
+  }
+
+  /** Returns false for {@link #NONE}. */
+  public static boolean isApproval(float decision) {
+    return decision > 0;
+  }
+
+  public static float getApproveProbability(float decision) {
+    return Math.abs(decision);
+  }
+
+  /** Returns the API's name of a decision that is present. */
+  public static String getPublicName(float decision) {
+    return isApproval(decision) ? "approve" : "decline";
+  }
+}
