@@ -687,6 +687,10 @@ components:
         join_disk_bytes: {type: integer}
         checkpointed_cut: {type: integer}
         wait_reasons: {type: array, items: {type: string}}
+        wait_reason_codes:
+          description: A permanent code for each of `wait_reasons`, such as `node_down`. The texts may change.
+          type: array
+          items: {type: string}
         stages:
           type: object
           additionalProperties:

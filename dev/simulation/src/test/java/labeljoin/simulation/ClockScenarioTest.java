@@ -93,7 +93,7 @@ class ClockScenarioTest {
       simulator.runForMillis(20_000);
       assertTimeIsRight();
     }
-    assertThat(cluster.readStatus().health().waitReasons())
+    assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains("the clocks of zones a and b differ"));
   }
 
@@ -117,7 +117,7 @@ class ClockScenarioTest {
     }
     assertThat(readExamples()).hasSize(PAYMENT_COUNT);
     assertThat(cluster.flush().time()).isLessThanOrEqualTo(simulator.getEventTime());
-    assertThat(cluster.readStatus().health().waitReasons())
+    assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains("wait until two zones agree"));
     String wrongScorerId =
         listMachines(node -> node.zone().equals("b") && node.hasRole(Role.SCORER))
@@ -174,7 +174,7 @@ class ClockScenarioTest {
       stepAllClocks(400 * DAY_MILLIS, true);
     }
     assertThat(readExamples()).as("reads go by the agreed time").isEmpty();
-    assertThat(cluster.readStatus().health().waitReasons())
+    assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains("labeljoin clock confirm"));
 
     stepAllClocks(0, losesPower);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.join.JoinReader;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
@@ -137,7 +138,7 @@ class ColdRetryTest {
   }
 
   private boolean isJoinWaitingForBucket() {
-    return cluster.readStatus().health().waitReasons().stream()
+    return cluster.readStatus().health().formatReasons().stream()
         .anyMatch(reason -> reason.contains(JoinReader.COLD_WAIT_PROBLEM));
   }
 
@@ -146,7 +147,7 @@ class ColdRetryTest {
         "the failure of the bucket is reported",
         status ->
             status.health().waitReasons().stream()
-                .anyMatch(reason -> reason.startsWith(JoinReader.COLD_STORAGE_REASON_PREFIX)),
+                .anyMatch(reason -> reason.code() == WaitReason.Code.COLD_STORAGE_FAILING),
         Scenario.TIMEOUT_MILLIS);
   }
 

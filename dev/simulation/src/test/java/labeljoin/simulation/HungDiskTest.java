@@ -33,7 +33,7 @@ class HungDiskTest {
 
     assertThat(gaps.cutMillis()).isLessThanOrEqualTo(MAX_GAP_MILLIS);
     assertThat(gaps.modelMillis()).isLessThanOrEqualTo(MAX_GAP_MILLIS);
-    assertThat(scenario.cluster.readStatus().health().waitReasons())
+    assertThat(scenario.cluster.readStatus().health().formatReasons())
         .anyMatch(
             reason -> reason.startsWith("the disk of node " + machine.getId() + " is stalled"));
     machine.getDisk().setHang(SimulatedDisk.Hang.NONE);

@@ -70,7 +70,7 @@ class OutageScenarioTest {
     cluster.waitForStatus(
         "the status names " + lost.id(),
         status ->
-            status.health().waitReasons().stream()
+            status.health().formatReasons().stream()
                 .anyMatch(reason -> reason.contains(lost.id() + " is unreachable")),
         TIMEOUT_MILLIS);
     scenario.waitForNewModel();
@@ -79,7 +79,7 @@ class OutageScenarioTest {
     cluster.start(simulator.addMachine(spare).getId());
     cluster.waitForStatus(
         "the log has replaced " + lost.id(),
-        status -> status.health().waitReasons().equals(List.of("node " + lost.id() + " is down")),
+        status -> status.health().formatReasons().equals(List.of("node " + lost.id() + " is down")),
         TIMEOUT_MILLIS);
 
     scenario.assertAuditPasses();

@@ -11,9 +11,8 @@ import java.util.stream.Stream;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Role;
-import labeljoin.core.cut.Cuts;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
@@ -532,7 +531,11 @@ class RetryScenarioTest {
         listMachines(Role.COORDINATOR).forEach(machine -> machine.getDisk().setFull(true));
         cluster.waitForStatus(
             "cuts wait for the archive",
-            status -> status.health().waitReasons().contains(Cuts.ARCHIVE_WAIT_REASON),
+            status ->
+                status
+                    .health()
+                    .waitReasons()
+                    .contains(WaitReason.Code.ARCHIVE_BACKLOG.createReason()),
             Scenario.TIMEOUT_MILLIS);
       }
       default ->
@@ -700,7 +703,10 @@ class RetryScenarioTest {
         .state()
         .reportHealth(
             "injected",
-            new Health(0, List.of(JoinReader.COLD_STORAGE_REASON_PREFIX + "n: down"), List.of()));
+            new Health(
+                0,
+                List.of(WaitReason.Code.COLD_STORAGE_FAILING.createReason("n", "down")),
+                List.of()));
     simulator.runForMillis(2000);
     simulator
         .getNetwork()

@@ -48,14 +48,14 @@ class RoleFailureTest {
     // The delays of 1, 2, 4, 8 and 16 s leave time for at most five failures.
     assertThat(countFailures("n1", role)).isBetween(2.0, 5.0);
     scenario.waitUntilReplicated();
-    assertThat(scenario.cluster.readStatus().health().waitReasons())
+    assertThat(scenario.cluster.readStatus().health().formatReasons())
         .anyMatch(
             reason ->
                 reason.startsWith("the " + role + " of node n1 failed")
                     && reason.contains("injected on loop " + loopName));
     scenario.cluster.waitForStatus(
         "the failures are forgotten",
-        status -> status.health().waitReasons().isEmpty(),
+        status -> status.health().formatReasons().isEmpty(),
         Scenario.TIMEOUT_MILLIS);
     scenario.assertAuditPasses();
   }
@@ -138,7 +138,7 @@ class RoleFailureTest {
     scenario.simulator.runForMillis(20_000);
 
     assertThat(node.state().get(StateKeys.JOIN_PROGRESS).joinedCut())
-        .as("%s", node.state().get(StateKeys.HEALTH).waitReasons())
+        .as("%s", node.state().get(StateKeys.HEALTH).formatReasons())
         .isGreaterThanOrEqualTo(cut);
   }
 

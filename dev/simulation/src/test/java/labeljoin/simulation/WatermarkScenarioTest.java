@@ -141,7 +141,7 @@ class WatermarkScenarioTest {
     simulator.runForMillis(5000);
 
     assertThat(cluster.flush().watermarks()[1]).isCloseTo(sentTime, within(MAX_ERROR_MILLIS));
-    assertThat(cluster.readStatus().health().waitReasons())
+    assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains(machine.getId() + " ignores its wall clock"));
     long laterWatermark = simulator.getEventTime() - 60_000;
     sendWatermarks(SOURCES, laterWatermark);

@@ -19,6 +19,7 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
@@ -323,10 +324,8 @@ public final class LogCoordinator implements LogCollector {
       groups.groups().forEach(group -> assessor.addGroup(group, getProgress(group)));
       assessedHealth = assessor.getHealth();
       if (recovering) {
-        List<String> reasons = new ArrayList<>(assessedHealth.waitReasons());
-        reasons.add(
-            "this copy of the data directories ignores watermarks until the scorers %s are started or removed"
-                .formatted(listUnreportedIds(replies)));
+        List<WaitReason> reasons = new ArrayList<>(assessedHealth.waitReasons());
+        reasons.add(WaitReason.Code.COPY_RECOVERING.createReason(listUnreportedIds(replies)));
         assessedHealth =
             new Health(
                 assessedHealth.underReplicatedCount(), reasons, assessedHealth.requiredNodeIds());

@@ -154,7 +154,7 @@ class CollectorTest {
     cluster.getMachine("c1").kill();
     assertThat(cluster.runLoad(5000, 20, "a1", "b1")).allMatch(Call::isAcknowledged);
     assertThat(cluster.getController().getHealth().underReplicatedCount()).isPositive();
-    assertThat(cluster.getController().getHealth().waitReasons())
+    assertThat(cluster.getController().getHealth().formatReasons())
         .singleElement()
         .asString()
         .contains("c1 is unreachable");

@@ -54,7 +54,7 @@ class DiskLossTest {
     cluster.startController();
 
     assertThat(cluster.tryFlush(10_000)).isFalse();
-    assertThat(cluster.getController().getHealth().waitReasons().getFirst())
+    assertThat(cluster.getController().getHealth().formatReasons().getFirst())
         .contains("a1 is unreachable", "b1 is catching up or suspect");
     cluster.commitPredictions("b1", 1);
 
@@ -439,7 +439,7 @@ class DiskLossTest {
             : cluster.history.appendPredictions(cluster.getWriter("a1"), 2);
     cluster.simulator.runForMillis(5000);
     assertThat(call.isAcknowledged()).isFalse();
-    assertThat(cluster.getController().getHealth().waitReasons())
+    assertThat(cluster.getController().getHealth().formatReasons())
         .anyMatch(reason -> reason.contains("b1"));
 
     cluster.getMachine("b1").getIdentityDisk().setErrorProbability(0);

@@ -10,6 +10,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
@@ -178,15 +179,15 @@ final class JoinMonitor {
         && health.waitReasons().stream()
             .anyMatch(
                 reason ->
-                    reason.startsWith(JoinReader.COLD_STORAGE_REASON_PREFIX)
-                        && !reason.contains(JoinReader.COLD_DELETION_PROBLEM));
+                    reason.code() == WaitReason.Code.COLD_STORAGE_FAILING
+                        && !reason.formatText().contains(JoinReader.COLD_DELETION_PROBLEM));
   }
 
   boolean isJoinWaitingForBucket() {
     Health health = state.get(StateKeys.HEALTH);
     return health != null
         && health.waitReasons().stream()
-            .anyMatch(reason -> reason.contains(JoinReader.COLD_WAIT_PROBLEM));
+            .anyMatch(reason -> reason.formatText().contains(JoinReader.COLD_WAIT_PROBLEM));
   }
 
   /** Makes the next tick check that the joiners answer. */
@@ -228,7 +229,7 @@ final class JoinMonitor {
     Health health = state.get(StateKeys.HEALTH);
     CutSummary newest = state.get(StateKeys.NEWEST_CUT);
     return health != null
-        && health.waitReasons().contains(Cuts.ARCHIVE_WAIT_REASON)
+        && health.waitReasons().contains(WaitReason.Code.ARCHIVE_BACKLOG.createReason())
         && newest != null
         && observedCut >= newest.number();
   }

@@ -24,6 +24,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.ReplicaGroups;
@@ -237,9 +238,9 @@ public final class ClockSynchronizer {
   }
 
   private Health describeSkew() {
-    String reason =
-        "node %s ignores its wall clock, which is more than %d ms off the cluster's"
-            .formatted(context.getSelf().id(), ClusterClock.MAX_DEVIATION_MILLIS);
+    WaitReason reason =
+        WaitReason.Code.CLOCK_SKEWED.createReason(
+            context.getSelf().id(), ClusterClock.MAX_DEVIATION_MILLIS);
     return new Health(0, List.of(reason), List.of());
   }
 

@@ -27,6 +27,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -402,12 +403,10 @@ public final class ClusterAgent implements ClusterState {
 
   /** Replaces the last published health, which may no longer hold, until a controller replies. */
   private void reportOutage() {
-    String reason =
+    WaitReason reason =
         refusalReason != null
-            ? refusalReason
-            : "node "
-                + context.getSelf().id()
-                + " reaches no controller; a majority of the coordinators must be up, with the newest metadata (see their logs)";
+            ? WaitReason.Code.NODE_REFUSED.createReason(refusalReason)
+            : WaitReason.Code.CONTROLLER_UNREACHABLE.createReason(context.getSelf().id());
     stateEntries.setLocalValue(
         StateKeys.HEALTH,
         HealthReports.computeSum(

@@ -25,6 +25,7 @@ import labeljoin.control.term.Term;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.EventLoop;
@@ -121,7 +122,8 @@ public final class Controller {
     term = next;
     termCounter.accept(1);
     next.reportHealth(
-        HEALTH_COMPONENT, new Health(1, List.of("the controller is starting"), List.of()));
+        HEALTH_COMPONENT,
+        new Health(1, List.of(WaitReason.Code.CONTROLLER_STARTING.createReason()), List.of()));
     CompletableFuture<?> prepared = prepareMetadata.apply(next);
     if (prepared.isDone()) {
       loadState(next);

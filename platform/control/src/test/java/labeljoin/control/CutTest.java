@@ -88,7 +88,7 @@ class CutTest {
     cluster.archive.available = false;
     cluster.simulator.runForMillis(300_000);
     assertThat(cluster.simulator.getMetadata().getEntries()).hasSizeLessThan(140);
-    assertThat(cluster.getHealth("n1").waitReasons())
+    assertThat(cluster.getHealth("n1").formatReasons())
         .anyMatch(reason -> reason.contains("archive"));
 
     cluster.archive.available = true;

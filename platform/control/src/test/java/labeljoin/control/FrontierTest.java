@@ -75,7 +75,7 @@ class FrontierTest {
     assertThat(later.watermarks())
         .as("silence advances no watermark")
         .isEqualTo(first.watermarks());
-    assertThat(cluster.getHealth(fastId).waitReasons())
+    assertThat(cluster.getHealth(fastId).formatReasons())
         .anyMatch(reason -> reason.contains("fast clock"));
   }
 

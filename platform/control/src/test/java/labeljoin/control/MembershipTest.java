@@ -38,7 +38,7 @@ class MembershipTest {
     ClusterAgent agent = cluster.startNodeWithoutReports(otherScorerId).agent();
     simulator.runForMillis(5000);
     assertThat(cluster.isUp(scorerId, otherScorerId)).isTrue();
-    assertThat(cluster.getHealth(scorerId).waitReasons())
+    assertThat(cluster.getHealth(scorerId).formatReasons())
         .containsExactly("node " + otherScorerId + " has not reported its state yet");
 
     agent.reportHealth("log", new Health(3, List.of(), List.of()));
@@ -73,7 +73,7 @@ class MembershipTest {
     assertThat(cluster.getNode(scorerId).agent().getMembership().findMember(NEW_NODE.id()))
         .isEmpty();
     assertThat(cluster.getHealth(scorerId)).isEqualTo(Health.GOOD);
-    assertThat(cluster.getHealth(NEW_NODE.id()).waitReasons().getFirst()).contains("was removed");
+    assertThat(cluster.getHealth(NEW_NODE.id()).formatReasons().getFirst()).contains("was removed");
   }
 
   @Test
@@ -180,7 +180,7 @@ class MembershipTest {
     assertThat(probeNode(scorerId).metadataPosition())
         .isPositive()
         .isBetween(position - 3, position);
-    assertThat(cluster.getHealth(scorerId).waitReasons().getFirst())
+    assertThat(cluster.getHealth(scorerId).formatReasons().getFirst())
         .contains("reaches no controller");
   }
 

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
@@ -71,7 +72,9 @@ final class ArchiveSynchronizer {
             ? Health.GOOD
             : new Health(
                 lackingCount,
-                List.of("node " + context.getSelf().id() + ": " + reason),
+                List.of(
+                    WaitReason.Code.ARCHIVE_INCOMPLETE.createReason(
+                        context.getSelf().id(), reason)),
                 List.of()));
     state.reportHealth(
         "archive",

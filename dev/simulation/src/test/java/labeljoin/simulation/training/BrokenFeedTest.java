@@ -26,7 +26,7 @@ class BrokenFeedTest {
     fixture.simulator.runForMillis(1000);
     int heldVersion = fixture.getProgress().modelVersion();
     String trainerId = fixture.getProgress().trainerNodeId();
-    assertThat(fixture.cluster.readStatus().health().waitReasons())
+    assertThat(fixture.cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains(code + ": source customer partition 0"));
     assertThat(
             fixture

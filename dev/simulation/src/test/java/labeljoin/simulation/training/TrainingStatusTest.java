@@ -3,6 +3,7 @@ package labeljoin.simulation.training;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import labeljoin.control.AdminClient;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.node.api.Stages;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class TrainingStatusTest {
                 .resizeSource(0, 4));
     fixture.simulator.runForMillis(15_000);
 
-    assertThat(fixture.cluster.readStatus().waitReasons())
+    assertThat(WaitReason.formatTexts(fixture.cluster.readStatus().waitReasons()))
         .anyMatch(
             reason -> reason.matches("Source customer partition (0 or 2|1 or 3) holds back.*"));
   }

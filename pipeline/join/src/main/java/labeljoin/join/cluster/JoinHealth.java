@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.WaitReason;
 
 /** Describes what the join lacks and waits for. */
 final class JoinHealth {
@@ -15,7 +16,7 @@ final class JoinHealth {
   private JoinHealth() {}
 
   static Health compute(Collection<PartitionState> partitions, JoinerTracker joiners) {
-    Set<String> reasons = new LinkedHashSet<>();
+    Set<WaitReason> reasons = new LinkedHashSet<>();
     Set<String> requiredNodeIds = new TreeSet<>();
     joiners
         .getReports()
@@ -23,12 +24,11 @@ final class JoinHealth {
             (nodeId, report) -> {
               if (report.blockedStreamId() != null) {
                 reasons.add(
-                    "the join waits for log stream "
-                        + report.blockedStreamId()
-                        + ", which no reachable scorer holds");
+                    WaitReason.Code.JOIN_STREAM_UNREACHABLE.createReason(report.blockedStreamId()));
               }
               if (report.problem() != null) {
-                reasons.add("joiner " + nodeId + " is unavailable: " + report.problem());
+                reasons.add(
+                    WaitReason.Code.JOINER_UNAVAILABLE.createReason(nodeId, report.problem()));
               }
             });
     long underReplicatedCount = 0;
@@ -47,10 +47,7 @@ final class JoinHealth {
           requiredNodeIds.add(nodeId);
           if (record.replicaIds().contains(nodeId)) {
             reasons.add(
-                "draining joiner "
-                    + nodeId
-                    + " waits for another joiner in zone "
-                    + joiners.getZone(nodeId));
+                WaitReason.Code.JOINER_DRAINING.createReason(nodeId, joiners.getZone(nodeId)));
           }
         }
       }
@@ -68,16 +65,15 @@ final class JoinHealth {
     return !open && joiners.countZones(partition.committed.holderIds) == 0;
   }
 
-  private static Optional<String> findWaitReason(PartitionState partition, JoinerTracker joiners) {
+  private static Optional<WaitReason> findWaitReason(
+      PartitionState partition, JoinerTracker joiners) {
     String nodeIds = String.join(", ", partition.record.listNodeIds());
     if (isUnreachable(partition, joiners)) {
       return Optional.of(
-          partition.formatName()
-              + " waits for a complete copy of its checkpoint on one of the joiners "
-              + nodeIds);
+          WaitReason.Code.CHECKPOINT_UNREACHABLE.createReason(partition.formatName(), nodeIds));
     }
     if (joiners.countZones(partition.record.listNodeIds()) < 2) {
-      return Optional.of("join checkpoints wait for a joiner in a second zone");
+      return Optional.of(WaitReason.Code.CHECKPOINT_ZONE_MISSING.createReason());
     }
     return Optional.empty();
   }

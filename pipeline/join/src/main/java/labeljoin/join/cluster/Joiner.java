@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.log.LogLocator;
 import labeljoin.core.runtime.EventLoop;
@@ -187,10 +187,8 @@ public final class Joiner {
               : new Health(
                   0,
                   List.of(
-                      JoinReader.COLD_STORAGE_REASON_PREFIX
-                          + context.getSelf().id()
-                          + ": "
-                          + problem),
+                      WaitReason.Code.COLD_STORAGE_FAILING.createReason(
+                          context.getSelf().id(), problem)),
                   List.of()));
     }
   }
@@ -208,11 +206,8 @@ public final class Joiner {
     overdueWindow = window;
     Health health = Health.GOOD;
     if (window != null) {
-      String reason =
-          "the frontier of window "
-              + window
-              + " is far behind retention: expired predictions that it does not pass soon are erased without that example; send the missing watermarks";
-      LOGGER.warn("{}", reason);
+      WaitReason reason = WaitReason.Code.FRONTIER_BEHIND_RETENTION.createReason(window);
+      LOGGER.warn("{}", reason.formatText());
       health = new Health(0, List.of(reason), List.of());
     }
     state.reportHealth("join-expiry", health);

@@ -183,7 +183,7 @@ final class FakeControlPlane {
 
     @Override
     public void reportHealth(String component, Health nodeHealth) {
-      nodeReasons.put(process.getSelf().id() + "/" + component, nodeHealth.waitReasons());
+      nodeReasons.put(process.getSelf().id() + "/" + component, nodeHealth.formatReasons());
     }
   }
 

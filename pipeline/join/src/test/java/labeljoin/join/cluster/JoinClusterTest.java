@@ -185,7 +185,7 @@ class JoinClusterTest {
     simulator.getMachine(joinerIds.get(1)).kill();
     for (int second = 0; second < 25; second++) {
       simulator.runForMillis(1000);
-      assertThat(cluster.control.health.waitReasons())
+      assertThat(cluster.control.health.formatReasons())
           .noneMatch(reason -> reason.contains("makes no progress"));
     }
     assertThat(cluster.countOwnedPartitions(survivorId)).isEqualTo(12);
@@ -441,7 +441,7 @@ class JoinClusterTest {
     simulator.runForMillis(10_000);
     cluster.waitUntilJoined(1000);
     assertThat(cluster.countOwnedPartitions(joiner.getId())).isZero();
-    assertThat(cluster.control.health.waitReasons())
+    assertThat(cluster.control.health.formatReasons())
         .contains("joiner " + joiner.getId() + " is unavailable: its disk is full");
     joiner.getDisk().setFull(false);
     cluster.waitUntilSettled();
@@ -463,7 +463,7 @@ class JoinClusterTest {
     cluster.makingCuts = false;
     simulator.waitUntil(
         "the joiner is healthy",
-        () -> cluster.control.health.waitReasons().isEmpty(),
+        () -> cluster.control.health.formatReasons().isEmpty(),
         10 * JoinFixture.TIMEOUT_MILLIS);
     cluster.makingCuts = true;
     cluster.waitUntilSettled();
@@ -478,7 +478,7 @@ class JoinClusterTest {
     simulator.runForMillis(5000);
     cluster.waitUntilJoined(1000);
     assertThat(cluster.listRecords()).isEqualTo(records);
-    assertThat(cluster.control.health.waitReasons())
+    assertThat(cluster.control.health.formatReasons())
         .contains("join checkpoints wait for a joiner in a second zone");
   }
 
@@ -558,7 +558,7 @@ class JoinClusterTest {
     long joinedCut = cluster.getJoinedCut();
     simulator.runForMillis(20_000);
     assertThat(cluster.getJoinedCut()).isEqualTo(joinedCut);
-    assertThat(cluster.control.health.waitReasons())
+    assertThat(cluster.control.health.formatReasons())
         .anyMatch(reason -> reason.contains("waits for a complete copy"));
     assertThat(simulator.await(cluster.control.declareDataLost(), 1000)).hasSize(12);
     cluster.waitUntilSettled();

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.log.collector.Replies.HolderReport;
 import labeljoin.log.protocol.LogProtocol;
@@ -17,7 +18,7 @@ public final class HealthAssessor {
 
   private final Replies replies;
   private final ScorerStatus status;
-  private final List<String> waitReasons = new ArrayList<>();
+  private final List<WaitReason> waitReasons = new ArrayList<>();
   private final TreeSet<String> requiredNodeIds = new TreeSet<>();
   private long underReplicatedCount;
 
@@ -56,20 +57,13 @@ public final class HealthAssessor {
                 .count();
     if (upToDateIds.size() < Replies.QUORUM_SIZE) {
       waitReasons.addFirst(
-          "watermarks and flush wait for a second member of log group "
-              + group.id()
-              + ": "
-              + describeNodes(absentIds)
-              + "; if their data is permanently unreachable, declare it lost");
+          WaitReason.Code.LOG_QUORUM_MISSING.createReason(group.id(), describeNodes(absentIds)));
       return;
     }
     List<String> lostIds = group.nodeIds().stream().filter(status::isLost).toList();
     if (group.acceptsStreams() && !lostIds.isEmpty()) {
       waitReasons.add(
-          "log group "
-              + group.id()
-              + " waits for a replacement scorer in the same zone: "
-              + describeNodes(lostIds));
+          WaitReason.Code.LOG_REPLACEMENT_MISSING.createReason(group.id(), describeNodes(lostIds)));
     }
   }
 
@@ -89,12 +83,8 @@ public final class HealthAssessor {
     }
     if (unreachableCount > 0) {
       waitReasons.addFirst(
-          "the join may wait for "
-              + unreachableCount
-              + " streams of log group "
-              + group.id()
-              + " that have no complete copy on "
-              + String.join(", ", group.getHolderIds()));
+          WaitReason.Code.LOG_STREAMS_INCOMPLETE.createReason(
+              unreachableCount, group.id(), String.join(", ", group.getHolderIds())));
     }
     return hasCopiesWithoutDraining;
   }

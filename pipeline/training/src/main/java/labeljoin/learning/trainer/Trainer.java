@@ -8,6 +8,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
@@ -150,15 +151,13 @@ public final class Trainer {
     Report report =
         createReport(failure == null ? 0 : getMonotonicMillis() - failure.startMillis());
     activeScope.callControllerOnce(TrainingProtocol.REPORT, report);
-    List<String> waitReasons = new ArrayList<>();
+    List<WaitReason> waitReasons = new ArrayList<>();
     if (failure != null && report.failingMillis() >= FAILURE_GRACE_MILLIS) {
-      waitReasons.add("The trainer " + failure.description() + ".");
+      waitReasons.add(WaitReason.Code.TRAINER_FAILING.createReason(failure.description()));
     }
     if (report.held()) {
       waitReasons.add(
-          "New models are held ("
-              + report.refusalReason()
-              + ") until the missing labels or corrections arrive, or `labeljoin models resume`.");
+          WaitReason.Code.MODELS_HELD.createReason(String.valueOf(report.refusalReason())));
     }
     metrics.setHeld(report.held());
     services.state().reportHealth("trainer", new Health(0, waitReasons, List.of()));

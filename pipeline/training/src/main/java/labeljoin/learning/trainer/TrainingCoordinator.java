@@ -12,6 +12,7 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.TimedCommand;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.ScoreTotals;
@@ -327,11 +328,11 @@ public final class TrainingCoordinator implements ControllerModule {
               report.observedFraudRate(),
               report.warnings(),
               report.matchRates()));
-      List<String> waitReasons = new ArrayList<>();
+      List<WaitReason> waitReasons = new ArrayList<>();
       if (committed.paused()) {
-        waitReasons.add("Training is paused until `labeljoin models resume`.");
+        waitReasons.add(WaitReason.Code.TRAINING_PAUSED.createReason());
       } else if (committed.trainerNodeId() == null) {
-        waitReasons.add("Training waits for a node with the trainer role.");
+        waitReasons.add(WaitReason.Code.TRAINER_MISSING.createReason());
       }
       Optional.ofNullable(publisher.getWaitReason()).ifPresent(waitReasons::add);
       term.reportHealth("training", new Health(0, waitReasons, List.of()));

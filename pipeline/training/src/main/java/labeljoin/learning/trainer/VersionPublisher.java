@@ -16,6 +16,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
@@ -247,7 +248,7 @@ final class VersionPublisher {
   }
 
   /** Returns what a slow staging waits for, or null. */
-  @Nullable String getWaitReason() {
+  @Nullable WaitReason getWaitReason() {
     return pending == null
             || pending.committing
             || getMonotonicMillis() - pending.startMillis < SLOW_STAGING_MILLIS
@@ -279,12 +280,12 @@ final class VersionPublisher {
                 + ledger.getScheduleLength() / UNTHROTTLED_VERSION_COUNT;
   }
 
-  private @Nullable String findStagingWaitReason(Publication publication) {
+  private @Nullable WaitReason findStagingWaitReason(Publication publication) {
     if (!term.isTimeKnown()) {
-      return "Publishing waits for two zones to agree on a time that is not before the newest cut's.";
+      return WaitReason.Code.PUBLISHING_TIME_UNKNOWN.createReason();
     }
     if (isExpiredByStep(publication)) {
-      return "Publishing waits for a watermark or `labeljoin clock confirm`, since the clock has stepped by more than the retention.";
+      return WaitReason.Code.PUBLISHING_STEP_UNCONFIRMED.createReason();
     }
     ReplicaGroups groups = term.get(StateKeys.REPLICA_GROUPS);
     Set<String> upNodeIds =
@@ -299,13 +300,11 @@ final class VersionPublisher {
           && group.nodeIds().stream().filter(upNodeIds::contains).count() >= 2) {
         anyReachable = true;
         if (group.nodeIds().stream().filter(publication.loadedNodeIds::contains).count() < 2) {
-          return "Publishing waits for two of the scorers "
-              + group.nodeIds()
-              + " to load the candidate model.";
+          return WaitReason.Code.PUBLISHING_MODEL_NOT_LOADED.createReason(group.nodeIds());
         }
       }
     }
-    return anyReachable ? null : "Publishing waits for a replica group with two live scorers.";
+    return anyReachable ? null : WaitReason.Code.PUBLISHING_QUORUM_MISSING.createReason();
   }
 
   /**

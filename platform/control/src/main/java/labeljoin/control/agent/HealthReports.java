@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 
 /** The newest {@link Health} of each component. Thread-safe. */
@@ -19,7 +20,7 @@ public final class HealthReports {
   /** Adds up reports. The result has each reason once, and a bounded number of them. */
   public static Health computeSum(Collection<Health> reports) {
     long underReplicatedCount = 0;
-    Set<String> reasons = new LinkedHashSet<>();
+    Set<WaitReason> reasons = new LinkedHashSet<>();
     Set<String> requiredNodeIds = new TreeSet<>();
     for (Health report : reports) {
       underReplicatedCount += report.underReplicatedCount();

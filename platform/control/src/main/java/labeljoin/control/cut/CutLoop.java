@@ -16,10 +16,10 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
-import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.Clock;
@@ -361,16 +361,16 @@ public final class CutLoop {
 
   private void reportHealth() {
     PipelineConfig config = term.getContext().getCluster().config();
-    List<String> reasons =
+    List<WaitReason> reasons =
         new ArrayList<>(
             store.getWatermarkClamp().describeStalledFeeds(config, term.getEventTime()));
     agreedClock.describeDisagreement().ifPresent(reasons::add);
     store.getExpiryLag().describe(store.getNewestSummary().time()).ifPresent(reasons::add);
     if (store.isFull()) {
-      reasons.add(Cuts.ARCHIVE_WAIT_REASON);
+      reasons.add(WaitReason.Code.ARCHIVE_BACKLOG.createReason());
     }
     if (isJoinFarBehind()) {
-      reasons.add("the join is at least " + FAR_BEHIND_CUT_COUNT + " cuts behind");
+      reasons.add(WaitReason.Code.JOIN_BEHIND.createReason(FAR_BEHIND_CUT_COUNT));
     }
     term.reportHealth(HEALTH_COMPONENT, new Health(0, reasons, List.of()));
   }

@@ -2,6 +2,7 @@ package labeljoin.control.cut;
 
 import java.time.Duration;
 import java.util.Optional;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.runtime.ClusterClock;
@@ -47,12 +48,11 @@ record ExpiryLag(long lag, long releaseTime) {
   }
 
   /** Returns what the operator should know of a lag at {@code time}. */
-  Optional<String> describe(long time) {
+  Optional<WaitReason> describe(long time) {
     return lag == 0
         ? Optional.empty()
         : Optional.of(
-            ("the cluster clock stepped forward to %s, after an outage or because the clocks are wrong, so deletion goes by %s; "
-                    + "correct the clocks to undo the step, or run `labeljoin clock confirm` if they are right")
-                .formatted(Times.formatTime(time), Times.formatTime(time - lag)));
+            WaitReason.Code.CLOCK_STEP_UNCONFIRMED.createReason(
+                Times.formatTime(time), Times.formatTime(time - lag)));
   }
 }

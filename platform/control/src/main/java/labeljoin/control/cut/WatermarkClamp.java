@@ -3,6 +3,7 @@ package labeljoin.control.cut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.WatermarkGenerations;
@@ -58,16 +59,16 @@ record WatermarkClamp(long[] reported, long[] accepted) {
   }
 
   /** Names each feed whose newest logged watermark is after {@code time}. */
-  List<String> describeStalledFeeds(PipelineConfig config, long time) {
-    List<String> descriptions = new ArrayList<>();
+  List<WaitReason> describeStalledFeeds(PipelineConfig config, long time) {
+    List<WaitReason> descriptions = new ArrayList<>();
     int feed = 0;
     for (PipelineConfig.LabelSource source : config.labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++, feed++) {
         long reportedTime = WatermarkGenerations.decodeTime(reported[feed]);
         if (reportedTime > accepted[feed] && reportedTime > time) {
           descriptions.add(
-              "a scorer with a fast clock logged the watermark %s for source %s, partition %d; it was lowered to the cluster clock"
-                  .formatted(Times.formatTime(reportedTime), source.name(), partition));
+              WaitReason.Code.WATERMARK_LOWERED.createReason(
+                  Times.formatTime(reportedTime), source.name(), partition));
         }
       }
     }

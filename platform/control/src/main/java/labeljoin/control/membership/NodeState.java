@@ -8,6 +8,7 @@ import labeljoin.control.agent.MemberCheck;
 import labeljoin.control.agent.StateLease;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.limits.Timeouts;
@@ -138,11 +139,11 @@ final class NodeState {
     if (heartbeat != null && hasReported()) {
       return heartbeat.health();
     }
-    String reason = "node " + spec.id() + (isUp() ? " has not reported its state yet" : " is down");
-    if (!isUp() && hasHeartbeats()) {
-      reason += ": its heartbeats arrive, but the controller cannot connect to it";
-    }
-    Health missing = new Health(1, List.of(reason), List.of());
+    WaitReason.Code code =
+        isUp()
+            ? WaitReason.Code.NODE_NOT_REPORTED
+            : hasHeartbeats() ? WaitReason.Code.NODE_UNREACHABLE : WaitReason.Code.NODE_DOWN;
+    Health missing = new Health(1, List.of(code.createReason(spec.id())), List.of());
     return heartbeat != null && isUp()
         ? HealthReports.computeSum(List.of(missing, heartbeat.health()))
         : missing;

@@ -25,6 +25,7 @@ import labeljoin.core.cluster.SourceStates.ImportedLabels;
 import labeljoin.core.cluster.SourceStates.PartitionCount;
 import labeljoin.core.cluster.SourceStates.SourceState;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
@@ -669,18 +670,14 @@ public final class SourceRegistry {
   }
 
   private void reportHealth() {
-    List<String> reasons = new ArrayList<>();
+    List<WaitReason> reasons = new ArrayList<>();
     for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
       String name = config.labelSources().get(sourceIndex).name();
       if (sources.get(sourceIndex).state.held()) {
-        reasons.add(
-            "the watermarks of source %1$s are held, since many of its messages were rejected; send those labels again, then run `labeljoin sources resume %1$s`"
-                .formatted(name));
+        reasons.add(WaitReason.Code.MESSAGE_REJECTED.createReason(name));
       }
       if (sources.get(sourceIndex).state.awaitsResend()) {
-        reasons.add(
-            "the watermarks of source %1$s are not accepted since the restore; send the aliases since the backup again, and its labels that no connector reads, then run `labeljoin sources resume %1$s`"
-                .formatted(name));
+        reasons.add(WaitReason.Code.RESEND_UNCONFIRMED.createReason(name));
       }
       addLagReason(sourceIndex, reasons);
       addStreamLagReason(sourceIndex, reasons);
@@ -689,7 +686,7 @@ public final class SourceRegistry {
   }
 
   /** A cut shows one watermark for the partitions of a feed, and so not which of them is behind. */
-  private void addLagReason(int sourceIndex, List<String> reasons) {
+  private void addLagReason(int sourceIndex, List<WaitReason> reasons) {
     PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
     int count = sources.get(sourceIndex).state.getPartitionCount();
     for (int feed = 0;
@@ -706,8 +703,8 @@ public final class SourceRegistry {
       if (lowest + getMaxLagMillis()
           < getProgress(sourceIndex, byWatermark.getLast()).watermark()) {
         reasons.add(
-            "source %s partition %d holds back partition %d, with which it shares a watermark"
-                .formatted(source.name(), byWatermark.getFirst(), byWatermark.getLast()));
+            WaitReason.Code.PARTITION_LAGGING.createReason(
+                source.name(), byWatermark.getFirst(), byWatermark.getLast()));
         return;
       }
     }
@@ -719,7 +716,7 @@ public final class SourceRegistry {
     return IntStream.iterate(partition % feedCount, next -> next < count, next -> next + feedCount);
   }
 
-  private void addStreamLagReason(int sourceIndex, List<String> reasons) {
+  private void addStreamLagReason(int sourceIndex, List<WaitReason> reasons) {
     for (int partition = 0;
         partition < sources.get(sourceIndex).state.getPartitionCount();
         partition++) {
@@ -732,11 +729,10 @@ public final class SourceRegistry {
           && byWatermark.getFirst().watermark() + getMaxLagMillis()
               < byWatermark.getLast().watermark()) {
         reasons.add(
-            "topic %2$s holds back topic %3$s in source %1$s; start its connector or, if it gets no more labels, run `labeljoin sources resume %1$s --retire-topic %2$s`"
-                .formatted(
-                    config.labelSources().get(sourceIndex).name(),
-                    byWatermark.getFirst().stream(),
-                    byWatermark.getLast().stream()));
+            WaitReason.Code.TOPIC_LAGGING.createReason(
+                config.labelSources().get(sourceIndex).name(),
+                byWatermark.getFirst().stream(),
+                byWatermark.getLast().stream()));
         return;
       }
     }

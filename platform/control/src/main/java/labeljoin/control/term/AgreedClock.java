@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import labeljoin.control.agent.ClockProtocol;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
@@ -135,20 +136,20 @@ public final class AgreedClock {
   }
 
   /** Names the zones whose clocks disagree, while no third zone decides between them. */
-  public Optional<String> describeDisagreement() {
+  public Optional<WaitReason> describeDisagreement() {
     SortedMap<String, Long> offsets = getOffsetsByZone();
     if (offsets.size() != 2 || ClockProtocol.findMedian(offsets.values()).isPresent()) {
       return Optional.empty();
     }
+    WaitReason.Code code =
+        findOffsetMillis().isPresent()
+            ? WaitReason.Code.ZONE_CLOCKS_DIFFER
+            : WaitReason.Code.TIME_UNKNOWN;
     return Optional.of(
-        "the clocks of zones %s and %s differ by %d ms, and no other zone is up; %s"
-            .formatted(
-                offsets.firstKey(),
-                offsets.lastKey(),
-                Collections.max(offsets.values()) - Collections.min(offsets.values()),
-                findOffsetMillis().isPresent()
-                    ? "the cluster clock goes on from the last agreed time"
-                    : "watermarks and new models wait until two zones agree"));
+        code.createReason(
+            offsets.firstKey(),
+            offsets.lastKey(),
+            Collections.max(offsets.values()) - Collections.min(offsets.values())));
   }
 
   long getEventTime() {

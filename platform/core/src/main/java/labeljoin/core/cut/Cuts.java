@@ -10,8 +10,6 @@ import labeljoin.core.join.JoinProgress;
  * ServiceException}.
  */
 public interface Cuts {
-  /** The controller's wait reason while it makes no cut, because too many are not archived. */
-  String ARCHIVE_WAIT_REASON = "cuts wait for the archive to store older cuts in two zones";
 
   /**
    * Returns up to {@code maxCount} consecutive cuts after {@code afterCut}; none if there is no

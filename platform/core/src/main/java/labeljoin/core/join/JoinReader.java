@@ -21,13 +21,10 @@ public interface JoinReader {
   Endpoint<Empty, Empty> PROBE =
       new Endpoint<>("join.probe", 1, Empty.class, Empty.class, TrafficClass.CONTROL);
 
-  /** Starts the wait reason of a joiner that cannot use the bucket, or finds objects missing. */
-  String COLD_STORAGE_REASON_PREFIX = "cold storage on joiner ";
-
-  /** Is part of such a reason if the problem affects no read. */
+  /** Starts the description of a cold storage problem that affects no read. */
   String COLD_DELETION_PROBLEM = "expired objects are not deleted: ";
 
-  /** Is part of such a reason if no cut is joined because of the problem. */
+  /** Starts that of one because of which no cut is joined. */
   String COLD_WAIT_PROBLEM = "the join waits: ";
 
   /** Holds one record of the largest size with its examples, and fits in a peer message. */

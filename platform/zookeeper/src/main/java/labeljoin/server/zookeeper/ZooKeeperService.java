@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.limits.Timeouts;
@@ -434,8 +435,9 @@ public final class ZooKeeperService implements AutoCloseable {
     }
     if (!reason.equals(waitReason)) {
       waitReason = reason;
-      String message = "ZooKeeper on " + context.getSelf().id() + " waits: " + reason;
-      LOG.info("{}", message);
+      WaitReason message =
+          WaitReason.Code.ZOOKEEPER_WAITING.createReason(context.getSelf().id(), reason);
+      LOG.info("{}", message.formatText());
       state.reportHealth(HEALTH_COMPONENT, new Health(1, List.of(message), List.of()));
     }
   }

@@ -300,7 +300,7 @@ class ZooKeeperServiceTest {
   }
 
   private boolean hasWaitReason(int index, String text) {
-    return ensemble.getHealth(index).waitReasons().toString().contains(text);
+    return ensemble.getHealth(index).formatReasons().toString().contains(text);
   }
 
   @Test

@@ -15,6 +15,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
@@ -57,9 +58,13 @@ public final class StatusService {
       JoinProgress join,
       TrainingProgress training,
       Health health,
-      List<String> waitReasons,
+      List<WaitReason> waitReasons,
       Membership membership,
       Schema schema) {
+    public List<String> listWaitCodes() {
+      return waitReasons.stream().map(reason -> reason.code().getPublicName()).toList();
+    }
+
     /** Returns the active trainer; null if there is none, or a stale view names a silent node. */
     public @Nullable String findTrainerId() {
       String nodeId = training.trainerNodeId();
@@ -89,7 +94,7 @@ public final class StatusService {
 
   /** Without a report, full replication is unproven, so the count is not 0. */
   private static final Health NO_HEALTH_REPORT =
-      new Health(1, List.of("This node has no health report from a controller."), List.of());
+      new Health(1, List.of(WaitReason.Code.HEALTH_UNKNOWN.createReason()), List.of());
 
   private final NodeContext context;
   private final ClusterState state;
@@ -325,7 +330,7 @@ public final class StatusService {
       boolean mayBeBehind,
       Membership membership) {
     Health health = Objects.requireNonNullElse(state.get(StateKeys.HEALTH), NO_HEALTH_REPORT);
-    List<String> waitReasons = new ArrayList<>(health.waitReasons());
+    List<WaitReason> waitReasons = new ArrayList<>(health.waitReasons());
     if (cut != null) {
       PipelineConfig config = context.getCluster().config();
       SourceStates sources =

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -37,9 +38,9 @@ final class WatermarkWaits {
   }
 
   /** Returns one sentence for each such source, which names the partitions of its slowest feed. */
-  static List<String> listReasons(PipelineConfig config, SourceStates sources, CutSummary cut) {
+  static List<WaitReason> listReasons(PipelineConfig config, SourceStates sources, CutSummary cut) {
     long oldestCurrentTime = cut.time() - getNormalLagMillis(config);
-    List<String> reasons = new ArrayList<>();
+    List<WaitReason> reasons = new ArrayList<>();
     for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
       PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
       int firstFeed = config.getFeedIndex(sourceIndex, 0);
@@ -53,8 +54,10 @@ final class WatermarkWaits {
       if (watermark < oldestCurrentTime && !windows.isEmpty()) {
         int partitionCount = sources.getSource(sourceIndex).getPartitionCount();
         reasons.add(
-            "Source %s partition %s holds back %s %s: %s."
-                .formatted(
+            (watermark == Times.NONE
+                    ? WaitReason.Code.WATERMARK_MISSING
+                    : WaitReason.Code.WATERMARK_LAGGING)
+                .createReason(
                     source.name(),
                     IntStream.iterate(
                             partition,
@@ -62,11 +65,8 @@ final class WatermarkWaits {
                             next -> next + source.partitionCount())
                         .mapToObj(Integer::toString)
                         .collect(Collectors.joining(" or ")),
-                    windows.size() == 1 ? "window" : "windows",
-                    String.join(", ", windows),
-                    watermark == Times.NONE
-                        ? "it has sent no watermark"
-                        : "its watermark is " + Times.formatTime(watermark)));
+                    (windows.size() == 1 ? "window " : "windows ") + String.join(", ", windows),
+                    watermark == Times.NONE ? "" : Times.formatTime(watermark)));
       }
     }
     return reasons;

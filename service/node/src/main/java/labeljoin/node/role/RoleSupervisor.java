@@ -6,6 +6,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
@@ -75,10 +76,7 @@ public final class RoleSupervisor {
         context.isDiskStalled()
             ? new Health(
                 1,
-                List.of(
-                    "the disk of node "
-                        + context.getSelf().id()
-                        + " is stalled, so other nodes do its work"),
+                List.of(WaitReason.Code.DISK_STALLED.createReason(context.getSelf().id())),
                 List.of())
             : Health.GOOD);
   }
@@ -122,13 +120,7 @@ public final class RoleSupervisor {
     }
 
     private void handleFailure(RoleContext role, Throwable failure) {
-      String reason =
-          "the "
-              + name
-              + " of node "
-              + context.getSelf().id()
-              + " failed with "
-              + describeCause(failure);
+      String cause = describeCause(failure);
       long restartDelayMillis =
           ++failureCount == 1
               ? firstRestartDelayMillis
@@ -138,13 +130,17 @@ public final class RoleSupervisor {
       if (stabilityTimer != null) {
         stabilityTimer.cancel();
       }
-      reportHealth(1, reason + "; it restarts after " + restartDelayMillis / 1000 + " s");
-      role.stop(loop, () -> loop.scheduleMillis(restartDelayMillis, () -> restart(reason)));
+      reportHealth(
+          1,
+          WaitReason.Code.ROLE_FAILED.createReason(
+              name, context.getSelf().id(), cause, restartDelayMillis / 1000));
+      role.stop(loop, () -> loop.scheduleMillis(restartDelayMillis, () -> restart(cause)));
     }
 
-    private void restart(String reason) {
+    private void restart(String cause) {
       start(false);
-      reportHealth(0, reason + "; it has restarted");
+      reportHealth(
+          0, WaitReason.Code.ROLE_RESTARTED.createReason(name, context.getSelf().id(), cause));
       stabilityTimer =
           loop.scheduleMillis(
               STABLE_MILLIS,
@@ -154,7 +150,7 @@ public final class RoleSupervisor {
               });
     }
 
-    private void reportHealth(long missingCount, String reason) {
+    private void reportHealth(long missingCount, WaitReason reason) {
       state.reportHealth("role." + name, new Health(missingCount, List.of(reason), List.of()));
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
@@ -43,9 +44,10 @@ class WatermarkWaitsTest {
   }
 
   private static List<String> listReasons(long[] frontiers, long... watermarks) {
-    return WatermarkWaits.listReasons(
-        CONFIG,
-        SourceStates.createInitial(CONFIG),
-        new CutSummary(1, NOW, frontiers, new double[frontiers.length], watermarks));
+    return WaitReason.formatTexts(
+        WatermarkWaits.listReasons(
+            CONFIG,
+            SourceStates.createInitial(CONFIG),
+            new CutSummary(1, NOW, frontiers, new double[frontiers.length], watermarks)));
   }
 }

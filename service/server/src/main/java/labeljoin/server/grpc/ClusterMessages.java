@@ -10,6 +10,7 @@ import labeljoin.api.v1.NodeInfo;
 import labeljoin.api.v1.SourceState;
 import labeljoin.api.v1.WindowState;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
@@ -62,7 +63,8 @@ public final class ClusterMessages {
             .setPendingCount(status.join().predictionCount())
             .setJoinDiskBytes(status.join().diskBytes())
             .addAllTrainingWarnings(status.training().warnings())
-            .addAllWaitReasons(status.waitReasons());
+            .addAllWaitReasons(WaitReason.formatTexts(status.waitReasons()))
+            .addAllWaitReasonCodes(status.listWaitCodes());
     Optional.ofNullable(status.cut()).ifPresent(cut -> message.setCut(toCut(api, cut)));
     Optional.ofNullable(status.findTrainerId()).ifPresent(message::setTrainerNode);
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);

@@ -9,6 +9,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,14 +65,15 @@ final class ForkDetector {
     refusalNanosByNodeId
         .values()
         .removeIf(refusalNanos -> System.nanoTime() - refusalNanos > REFUSAL_LIFETIME_NANOS);
-    List<String> reasons =
-        refusalNanosByNodeId.keySet().stream().sorted().map(ForkDetector::describeFork).toList();
+    List<WaitReason> reasons =
+        refusalNanosByNodeId.keySet().stream()
+            .sorted()
+            .map(WaitReason.Code.METADATA_FORKED::createReason)
+            .toList();
     return new Health(reasons.size(), reasons, List.of());
   }
 
   private static String describeFork(String nodeId) {
-    return "the metadata history has forked, since disks went back to an older copy: node "
-        + nodeId
-        + " has the other branch, is refused, and may hold the only copy of acknowledged records. See the runbook";
+    return WaitReason.Code.METADATA_FORKED.createReason(nodeId).formatText();
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
@@ -111,7 +112,8 @@ public final class ClusterWriter {
     json.writeNumberField("pending_count", status.join().predictionCount());
     json.writeNumberField("join_disk_bytes", status.join().diskBytes());
     json.writeNumberField("checkpointed_cut", status.join().checkpointedCut());
-    JsonOutput.writeStrings(json, "wait_reasons", status.waitReasons());
+    JsonOutput.writeStrings(json, "wait_reasons", WaitReason.formatTexts(status.waitReasons()));
+    JsonOutput.writeStrings(json, "wait_reason_codes", status.listWaitCodes());
     writeStages(json, status);
     writeTraining(json, status.training());
     json.writeNumberField("retention_ms", config.retentionMillis());
