@@ -62,7 +62,14 @@ final class SimulatedAliases {
       aliases.add(alias);
       labels.add(
           new LabelService.Label(
-              alias.name(), label.labelTime(), label.value(), label.revision(), true));
+              alias.name(),
+              label.labelTime(),
+              label.value(),
+              label.revision(),
+              true,
+              label.labelId(),
+              label.eventTime(),
+              label.dateOnly()));
       if (random.nextInt(5) == 0) {
         labels.add(label);
       }

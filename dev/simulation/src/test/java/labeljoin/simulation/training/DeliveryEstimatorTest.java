@@ -190,7 +190,8 @@ class DeliveryEstimatorTest {
           event.value() == Label.Value.FRAUD,
           eventTime,
           event.labelTime(),
-          windowMask);
+          windowMask,
+          true);
     }
   }
 

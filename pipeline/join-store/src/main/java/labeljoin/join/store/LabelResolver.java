@@ -1,9 +1,14 @@
 package labeljoin.join.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
@@ -14,27 +19,127 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pure function from one prediction's label events to its outcome in each window. The order and
  * repetition of events do not affect an outcome.
+ *
+ * <p>A source has one label for each label id, which its <b>shared</b> events, those without an id,
+ * change too. If it has no id, its shared events are its only label.
  */
 public final class LabelResolver {
-  /** The label of one source: its deciding event, and the events that can set its attribution. */
-  private record SourceLabel(
-      LabelEvent decidingEvent, LabelEvent earliestEvent, @Nullable LabelEvent earliestFraudEvent) {
-    @Nullable LabelEvent getFraudAttribution() {
-      return decidingEvent.value() == LabelValue.FRAUD ? earliestFraudEvent : null;
-    }
-
-    long getAttributionTime() {
-      LabelEvent fraudEvent = getFraudAttribution();
-      return fraudEvent == null ? earliestEvent.labelTime() : fraudEvent.labelTime();
-    }
-  }
+  /** A label time without a time of day dates no label in a shorter window. */
+  private static final long DAY_MILLIS = 86_400_000;
 
   private static final Comparator<LabelEvent> PRECEDENCE =
       Comparator.comparingInt(LabelEvent::revision)
           .thenComparingLong(LabelEvent::labelTime)
           .thenComparingInt(event -> event.value().getTieRank());
 
-  private @Nullable SourceLabel[] labels = new SourceLabel[0];
+  /** The earliest of some events, and of the fraud events among them. */
+  private record Earliest(@Nullable LabelEvent event, @Nullable LabelEvent fraudEvent) {
+    static final Earliest NONE = new Earliest(null, null);
+
+    Earliest merge(Earliest other) {
+      return new Earliest(
+          selectEarlier(event, other.event), selectEarlier(fraudEvent, other.fraudEvent));
+    }
+
+    @Nullable LabelEvent getAttribution(LabelValue value) {
+      return value == LabelValue.FRAUD ? fraudEvent : event;
+    }
+  }
+
+  /**
+   * The event that decides a label's value, and those that can set its attribution time.
+   *
+   * @param timed among the events that have a time of day
+   */
+  private record Label(LabelEvent decidingEvent, Earliest all, Earliest timed) {
+    static Label create(LabelEvent event) {
+      Earliest earliest = new Earliest(event, event.value() == LabelValue.FRAUD ? event : null);
+      return new Label(event, earliest, event.dateOnly() ? Earliest.NONE : earliest);
+    }
+
+    /** On a tie, the result has this label's event. */
+    Label merge(Label other) {
+      return new Label(
+          other.overrides(this) ? other.decidingEvent : decidingEvent,
+          all.merge(other.all),
+          timed.merge(other.timed));
+    }
+
+    boolean overrides(Label other) {
+      return PRECEDENCE.compare(decidingEvent, other.decidingEvent) > 0;
+    }
+
+    LabelValue getValue() {
+      return decidingEvent.value();
+    }
+
+    boolean entersWindow(long eventTime, long windowMillis) {
+      LabelEvent attribution = (windowMillis < DAY_MILLIS ? timed : all).getAttribution(getValue());
+      return attribution != null && attribution.labelTime() <= eventTime + windowMillis;
+    }
+
+    Stream<LabelEvent> streamEvents() {
+      return Stream.of(all.fraudEvent, all.event, timed.fraudEvent, timed.event, decidingEvent)
+          .filter(Objects::nonNull)
+          .distinct();
+    }
+  }
+
+  /** The labels of one source, each from its own events alone. */
+  private static final class Source {
+    @Nullable Label shared;
+    final Map<String, Label> labelsById = new TreeMap<>();
+
+    List<Label> resolveLabels() {
+      if (shared == null) {
+        return List.copyOf(labelsById.values());
+      }
+      return labelsById.isEmpty()
+          ? List.of(shared)
+          : labelsById.values().stream().map(shared::merge).toList();
+    }
+
+    boolean isOverridden(Label label) {
+      return shared != null && shared.overrides(label);
+    }
+
+    /** See {@link LabelResolver#listDecisiveIdEvents}. */
+    Stream<Label> selectDecisiveLabels() {
+      Map<LabelValue, List<Label>> labelsByValue = new LinkedHashMap<>();
+      List<Label> overridden = new ArrayList<>();
+      for (Label label : labelsById.values()) {
+        (isOverridden(label)
+                ? overridden
+                : labelsByValue.computeIfAbsent(label.getValue(), _ -> new ArrayList<>()))
+            .add(label);
+      }
+      List<Label> selected = new ArrayList<>();
+      labelsByValue.values().stream()
+          .flatMap(List::stream)
+          .min(Comparator.comparing(Label::decidingEvent, PRECEDENCE))
+          .ifPresent(selected::add);
+      labelsByValue.forEach((value, labels) -> addEarliest(labels, value, selected));
+      addEarliest(overridden, LabelValue.FRAUD, selected);
+      addEarliest(overridden, LabelValue.LEGIT, selected);
+      return labelsById.values().stream().filter(selected::contains);
+    }
+
+    /**
+     * Adds those of {@code labels} that would be the first to enter a window with {@code value}.
+     */
+    private static void addEarliest(List<Label> labels, LabelValue value, List<Label> output) {
+      for (Function<Label, Earliest> getEarliest :
+          List.<Function<Label, Earliest>>of(Label::all, Label::timed)) {
+        labels.stream()
+            .min(
+                Comparator.comparingLong(
+                    label -> getTime(getEarliest.apply(label).getAttribution(value))))
+            .ifPresent(output::add);
+      }
+    }
+  }
+
+  private @Nullable Source[] sources = new Source[0];
 
   /**
    * Returns, by window index, the outcome, or null if that window's frontier is not yet reached.
@@ -47,61 +152,107 @@ public final class LabelResolver {
     for (int window = 0; window < outcomes.length; window++) {
       if (eventTime <= frontiers[window]) {
         outcomes[window] =
-            resolver.getOutcome(eventTime + config.windows().get(window).lengthMillis());
+            resolver.getOutcome(eventTime, config.windows().get(window).lengthMillis());
       }
     }
     return outcomes;
   }
 
   public void addEvent(LabelEvent event) {
-    int source = event.sourceIndex();
-    if (source >= labels.length) {
-      labels = Arrays.copyOf(labels, source + 1);
+    int index = event.sourceIndex();
+    if (index >= sources.length) {
+      sources = Arrays.copyOf(sources, index + 1);
     }
-    SourceLabel label = labels[source];
-    LabelEvent fraudEvent = label == null ? null : label.earliestFraudEvent;
-    if (event.value() == LabelValue.FRAUD
-        && (fraudEvent == null || event.labelTime() < fraudEvent.labelTime())) {
-      fraudEvent = event;
+    Source source = Objects.requireNonNullElseGet(sources[index], Source::new);
+    sources[index] = source;
+    Label label = Label.create(event);
+    if (event.labelId() != null) {
+      source.labelsById.merge(event.labelId(), label, Label::merge);
+    } else {
+      source.shared = source.shared == null ? label : source.shared.merge(label);
     }
-    labels[source] =
-        label == null
-            ? new SourceLabel(event, event, fraudEvent)
-            : new SourceLabel(
-                PRECEDENCE.compare(event, label.decidingEvent) > 0 ? event : label.decidingEvent,
-                event.labelTime() < label.earliestEvent.labelTime() ? event : label.earliestEvent,
-                fraudEvent);
   }
 
-  /** Returns at most three events per source that, added in order, give an equal resolver. */
-  public List<LabelEvent> listEssentialEvents() {
-    return Arrays.stream(labels)
-        .filter(Objects::nonNull)
-        .flatMap(
-            label -> Stream.of(label.earliestFraudEvent, label.earliestEvent, label.decidingEvent))
-        .filter(Objects::nonNull)
-        .distinct()
-        .toList();
-  }
-
-  /** Returns the outcome of the window that ends at {@code windowEndTime}, inclusive. */
-  public Outcome getOutcome(long windowEndTime) {
-    for (int source = labels.length - 1; source >= 0; source--) {
-      SourceLabel label = labels[source];
-      if (label != null
-          && label.decidingEvent.value() != LabelValue.WITHDRAWN
-          && label.getAttributionTime() <= windowEndTime) {
-        LabelValue value = label.decidingEvent.value();
+  public Outcome getOutcome(long eventTime, long windowMillis) {
+    for (int index = sources.length - 1; index >= 0; index--) {
+      LabelValue value = LabelValue.WITHDRAWN;
+      for (Label label : resolveLabels(index)) {
+        if (label.getValue().getTieRank() > value.getTieRank()
+            && label.entersWindow(eventTime, windowMillis)) {
+          value = label.getValue();
+        }
+      }
+      if (value != LabelValue.WITHDRAWN) {
         return new Outcome(
-            value == LabelValue.FRAUD ? 1 : 0, value == LabelValue.DECLINED ? 0 : 1, source);
+            value == LabelValue.FRAUD ? 1 : 0, value == LabelValue.DECLINED ? 0 : 1, index);
       }
     }
     return Outcome.UNLABELED;
   }
 
-  /** Returns the event that dates the source's label if its value is fraud, otherwise null. */
+  /** Returns the event that dates the source's earliest fraud label, or null if it has none. */
   public @Nullable LabelEvent getFraudAttribution(int sourceIndex) {
-    SourceLabel label = sourceIndex < labels.length ? labels[sourceIndex] : null;
-    return label == null ? null : label.getFraudAttribution();
+    LabelEvent earliest = null;
+    for (Label label : resolveLabels(sourceIndex)) {
+      if (label.getValue() == LabelValue.FRAUD) {
+        earliest = selectEarlier(earliest, label.all.fraudEvent);
+      }
+    }
+    return earliest;
+  }
+
+  /** Returns at most five events per source, which stand for all that have no label id. */
+  public List<LabelEvent> listSharedEvents() {
+    return listEvents(source -> Stream.ofNullable(source.shared));
+  }
+
+  /** Returns at most five events per label id, which stand for all that have one. */
+  public List<LabelEvent> listIdEvents() {
+    return listEvents(source -> source.labelsById.values().stream());
+  }
+
+  /**
+   * Returns the events of at most 13 label ids per source, which stand for all ids in every outcome
+   * and fraud attribution, also beside further ids. That holds until an id of this resolver gets
+   * another event, or a shared event {@link #overridesId overrides} one. The first id that a shared
+   * event would override is among them.
+   */
+  public List<LabelEvent> listDecisiveIdEvents() {
+    return listEvents(Source::selectDecisiveLabels);
+  }
+
+  /** Returns whether {@code sharedEvent} would decide a label that its own events decide now. */
+  public boolean overridesId(LabelEvent sharedEvent) {
+    Source source = findSource(sharedEvent.sourceIndex());
+    Label added = Label.create(sharedEvent);
+    return source != null
+        && source.labelsById.values().stream()
+            .anyMatch(label -> added.overrides(label) && !source.isOverridden(label));
+  }
+
+  private List<LabelEvent> listEvents(Function<Source, Stream<Label>> selectLabels) {
+    return Arrays.stream(sources)
+        .filter(Objects::nonNull)
+        .flatMap(selectLabels)
+        .flatMap(Label::streamEvents)
+        .toList();
+  }
+
+  private List<Label> resolveLabels(int sourceIndex) {
+    Source source = findSource(sourceIndex);
+    return source == null ? List.of() : source.resolveLabels();
+  }
+
+  private @Nullable Source findSource(int sourceIndex) {
+    return sourceIndex < sources.length ? sources[sourceIndex] : null;
+  }
+
+  private static @Nullable LabelEvent selectEarlier(
+      @Nullable LabelEvent first, @Nullable LabelEvent second) {
+    return getTime(second) < getTime(first) ? second : first;
+  }
+
+  private static long getTime(@Nullable LabelEvent event) {
+    return event == null ? Long.MAX_VALUE : event.labelTime();
   }
 }

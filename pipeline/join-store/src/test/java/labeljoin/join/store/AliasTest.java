@@ -71,7 +71,9 @@ class AliasTest {
             .toList());
     fixture.finishMaintenance(fixture.cut);
     fixture.applyCut(
-        List.of(new LabelEvent("charge", fixture.time, 0, LabelValue.FRAUD, 0, 0, true)));
+        List.of(
+            new LabelEvent("charge", fixture.time, 0, LabelValue.FRAUD, 0, 0)
+                .withName("charge", true)));
 
     assertThat(fixture.lookUp("first", fixture.cut).labels()).hasSize(1);
     List<AliasConflict> conflicts = fixture.readAll(store -> store.readAliasConflicts(fixture.cut));
@@ -123,6 +125,7 @@ class AliasTest {
   }
 
   private static LabelEvent createLabel(String key, int revision, boolean aliased) {
-    return new LabelEvent(key, ORIGIN + DAY, revision, LabelValue.FRAUD, 0, 0, aliased);
+    return new LabelEvent(key, ORIGIN + DAY, revision, LabelValue.FRAUD, 0, 0)
+        .withName(key, aliased);
   }
 }

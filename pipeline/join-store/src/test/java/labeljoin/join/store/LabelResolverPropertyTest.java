@@ -1,79 +1,64 @@
 package labeljoin.join.store;
 
+import static labeljoin.join.store.StoreFixture.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import labeljoin.core.join.Outcome;
+import java.util.random.RandomGenerator;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Compares the incremental resolver with the rule applied to a whole list of events. */
+/** Compares the incremental resolver with {@link NaiveLabels}. */
 class LabelResolverPropertyTest {
-  private static final int TIME_BOUND = 6;
-  private static final List<LabelValue> TIE_ORDER =
-      List.of(LabelValue.WITHDRAWN, LabelValue.DECLINED, LabelValue.LEGIT, LabelValue.FRAUD);
+  private static final int TICK_COUNT = 6;
+  private static final long TICK = 8 * HOUR;
+  private static final int SOURCE_COUNT = 3;
 
-  @Property(tries = 2000, seed = "1", shrinking = ShrinkingMode.OFF)
-  void followsTheRuleInAnyOrderAndFromItsEssentialEvents(@ForAll long seed) {
+  @Property(tries = 3000, seed = "1", shrinking = ShrinkingMode.OFF)
+  void followsTheRuleInAnyOrderAndFromItsDecisiveEvents(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
+    int idPercent = random.nextInt(4) * 30;
     List<LabelEvent> events = new ArrayList<>();
-    for (int count = random.nextInt(10); count > 0; count--) {
-      LabelValue value = LabelValue.values()[random.nextInt(LabelValue.values().length)];
-      LabelEvent event =
-          new LabelEvent(
-              "id", random.nextInt(TIME_BOUND), random.nextInt(3), value, random.nextInt(3), 0);
-      events.addAll(Collections.nCopies(random.nextInt(1, 3), event));
+    for (int count = random.nextInt(random.nextBoolean() ? 10 : 60); count > 0; count--) {
+      events.addAll(Collections.nCopies(random.nextInt(1, 3), createEvent(random, idPercent)));
     }
     Collections.shuffle(events, random);
     LabelResolver resolver = new LabelResolver();
     events.forEach(resolver::addEvent);
     LabelResolver restored = new LabelResolver();
-    resolver.listEssentialEvents().forEach(restored::addEvent);
-    for (long windowEndTime = -1; windowEndTime < TIME_BOUND; windowEndTime++) {
-      Outcome expected = computeOutcome(events, windowEndTime);
-      assertThat(resolver.getOutcome(windowEndTime)).as("%s", events).isEqualTo(expected);
-      assertThat(restored.getOutcome(windowEndTime)).as("%s", events).isEqualTo(expected);
+    resolver.listSharedEvents().forEach(restored::addEvent);
+    resolver.listDecisiveIdEvents().forEach(restored::addEvent);
+    for (LabelResolver actual : List.of(resolver, restored)) {
+      for (long windowMillis = -TICK; windowMillis < TICK_COUNT * TICK; windowMillis += TICK) {
+        assertThat(actual.getOutcome(0, windowMillis))
+            .as("%s", events)
+            .isEqualTo(NaiveLabels.computeOutcome(events, 0, windowMillis));
+      }
+      for (int source = 0; source < SOURCE_COUNT; source++) {
+        assertThat(actual.getFraudAttribution(source))
+            .isEqualTo(NaiveLabels.findFraudAttribution(events, source));
+      }
     }
   }
 
-  /**
-   * A source's value is that of its highest revision, then time, then value. It is dated by the
-   * source's first event, or first fraud event if it is fraud. The last source in the window wins.
-   */
-  private static Outcome computeOutcome(List<LabelEvent> events, long windowEndTime) {
-    Outcome outcome = Outcome.UNLABELED;
-    for (List<LabelEvent> ofSource :
-        new TreeMap<>(events.stream().collect(Collectors.groupingBy(LabelEvent::sourceIndex)))
-            .values()) {
-      LabelEvent deciding =
-          Collections.max(
-              ofSource,
-              Comparator.comparingInt(LabelEvent::revision)
-                  .thenComparingLong(LabelEvent::labelTime)
-                  .thenComparingInt(event -> TIE_ORDER.indexOf(event.value())));
-      boolean fraud = deciding.value() == LabelValue.FRAUD;
-      if (deciding.value() != LabelValue.WITHDRAWN
-          && ofSource.stream()
-              .anyMatch(
-                  event ->
-                      event.labelTime() <= windowEndTime
-                          && (!fraud || event.value() == LabelValue.FRAUD))) {
-        outcome =
-            new Outcome(
-                fraud ? 1 : 0,
-                deciding.value() == LabelValue.DECLINED ? 0 : 1,
-                deciding.sourceIndex());
-      }
-    }
-    return outcome;
+  private static LabelEvent createEvent(RandomGenerator random, int idPercent) {
+    return new LabelEvent(
+        "id",
+        random.nextInt(TICK_COUNT) * TICK,
+        random.nextInt(3),
+        LabelValue.values()[random.nextInt(LabelValue.values().length)],
+        random.nextInt(SOURCE_COUNT),
+        0,
+        false,
+        true,
+        random.nextInt(100) < idPercent ? "dispute-" + random.nextInt(8) : null,
+        null,
+        random.nextInt(4) == 0);
   }
 }

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
@@ -121,14 +120,7 @@ final class NaiveJoin {
     resolved.sort(
         Comparator.comparingInt(event -> HashRange.getSlot(hasher.hashAlias(event.requestId()))));
     for (LabelEvent event : resolved) {
-      applyLabel(
-          new LabelEvent(
-              requestIdsByAlias.get(event.requestId()),
-              event.labelTime(),
-              event.revision(),
-              event.value(),
-              event.sourceIndex(),
-              event.partition()));
+      applyLabel(event.withName(requestIdsByAlias.get(event.requestId()), false));
     }
     resolved.clear();
     Map<String, Long> fraudCounts = new TreeMap<>();
@@ -138,8 +130,11 @@ final class NaiveJoin {
         fraudCounts.merge("reported " + window, (long) resolve(payment, window).label(), Long::sum);
       }
       for (int source = 0; source < config.labelSources().size(); source++) {
-        LabelEvent attribution = findAttribution(payment, source);
-        if (attribution != null && findDecidingEvent(payment, source).value() == LabelValue.FRAUD) {
+        LabelEvent attribution =
+            payment.labels.isEmpty()
+                ? null
+                : NaiveLabels.findFraudAttribution(getEvents(payment), source);
+        if (attribution != null) {
           fraudCounts.merge("fraud " + getBucket(attribution), 1L, Long::sum);
           fraudCounts.merge(
               Descriptions.describeDay(
@@ -473,7 +468,13 @@ final class NaiveJoin {
       effectsByCut
           .getLast()
           .add(
-              new LabelEffect(getFeed(event), fraud, payment.getTime(), event.labelTime(), mask)
+              new LabelEffect(
+                      getFeed(event),
+                      fraud,
+                      payment.getTime(),
+                      event.labelTime(),
+                      mask,
+                      event.attributed())
                   .toString());
     }
   }
@@ -512,49 +513,12 @@ final class NaiveJoin {
   }
 
   private Outcome resolve(Payment payment, int window) {
-    for (int source = config.labelSources().size() - 1; source >= 0; source--) {
-      LabelEvent attribution = findAttribution(payment, source);
-      if (attribution != null && attribution.labelTime() <= getWindowEnd(payment, window)) {
-        return switch (findDecidingEvent(payment, source).value()) {
-          case FRAUD -> new Outcome(1, 1, source);
-          case LEGIT -> new Outcome(0, 1, source);
-          case DECLINED -> new Outcome(0, 0, source);
-          case WITHDRAWN -> throw new AssertionError("a withdrawn label has an attribution");
-        };
-      }
-    }
-    return new Outcome(0, 1, -1);
+    return NaiveLabels.computeOutcome(
+        getEvents(payment), payment.getTime(), config.windows().get(window).lengthMillis());
   }
 
-  private static LabelEvent findDecidingEvent(Payment payment, int source) {
-    List<LabelValue> ascending =
-        List.of(LabelValue.WITHDRAWN, LabelValue.DECLINED, LabelValue.LEGIT, LabelValue.FRAUD);
-    return getEvents(payment, source)
-        .max(
-            Comparator.comparingInt(LabelEvent::revision)
-                .thenComparingLong(LabelEvent::labelTime)
-                .thenComparingInt(event -> ascending.indexOf(event.value())))
-        .orElse(null);
-  }
-
-  private static LabelEvent findAttribution(Payment payment, int source) {
-    if (payment.labels.isEmpty()) {
-      return null;
-    }
-    LabelEvent deciding = findDecidingEvent(payment, source);
-    if (deciding == null || deciding.value() == LabelValue.WITHDRAWN) {
-      return null;
-    }
-    return getEvents(payment, source)
-        .filter(event -> deciding.value() != LabelValue.FRAUD || event.value() == LabelValue.FRAUD)
-        .min(Comparator.comparingLong(LabelEvent::labelTime))
-        .orElse(null);
-  }
-
-  private static Stream<LabelEvent> getEvents(Payment payment, int source) {
-    return payment.labels.stream()
-        .map(Arrival::event)
-        .filter(event -> event.sourceIndex() == source);
+  private static List<LabelEvent> getEvents(Payment payment) {
+    return payment.labels.stream().map(Arrival::event).toList();
   }
 
   private Outcome[] getOutcomes(Payment payment, long cut) {
@@ -570,6 +534,9 @@ final class NaiveJoin {
         && first.labelTime() == second.labelTime()
         && first.revision() == second.revision()
         && first.value() == second.value()
+        && Objects.equals(first.labelId(), second.labelId())
+        && Objects.equals(first.eventTime(), second.eventTime())
+        && first.dateOnly() == second.dateOnly()
         && first.sourceIndex() == second.sourceIndex();
   }
 

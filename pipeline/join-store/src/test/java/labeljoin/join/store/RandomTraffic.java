@@ -20,6 +20,8 @@ final class RandomTraffic {
   private final RandomGenerator random;
   private final long tickMillis;
   private final int reusePercent;
+  private final int labelIdPercent;
+  private final int labelIdCount;
   private final List<Object> sent = new ArrayList<>();
   private final List<String> ids = new ArrayList<>(List.of("first"));
 
@@ -28,6 +30,8 @@ final class RandomTraffic {
     this.random = random;
     this.tickMillis = tickMillis;
     reusePercent = random.nextInt(5, 60);
+    labelIdPercent = random.nextInt(4) * 30;
+    labelIdCount = 2 << random.nextInt(4);
   }
 
   String pickId() {
@@ -66,7 +70,11 @@ final class RandomTraffic {
             event.value(),
             event.sourceIndex(),
             pickPartition(event.sourceIndex()),
-            event.aliased())
+            event.aliased(),
+            random.nextBoolean(),
+            event.labelId(),
+            event.eventTime(),
+            event.dateOnly())
         : entry;
   }
 
@@ -88,7 +96,12 @@ final class RandomTraffic {
         random.nextInt(2),
         LabelValue.values()[random.nextInt(LabelValue.values().length)],
         source,
-        pickPartition(source));
+        pickPartition(source),
+        false,
+        random.nextBoolean(),
+        random.nextInt(100) < labelIdPercent ? "dispute-" + random.nextInt(labelIdCount) : null,
+        null,
+        random.nextInt(8) == 0);
   }
 
   /** Aliases are drawn from the request ids, so that the two namespaces have the same names. */
@@ -99,14 +112,7 @@ final class RandomTraffic {
     }
     LabelEvent event =
         !sent.isEmpty() && pickRedelivery() instanceof LabelEvent earlier ? earlier : createLabel();
-    return new LabelEvent(
-        event.requestId(),
-        event.labelTime(),
-        event.revision(),
-        event.value(),
-        event.sourceIndex(),
-        event.partition(),
-        true);
+    return event.withName(event.requestId(), true);
   }
 
   private int pickPartition(int source) {

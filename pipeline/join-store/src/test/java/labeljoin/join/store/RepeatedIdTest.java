@@ -44,7 +44,7 @@ class RepeatedIdTest {
     fixture.reopenStore(0);
     applyEntries(
         4 * ENTRY_COUNT,
-        index -> new LabelEvent("alias", ORIGIN, index, LabelValue.LEGIT, 0, 0, true));
+        index -> new LabelEvent("", ORIGIN, index, LabelValue.LEGIT, 0, 0).withName("alias", true));
     fixture.applyCut(List.of(new Alias("alias", "pay")));
     assertThat(applyEntries(ENTRY_COUNT, index -> new Alias("alias", "pay-" + index)))
         .isLessThan(ENTRY_COUNT);

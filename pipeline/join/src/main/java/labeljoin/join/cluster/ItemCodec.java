@@ -62,6 +62,7 @@ final class ItemCodec {
     writer.writeLong(effect.eventTime());
     writer.writeLong(effect.labelTime());
     writer.writeInt(effect.windowMask());
+    writer.writeByte(effect.attributed() ? 1 : 0);
   }
 
   static LabelEffect readLabelEffect(ByteReader reader) {
@@ -70,7 +71,8 @@ final class ItemCodec {
         reader.readUnsignedByte() == 1,
         reader.readLong(),
         reader.readLong(),
-        reader.readInt());
+        reader.readInt(),
+        reader.readUnsignedByte() == 1);
   }
 
   private static int encodeOutcome(@Nullable Outcome outcome) {

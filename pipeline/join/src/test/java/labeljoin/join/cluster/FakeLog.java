@@ -191,7 +191,17 @@ final class FakeLog implements Cuts, LogReader {
             writer,
             hasher,
             new LabelEvent(
-                name, time - random.nextInt(7_200_000), 0, value, random.nextInt(3), 0, true));
+                name,
+                time - random.nextInt(7_200_000),
+                0,
+                value,
+                random.nextInt(3),
+                0,
+                true,
+                true,
+                null,
+                null,
+                false));
       }
     }
   }

@@ -40,7 +40,8 @@ class WireFormatFuzzTest {
           Arrays.stream(FeatureType.values())
               .map(type -> new Schema.Feature(type.name(), type, false))
               .toList());
-  private static final LabelEvent EVENT = new LabelEvent("é", 5, 1, LabelValue.FRAUD, 1, 2);
+  private static final LabelEvent EVENT =
+      new LabelEvent("é", 5, 1, LabelValue.FRAUD, 1, 2, false, true, "dp_é", 3L, true);
   private static final Outcome FRAUD = new Outcome(1, 1, 31);
 
   private final PredictionRecord record = createRecord();
@@ -70,7 +71,7 @@ class WireFormatFuzzTest {
         ScanType.TRAINING_CHANGES,
         new TrainingChange(
             1, 5, 16, encoded, encoded, new Outcome[2], new Outcome[] {FRAUD, null}));
-    checkPages(ScanType.LABEL_EFFECTS, new LabelEffect(3, true, 5, 6, 7));
+    checkPages(ScanType.LABEL_EFFECTS, new LabelEffect(3, true, 5, 6, 7, true));
     checkPages(
         ScanType.ACTIVITY,
         new JoinActivity(

@@ -245,7 +245,7 @@ class DeliveryPlannerTest {
   private void addEvents(int feedIndex, boolean fraud, int fromDay, int toDay, int count) {
     for (int index = 0; index < count; index++) {
       long eventTime = fromDay * DAY + (toDay - fromDay) * DAY * index / count;
-      batch.add(new LabelEffect(feedIndex, fraud, eventTime, eventTime + HOUR, 1));
+      batch.add(new LabelEffect(feedIndex, fraud, eventTime, eventTime + HOUR, 1, true));
     }
   }
 

@@ -11,7 +11,8 @@ import labeljoin.core.format.ByteWriter;
  * body length (i32) | kind (u8) | id hash (i64) | body
  * </pre>
  *
- * <p>The kind is also the body's format version: a new layout takes a new kind.
+ * <p>The kind is also the body's format version: a layout that changes how earlier bodies read
+ * takes a new kind.
  */
 public final class LogEntries {
   public static final int HEADER_BYTES = 13;

@@ -35,11 +35,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates batches of labels or aliases, and logs each one whole. Thread-safe. */
 public final class LabelService {
-  /** One label event of a {@link Batch}. If {@code aliased}, {@code requestId} holds an alias. */
+  /** One label event of a {@link Batch}, with the components of {@link LabelEvent}. */
   public record Label(
-      String requestId, long labelTime, LabelValue value, int revision, boolean aliased) {
+      String requestId,
+      long labelTime,
+      LabelValue value,
+      int revision,
+      boolean aliased,
+      @Nullable String labelId,
+      @Nullable Long eventTime,
+      boolean dateOnly) {
     public Label(String requestId, long labelTime, LabelValue value, int revision) {
-      this(requestId, labelTime, value, revision, false);
+      this(requestId, labelTime, value, revision, false, null, null, false);
+    }
+
+    private long getLatestTime() {
+      return eventTime == null ? labelTime : Math.max(labelTime, eventTime);
     }
   }
 
@@ -135,7 +146,9 @@ public final class LabelService {
 
   private boolean hasFutureTime(Batch batch) {
     return rules.isFarAhead(
-        batch.labels().stream().mapToLong(Label::labelTime).reduce(batch.watermark(), Math::max));
+        batch.labels().stream()
+            .mapToLong(Label::getLatestTime)
+            .reduce(batch.watermark(), Math::max));
   }
 
   /** Completes once other nodes have checked a step of the wall clock, or after the timeout. */
@@ -418,6 +431,14 @@ public final class LabelService {
         RequestRules.checkId(label.aliased() ? "alias" : "request_id", label.requestId());
         RequestRules.checkNotNegative("revision", label.revision());
         rules.checkTime("label_time", label.labelTime(), now);
+        if (label.labelId() != null) {
+          RequestRules.checkId("label_id", label.labelId());
+        }
+        // An old event_time is valid: its prediction may still await an example, and redelivery
+        // must not fail.
+        if (label.eventTime() != null) {
+          rules.checkTime("event_time", label.eventTime(), now);
+        }
       } catch (ServiceException refusal) {
         throw qualifyRefusal(index, refusal);
       }
@@ -431,7 +452,11 @@ public final class LabelService {
               label.value(),
               sourceIndex,
               batch.partition(),
-              label.aliased()));
+              label.aliased(),
+              true,
+              label.labelId(),
+              label.eventTime(),
+              label.dateOnly()));
     }
     return entries.toByteArray();
   }

@@ -73,6 +73,9 @@ final class LabelBatchReader {
         label.getLabelTimeMs(),
         value,
         label.getRevision(),
-        aliased);
+        aliased,
+        label.hasLabelId() ? label.getLabelId() : null,
+        label.hasEventTimeMs() ? label.getEventTimeMs() : null,
+        label.getDateOnly());
   }
 }

@@ -32,7 +32,8 @@ public final class LabelEffectCursor implements Cursor<LabelEffect> {
                     fraud,
                     entry.eventTime(),
                     entry.labelTime(),
-                    entry.windowMask()));
+                    entry.windowMask(),
+                    entry.hasFlag(JournalEntry.ATTRIBUTED)));
           }
         });
     return !journal.isComplete();

@@ -49,6 +49,6 @@ final class AliasResolver {
   }
 
   private void forwardEvent(long aliasHash, LabelEvent event, String requestId) {
-    state.outbox.addEvent(cut, aliasHash, LabelCodec.replaceId(event, requestId));
+    state.outbox.addEvent(cut, aliasHash, event.withName(requestId, false));
   }
 }

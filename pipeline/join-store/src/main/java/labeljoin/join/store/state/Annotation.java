@@ -73,11 +73,8 @@ sealed interface Annotation {
     return switch (kind) {
       case LABEL, FRAUD_LABEL ->
           new Label(
-              cut,
-              cut - Varints.readUnsigned(reader),
-              LabelCodec.readEvent(reader, LabelCodec.NO_ID, eventTime));
-      case MOVED_LABEL ->
-          new MovedLabel(cut, LabelCodec.readEvent(reader, LabelCodec.NO_ID, eventTime));
+              cut, cut - Varints.readUnsigned(reader), LabelCodec.readEvent(reader, eventTime));
+      case MOVED_LABEL -> new MovedLabel(cut, LabelCodec.readEvent(reader, eventTime));
       case ATTEMPT, HIGHEST_ATTEMPT ->
           new Attempt(
               cut,

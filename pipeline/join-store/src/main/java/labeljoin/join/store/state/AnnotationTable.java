@@ -16,6 +16,7 @@ import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.RunSet;
 import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.table.SortedTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's {@link Annotation}s, by row id, and so in the order in which blocks are scanned.
@@ -23,14 +24,21 @@ import labeljoin.join.store.table.SortedTable;
  * <p>A row's value is decoded whole, so it is limited. At {@link StoreOptions#getMaxInlineCount}
  * annotations the prediction <b>overflows</b>: its value ends with an {@link Annotation.Overflow},
  * its labels and attempts are copied to the {@link OverflowAnnotations}, which take all later ones,
- * and each cut that changes it adds to the {@link SummaryTable}. No result depends on when that
- * happens.
+ * the {@link LabelIdTree} resolves its labels, and each cut that changes it adds to the {@link
+ * SummaryTable}. No result depends on when that happens.
  */
 final class AnnotationTable {
-  /** What the manifest keeps of the overflowed predictions. */
-  record OverflowState(OverflowTable.State annotations, SortedTable.State summaries) {
+  /**
+   * What the manifest keeps of the overflowed predictions.
+   *
+   * @param labelIds null before format version 8
+   */
+  record OverflowState(
+      OverflowTable.State annotations,
+      SortedTable.State summaries,
+      SortedTable.@Nullable State labelIds) {
     static final OverflowState EMPTY =
-        new OverflowState(OverflowTable.State.EMPTY, SortedTable.State.EMPTY);
+        new OverflowState(OverflowTable.State.EMPTY, SortedTable.State.EMPTY, null);
   }
 
   private static final int MAX_OPEN_PREDICTION_COUNT = 1024;
@@ -38,6 +46,7 @@ final class AnnotationTable {
   final SortedTable table;
   private final OverflowAnnotations overflow;
   private final SummaryTable summaries;
+  private final LabelIdTree labelIds;
   private final long[] windowLengths;
   private final int maxInlineCount;
 
@@ -57,6 +66,11 @@ final class AnnotationTable {
         new SortedTable(directory, options, "annotations", 1024, SortedTable.Compactor.NONE, state);
     overflow = new OverflowAnnotations(directory, options, overflowState.annotations);
     summaries = new SummaryTable(directory, options, overflowState.summaries);
+    labelIds =
+        new LabelIdTree(
+            directory,
+            options,
+            Objects.requireNonNullElse(overflowState.labelIds, SortedTable.State.EMPTY));
     this.windowLengths = windowLengths;
     maxInlineCount = options.getMaxInlineCount();
   }
@@ -80,7 +94,7 @@ final class AnnotationTable {
   boolean containsLabel(Row row, Prediction prediction, LabelEvent event) {
     return prediction.overflowed
         ? overflow.containsLabel(row, event)
-        : prediction.labels.containsKey(LabelCodec.getKey(event));
+        : prediction.labels.containsKey(event.getKey());
   }
 
   /** Returns whether {@code matches} accepts an attempt that has {@code recordHash}. */
@@ -96,6 +110,7 @@ final class AnnotationTable {
   void addLabel(Row row, Prediction prediction, Annotation.Label label) {
     if (addAnnotation(row, prediction, label)) {
       overflow.addLabel(row, label);
+      addToTree(row, prediction, label);
     }
   }
 
@@ -111,20 +126,19 @@ final class AnnotationTable {
    */
   boolean removeLabels(
       Row row, Prediction prediction, long cut, Predicate<Annotation.Label> isMoved) {
-    LabelResolver remaining = new LabelResolver();
     boolean[] removed = {false};
     Predicate<Annotation.Label> visitor =
         label -> {
-          if (!isMoved.test(label)) {
-            remaining.addEvent(label.event());
-            return false;
-          }
-          removed[0] = true;
-          return true;
+          boolean moved = isMoved.test(label);
+          removed[0] |= moved;
+          return moved;
         };
     if (prediction.overflowed) {
       overflow.removeLabels(row, cut, visitor);
-      keepOpen(row, prediction, cut);
+      if (removed[0]) {
+        rebuildTree(row, prediction);
+        keepOpen(row, prediction, cut);
+      }
     } else {
       for (Annotation.Label label : List.copyOf(prediction.labels.values())) {
         if (visitor.test(label)) {
@@ -132,7 +146,6 @@ final class AnnotationTable {
         }
       }
     }
-    prediction.setResolver(remaining);
     return removed[0];
   }
 
@@ -140,6 +153,7 @@ final class AnnotationTable {
   void writeSummaries(long cut) {
     openPredictions.forEach((row, prediction) -> writeSummary(row, prediction, cut));
     openPredictions.clear();
+    labelIds.writeChangedNodes();
   }
 
   /** Visits the row's current labels in the order of matching. */
@@ -183,11 +197,13 @@ final class AnnotationTable {
   List<RunSet<?>> getOverflowRunSets() {
     List<RunSet<?>> runSets = new ArrayList<>(overflow.table.getRunSets());
     runSets.add(summaries.table.getRuns());
+    runSets.add(labelIds.table.getRuns());
     return runSets;
   }
 
   /** Returns the highest event time of a row that has lost annotations. */
   long expireRows(long liveFromTime) {
+    labelIds.table.getRuns().expireRuns(liveFromTime);
     return Math.max(
         table.getRuns().expireRuns(liveFromTime),
         Math.max(
@@ -196,7 +212,10 @@ final class AnnotationTable {
   }
 
   OverflowState saveOverflowState(List<PagedFile> files) {
-    return new OverflowState(overflow.table.saveState(files), summaries.table.saveState(files));
+    return new OverflowState(
+        overflow.table.saveState(files),
+        summaries.table.saveState(files),
+        labelIds.table.saveState(files));
   }
 
   private List<Annotation> readAnnotations(Row row) {
@@ -242,7 +261,18 @@ final class AnnotationTable {
     prediction.labels.values().forEach(label -> overflow.addLabel(row, label));
     prediction.attempts.forEach(attempt -> overflow.addAttempt(row, attempt));
     appendInline(row, prediction, new Annotation.Overflow(cut));
+    rebuildTree(row, prediction);
     keepOpen(row, prediction, cut);
+  }
+
+  private void rebuildTree(Row row, Prediction prediction) {
+    labelIds.clearRow(row);
+    prediction.setResolver(new LabelResolver());
+    overflow.visitLabels(row, label -> addToTree(row, prediction, label));
+  }
+
+  private void addToTree(Row row, Prediction prediction, Annotation.Label label) {
+    prediction.setResolver(labelIds.addEvent(row, prediction.getResolver(), label.event()));
   }
 
   private void keepOpen(Row row, Prediction prediction, long cut) {
@@ -255,14 +285,11 @@ final class AnnotationTable {
   private void writeSummary(Row row, Prediction prediction, long cut) {
     List<Timeline.Changes> changes =
         readTimeline(row).computeChanges(prediction.createSnapshot(cut, windowLengths));
+    List<LabelEvent> events = new ArrayList<>(prediction.getResolver().listSharedEvents());
+    events.addAll(prediction.getResolver().listDecisiveIdEvents());
     summaries.addSummary(
         row,
         new SummaryTable.Summary(
-            row.id(),
-            cut,
-            prediction.getResolver().listEssentialEvents(),
-            prediction.highestAttempt,
-            prediction.flagged,
-            changes));
+            row.id(), cut, events, prediction.highestAttempt, prediction.flagged, changes));
   }
 }

@@ -63,7 +63,7 @@ final class Annotator {
    */
   void addLabel(
       Row row, Prediction prediction, LabelEvent labelEvent, long arrivalCut, boolean arriving) {
-    LabelEvent event = LabelCodec.replaceId(labelEvent, LabelCodec.NO_ID);
+    LabelEvent event = labelEvent.withName(LabelCodec.NO_ID, false);
     state.labeledUses.addUse(row);
     if (state.annotations.containsLabel(row, prediction, event)) {
       return;
@@ -88,6 +88,7 @@ final class Annotator {
     int flags =
         (arriving ? JournalEntry.NEW_EVENT | getWithdrawalFlag(event) : 0)
             | (windowMask != 0 ? JournalEntry.EFFECT : 0)
+            | (windowMask != 0 && event.attributed() ? JournalEntry.ATTRIBUTED : 0)
             | (revised ? getRevisionFlags(row, prediction) : 0);
     if (flags != 0) {
       flags |= event.value() == LabelValue.FRAUD ? JournalEntry.FRAUD_EVENT : 0;

@@ -1,6 +1,5 @@
 package labeljoin.join.store.state;
 
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -27,12 +26,11 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime, lon
   }
 
   void encode(ByteWriter writer, boolean claimed) {
-    byte[] requestId = event.requestId().getBytes(StandardCharsets.UTF_8);
+
     boolean matched = ownerTime != Times.NONE;
     writer.writeByte(
         (claimed ? CLAIMED : 0) | (event.aliased() ? ALIASED : 0) | (matched ? MATCHED : 0));
-    writer.writeByte(requestId.length);
-    writer.writeBytes(requestId);
+    LabelEvent.writeId(writer, event.requestId());
     Varints.writeUnsigned(writer, arrivalCut);
     Varints.writeSigned(writer, arrivalTime);
     LabelCodec.writeEvent(writer, event, arrivalTime);
@@ -42,7 +40,7 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime, lon
   }
 
   /**
-   * Decodes holds and claims. Returns the unclaimed events by {@link LabelCodec#getKey}, and passes
+   * Decodes holds and claims. Returns the unclaimed events by {@link LabelEvent#getKey}, and passes
    * on each claim whose hold is not in {@code value}.
    */
   static Map<LabelEvent, HeldEvent> decodeAll(ByteWriter value, Consumer<HeldEvent> otherClaims) {
@@ -50,15 +48,14 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime, lon
     ByteReader reader = new ByteReader(value.getArray(), 0, value.getSize());
     while (reader.getRemaining() > 0) {
       int flags = reader.readUnsignedByte();
-      String requestId =
-          new String(reader.readBytes(reader.readUnsignedByte()), StandardCharsets.UTF_8);
+      String requestId = LabelEvent.readId(reader);
       long arrivalCut = Varints.readUnsigned(reader);
       long arrivalTime = Varints.readSigned(reader);
       LabelEvent event =
-          LabelCodec.readEvent(reader, requestId, (flags & ALIASED) != 0, arrivalTime);
+          LabelCodec.readEvent(reader, arrivalTime).withName(requestId, (flags & ALIASED) != 0);
       long ownerTime = (flags & MATCHED) == 0 ? Times.NONE : Varints.readSigned(reader);
       var held = new HeldEvent(event, arrivalCut, arrivalTime, ownerTime);
-      LabelEvent key = LabelCodec.getKey(held.event);
+      LabelEvent key = held.event.getKey();
       if ((flags & CLAIMED) == 0) {
         events.put(key, held);
       } else if (events.remove(key) == null) {

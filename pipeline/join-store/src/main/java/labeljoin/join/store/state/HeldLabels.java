@@ -192,7 +192,7 @@ public final class HeldLabels {
     if (!mayHaveEvents(idHash)) {
       return false;
     }
-    LabelEvent key = LabelCodec.getKey(event);
+    LabelEvent key = event.getKey();
     Predicate<Map<LabelEvent, HeldEvent>> hasEvent =
         unclaimed -> {
           HeldEvent held = unclaimed.get(key);
@@ -216,7 +216,7 @@ public final class HeldLabels {
       events.appendPart(getEventsKey(idHash), encodeEvent(held, false), expiryTime);
       Map<LabelEvent, HeldEvent> cached = largeSets.get(idHash);
       if (cached != null) {
-        cached.put(LabelCodec.getKey(event), held);
+        cached.put(event.getKey(), held);
       }
     }
     index.addEntry(idHash, 0, 0, Long.MAX_VALUE, expiryTime);

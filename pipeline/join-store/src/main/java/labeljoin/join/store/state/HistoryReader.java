@@ -68,7 +68,7 @@ public final class HistoryReader {
     int labelBytes = LABEL_BYTES + requestId.getBytes(StandardCharsets.UTF_8).length;
     ObjLongConsumer<LabelEvent> addLabel =
         (event, arrivalCut) -> {
-          if (arrivalCut <= cut && labels.putIfAbsent(LabelCodec.getKey(event), event) == null) {
+          if (arrivalCut <= cut && labels.putIfAbsent(event.getKey(), event) == null) {
             size.addBytes(labelBytes);
           }
         };
@@ -86,8 +86,7 @@ public final class HistoryReader {
       }
       state.annotations.visitLabels(
           row,
-          label ->
-              addLabel.accept(LabelCodec.replaceId(label.event(), requestId), label.arrivalCut()));
+          label -> addLabel.accept(label.event().withName(requestId, false), label.arrivalCut()));
       for (Example example : createExamples(row, cut)) {
         examples.add(example);
         size.addBytes(example.record().length + EXAMPLE_OVERHEAD_BYTES);

@@ -61,6 +61,11 @@ public record JournalEntry(
   public static final int FORWARDED = 4096;
 
   /**
+   * The sender of the event that had the effect named its partition, as it can from release 0.4.
+   */
+  public static final int ATTRIBUTED = 8192;
+
+  /**
    * No entry has these flags, so in the flags' byte it says that wider flags follow as a varint.
    */
   private static final int WIDE_FLAGS_MARKER = 0;

@@ -54,7 +54,7 @@ final class LateLabels {
           ByteReader reader = new ByteReader(entry.getArray(), 0, entry.getSize());
           if (reader.readLong() == idHash) {
             long arrivalCut = Varints.readUnsigned(reader);
-            LabelEvent event = LabelCodec.readEvent(reader, LabelCodec.NO_ID, 0);
+            LabelEvent event = LabelCodec.readEvent(reader, 0);
             if (event.labelTime() >= fromTime && event.labelTime() < toTime) {
               visitor.accept(event, arrivalCut);
             }

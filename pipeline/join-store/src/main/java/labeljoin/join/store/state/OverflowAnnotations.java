@@ -46,13 +46,13 @@ final class OverflowAnnotations {
   }
 
   boolean containsLabel(Row row, LabelEvent event) {
-    LabelEvent key = LabelCodec.getKey(event);
+    LabelEvent key = event.getKey();
     return table.containsEntry(
         hashRow(row.id()),
         hashLabel(row, event),
         entry ->
             decodeEntry(row, entry) instanceof Annotation.Label label
-                && LabelCodec.getKey(label.event()).equals(key));
+                && label.event().getKey().equals(key));
   }
 
   boolean containsAttempt(Row row, int recordHash, Predicate<Annotation.Attempt> matches) {

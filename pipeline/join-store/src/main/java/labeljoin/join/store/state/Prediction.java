@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Prediction {
   final long eventTime;
 
-  /** By {@link LabelCodec#getKey}, in the order of matching. Empty once it has overflowed. */
+  /** By {@link LabelEvent#getKey}, in the order of matching. Empty once it has overflowed. */
   final Map<LabelEvent, Annotation.Label> labels = LinkedHashMap.newLinkedHashMap(2);
 
   /** The records after the first. Empty once it has overflowed. */
@@ -43,15 +43,15 @@ final class Prediction {
     switch (annotation) {
       case Annotation.Label label -> {
         if (!overflowed) {
-          labels.put(LabelCodec.getKey(label.event()), label);
-        }
-        if (resolver != null) {
-          resolver.addEvent(label.event());
+          labels.put(label.event().getKey(), label);
+          if (resolver != null) {
+            resolver.addEvent(label.event());
+          }
         }
         flagged |= label.event().value() == LabelValue.FRAUD;
       }
       case Annotation.MovedLabel moved -> {
-        labels.remove(LabelCodec.getKey(moved.event()));
+        labels.remove(moved.event().getKey());
         resolver = null;
       }
       case Annotation.Attempt attempt -> {
@@ -76,7 +76,10 @@ final class Prediction {
     flagged = summary.flagged();
   }
 
-  /** Returns the resolver of the current labels. It is rebuilt once after any number of moves. */
+  /**
+   * Returns the resolver of the current labels, which the {@link LabelIdTree} sets once it has
+   * overflowed. It is rebuilt once after any number of moves.
+   */
   LabelResolver getResolver() {
     if (resolver == null) {
       LabelResolver rebuilt = new LabelResolver();
@@ -93,7 +96,7 @@ final class Prediction {
   Outcome[] resolveOutcomes(long[] windowLengths) {
     Outcome[] outcomes = new Outcome[windowLengths.length];
     for (int window = 0; window < outcomes.length; window++) {
-      outcomes[window] = getResolver().getOutcome(eventTime + windowLengths[window]);
+      outcomes[window] = getResolver().getOutcome(eventTime, windowLengths[window]);
     }
     return outcomes;
   }

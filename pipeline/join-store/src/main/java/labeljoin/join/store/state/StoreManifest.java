@@ -49,7 +49,7 @@ record StoreManifest(
         new Overflow(AnnotationTable.OverflowState.EMPTY, OverflowTable.State.EMPTY);
   }
 
-  private static final Envelope ENVELOPE = new Envelope("LJJM", 7, 2);
+  private static final Envelope ENVELOPE = new Envelope("LJJM", 8, 2);
 
   static StoreManifest decode(byte[] bytes) {
     return ENVELOPE.decode(bytes, StoreManifest.class);

@@ -18,7 +18,16 @@ public final class LabelBatchParser {
   private static final FieldNames BATCH_FIELDS =
       new FieldNames(1, "source", "partition", "labels", "watermark");
   private static final FieldNames LABEL_FIELDS =
-      new FieldNames(2, "label_time", "label", "request_id", "alias", "revision");
+      new FieldNames(
+          2,
+          "label_time",
+          "label",
+          "request_id",
+          "alias",
+          "revision",
+          "label_id",
+          "event_time",
+          "date_only");
 
   private LabelBatchParser() {}
 
@@ -67,6 +76,9 @@ public final class LabelBatchParser {
     long labelTime = 0;
     LabelValue value = LabelValue.DECLINED;
     int revision = 0;
+    String labelId = null;
+    Long eventTime = null;
+    boolean dateOnly = false;
     int seenMask = 0;
     for (String name = input.nextMember(); name != null; name = input.nextMember()) {
       seenMask = LABEL_FIELDS.markSeen(seenMask, name);
@@ -76,6 +88,9 @@ public final class LabelBatchParser {
         case "label_time" -> labelTime = input.readTime(name);
         case "label" -> value = RequestRules.parseLabelValue(input.readString(name));
         case "revision" -> revision = input.readOptionalCount(name);
+        case "label_id" -> labelId = input.isNull() ? null : input.readString(name);
+        case "event_time" -> eventTime = input.isNull() ? null : input.readTime(name);
+        case "date_only" -> dateOnly = !input.isNull() && input.readBool(name);
         default -> input.skipValue();
       }
     }
@@ -86,6 +101,9 @@ public final class LabelBatchParser {
         labelTime,
         value,
         revision,
-        alias != null);
+        alias != null,
+        labelId,
+        eventTime,
+        dateOnly);
   }
 }

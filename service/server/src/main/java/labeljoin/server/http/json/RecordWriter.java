@@ -101,6 +101,17 @@ public final class RecordWriter {
     output.writeBytes(sourceNames[event.sourceIndex()]);
     writeAscii(output, ",\"partition\":");
     writeInteger(output, event.partition());
+    if (event.labelId() != null) {
+      writeAscii(output, ",\"label_id\":");
+      writeString(output, event.labelId());
+    }
+    if (event.eventTime() != null) {
+      writeAscii(output, ",\"event_time\":");
+      writeTime(output, event.eventTime());
+    }
+    if (event.dateOnly()) {
+      writeAscii(output, ",\"date_only\":true");
+    }
     output.writeByte('}');
   }
 
