@@ -104,6 +104,7 @@ paths:
       summary: Streams each example or revision emitted after one cut and up to another, in cut order. Scope read.
       parameters:
         - {name: after_cut, in: query, schema: {type: integer, minimum: 0, default: 0}, example: 2}
+        - {name: window, in: query, description: "Default: every window.", schema: {type: string}, example: 1h}
         - {name: cut, in: query, description: "Default: the newest joined cut.", schema: {type: integer, minimum: 0}, example: 3}
         - {name: shard, in: query, schema: {type: integer, minimum: 0}, example: 0}
         - {name: shard_count, in: query, schema: {type: integer, minimum: 1}, example: 4}
@@ -465,7 +466,7 @@ components:
             type: object
             required: [error]
             properties:
-              error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
+              error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}, reason: {type: string, description: "Narrows the code, such as event_time_expired."}}}
     Examples:
       description: One example per line. A failure part-way aborts the connection.
       headers:

@@ -250,6 +250,7 @@ def check_refused_reads(session: Session) -> None:
         (f"/v1/example-changes?cut={future_cut}", 404, "cut"),
         (f"/v1/example-changes?after_cut={future_cut}", 404, "cut"),
         ("/v1/example-changes?after_cut=x", 400, "after_cut"),
+        ("/v1/example-changes?window=5y", 400, "window"),
         (f"/v1/cuts/{future_cut}", 404, "cut"),
         ("/v1/cuts/x", 400, "cut"),
         ("/v1/models?after_version=x", 400, "after_version"),

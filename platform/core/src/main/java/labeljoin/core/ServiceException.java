@@ -7,12 +7,22 @@ import java.util.function.Supplier;
 
 /** An expected failure: bad input, or a fault that the caller can retry. It has no stack trace. */
 public final class ServiceException extends RuntimeException {
+  /** The reason for an {@code event_time} that is older than the retention. */
+  public static final String EVENT_TIME_EXPIRED = "event_time_expired";
+
   private static final long serialVersionUID = 1;
   private final ErrorCode code;
+  private final String reason;
 
   public ServiceException(ErrorCode code, String message) {
+    this(code, "", message);
+  }
+
+  /** {@code reason} narrows {@code code} for API clients. It is not sent to other nodes. */
+  public ServiceException(ErrorCode code, String reason, String message) {
     super(message, null, false, false);
     this.code = code;
+    this.reason = reason;
   }
 
   public static ServiceException invalid(String message) {
@@ -35,6 +45,11 @@ public final class ServiceException extends RuntimeException {
 
   public ErrorCode getCode() {
     return code;
+  }
+
+  /** Returns an empty string if there is no reason. */
+  public String getReason() {
+    return reason;
   }
 
   @Override

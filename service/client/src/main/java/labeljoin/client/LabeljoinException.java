@@ -11,15 +11,23 @@ public final class LabeljoinException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final Status.Code code;
+  private final String reason;
 
   LabeljoinException(Status.Code code, String message) {
+    this(code, "", message);
+  }
+
+  private LabeljoinException(Status.Code code, String reason, String message) {
     super(code + ": " + message, null, false, false);
     this.code = code;
+    this.reason = reason;
   }
 
   static LabeljoinException fromRefusal(Refusal refusal) {
     return new LabeljoinException(
-        Status.fromCodeValue(refusal.getCode()).getCode(), refusal.getMessage());
+        Status.fromCodeValue(refusal.getCode()).getCode(),
+        refusal.getReason(),
+        refusal.getMessage());
   }
 
   static LabeljoinException fromFailure(String address, Throwable failure) {
@@ -42,6 +50,11 @@ public final class LabeljoinException extends RuntimeException {
 
   public Status.Code getCode() {
     return code;
+  }
+
+  /** Returns what narrows the code of a refused score, such as "event_time_expired", or "". */
+  public String getReason() {
+    return reason;
   }
 
   /** Returns whether the same call may succeed on another scorer. */

@@ -18,6 +18,7 @@ import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.AliasConflict;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
@@ -26,7 +27,6 @@ import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.Pages;
-import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.Manifest;
@@ -191,7 +191,7 @@ final class FakeComponents {
 
     @Override
     public Pages<ExampleColumns> readExampleChanges(
-        long afterCut, long cut, Shard shard, boolean omitFeatures) {
+        long afterCut, long cut, ChangeFilter filter, boolean omitFeatures) {
       return createExamplePages(omitFeatures);
     }
 

@@ -307,6 +307,16 @@ class GrpcApiTest {
   }
 
   @Test
+  void refusesAnUnknownWindowOfTheChangeFeed() {
+    assertRefused(
+        () ->
+            stub.readExampleChanges(ExampleChangesRequest.newBuilder().setWindow("5h").build())
+                .next(),
+        Status.Code.INVALID_ARGUMENT,
+        "window \"5h\" is unknown");
+  }
+
+  @Test
   void endsAFailedStreamWithAnError() {
     scorer.score("a", "\"amount\":1");
     scorer.join.streamFails = true;

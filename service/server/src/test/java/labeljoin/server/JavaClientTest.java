@@ -3,6 +3,7 @@ package labeljoin.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Status;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -66,6 +67,21 @@ class JavaClientTest {
       }
     }
     assertThat(client.getStatistics().failedCount()).isEqualTo(20);
+  }
+
+  @Test
+  void anExpiredEventTimeHasAReasonAndOtherBadInputHasNone() {
+    connect(createBuilder());
+    assertThatThrownBy(client.scoreWhenReady(client.createRequest("old", 1000, "m"))::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", Status.Code.INVALID_ARGUMENT)
+        .hasFieldOrPropertyWithValue("reason", "event_time_expired");
+    assertThatThrownBy(client.scoreWhenReady(createRequest("", 1))::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("reason", "");
+    String body = FakeScorer.createBody("old", "1970-01-02T00:00:00Z", "");
+    assertThat(scorers.getFirst().post("/v1/score", body).body())
+        .contains("\"code\":\"invalid_argument\",\"reason\":\"event_time_expired\"");
   }
 
   @Test

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.join.Shard;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.simulation.SimulatedCluster;
 import labeljoin.testkit.TestExamples;
@@ -76,7 +76,7 @@ class StalledJoinExpiryTest {
             TIMEOUT_MILLIS,
             scorer ->
                 SimulatedCluster.readAll(
-                    scorer.services().join().readExampleChanges(0, cut, Shard.ALL, false)));
+                    scorer.services().join().readExampleChanges(0, cut, ChangeFilter.ALL, false)));
     var record = new PredictionRecord(fixture.simulator.getCluster().config().initialSchema());
     return fixture.simulator.await(batches, TIMEOUT_MILLIS).stream()
         .flatMap(batch -> TestExamples.decodeExamples(batch).stream())

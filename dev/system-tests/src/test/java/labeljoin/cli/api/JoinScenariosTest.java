@@ -377,11 +377,14 @@ class JoinScenariosTest {
 
   /** Returns {@code revision:label} for each emission of one example. */
   private List<String> readChanges(String requestId, String window) {
-    return api.getLines("/v1/example-changes").stream()
-        .filter(
-            line ->
-                line.get("request_id").asText().equals(requestId)
-                    && line.get("window").asText().equals(window))
+    List<JsonNode> changes = api.getLines("/v1/example-changes?window=" + window);
+    assertThat(changes)
+        .containsExactlyInAnyOrderElementsOf(
+            api.getLines("/v1/example-changes").stream()
+                .filter(line -> line.get("window").asText().equals(window))
+                .toList());
+    return changes.stream()
+        .filter(line -> line.get("request_id").asText().equals(requestId))
         .map(line -> line.get("revision") + ":" + line.get("label"))
         .toList();
   }

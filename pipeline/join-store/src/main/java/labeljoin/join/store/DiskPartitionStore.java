@@ -9,6 +9,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
@@ -16,7 +17,6 @@ import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
-import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.Schema;
@@ -198,12 +198,12 @@ final class DiskPartitionStore implements PartitionStore {
       long cut,
       long liveFromTime,
       long maxLiveFromTime,
-      Shard shard,
+      ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes) {
     checkCuts(0, cut);
     return new ExampleChangeCursor(
-        state, afterCut, cut, liveFromTime, maxLiveFromTime, shard, layout, batchBytes);
+        state, afterCut, cut, liveFromTime, maxLiveFromTime, filter, layout, batchBytes);
   }
 
   @Override

@@ -10,6 +10,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.AliasConflict;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
@@ -204,14 +205,15 @@ public interface PartitionStore extends AutoCloseable {
       long cut,
       long liveFromTime,
       long maxLiveFromTime,
-      Shard shard,
+      ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes);
 
   /** Reads the changes, with expiry by the time of the applied cut. */
   default Cursor<ExampleColumns> readExampleChanges(
       long afterCut, long cut, Shard shard, ExampleColumns.Layout layout, int batchBytes) {
-    return readExampleChanges(afterCut, cut, Times.NONE, Times.NONE, shard, layout, batchBytes);
+    return readExampleChanges(
+        afterCut, cut, Times.NONE, Times.NONE, new ChangeFilter(shard, null), layout, batchBytes);
   }
 
   Cursor<LabelEvent> readUnmatchedLabels(long cut);

@@ -16,6 +16,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader.RecordKey;
@@ -454,7 +455,7 @@ class ExpiryBoundaryTest {
                         cut,
                         ORIGIN + 1,
                         ORIGIN + 1,
-                        Shard.ALL,
+                        ChangeFilter.ALL,
                         fixture.getLayout(),
                         1024));
     getStore().recordJoinedCut(cut, 0);

@@ -10,12 +10,12 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Pages;
-import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.record.IdHasher;
@@ -106,7 +106,7 @@ public final class JoinClient implements JoinReader {
 
   @Override
   public Pages<ExampleColumns> readExampleChanges(
-      long afterCut, long cut, Shard shard, boolean omitFeatures) {
+      long afterCut, long cut, ChangeFilter filter, boolean omitFeatures) {
     var layout = ExampleColumns.Layout.of(state.getSchema(), omitFeatures);
     ScanQuery scan =
         new ScanQuery(
@@ -116,7 +116,7 @@ public final class JoinClient implements JoinReader {
             null,
             null,
             layout,
-            shard,
+            filter,
             computeLiveFromTime(),
             computeMaxLiveFromTime());
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));

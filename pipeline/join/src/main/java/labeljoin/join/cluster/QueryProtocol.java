@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.PackedMessage;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader;
-import labeljoin.core.join.Shard;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.store.HashRange;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +102,7 @@ final class QueryProtocol {
       JoinReader.@Nullable ExampleQuery examples,
       JoinReader.@Nullable TrainingQuery training,
       ExampleColumns.@Nullable Layout layout,
-      @Nullable Shard changeShard,
+      @Nullable ChangeFilter changeFilter,
       long changesLiveFromTime,
       long changesMaxLiveFromTime) {
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {

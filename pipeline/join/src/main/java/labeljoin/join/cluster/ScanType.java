@@ -129,7 +129,7 @@ record ScanType<T>(
                     query.cut(),
                     query.changesLiveFromTime(),
                     query.changesMaxLiveFromTime(),
-                    Objects.requireNonNull(query.changeShard()),
+                    Objects.requireNonNull(query.changeFilter()),
                     layout,
                     request.pageBytes()),
         new ColumnEncoding(layout));

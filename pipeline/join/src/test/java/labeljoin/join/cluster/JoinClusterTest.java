@@ -19,6 +19,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
@@ -129,7 +130,7 @@ class JoinClusterTest {
     cluster.log.predictionsPerSegment = 100;
     simulator.runForMillis(5000);
     Pages<ExampleColumns> pages =
-        cluster.client.readExampleChanges(0, cluster.getJoinedCut(), Shard.ALL, false);
+        cluster.client.readExampleChanges(0, cluster.getJoinedCut(), ChangeFilter.ALL, false);
     assertThat(simulator.await(pages.readNext(), 1000)).isNotEmpty();
     cluster.startNode(joiner.getId());
     assertThatThrownBy(() -> cluster.readAll(pages))
@@ -145,8 +146,10 @@ class JoinClusterTest {
     cluster.log.predictionsPerSegment = 0;
     long cut = cluster.getJoinedCut();
     int expectedCount =
-        countRows(cluster.readAll(cluster.client.readExampleChanges(0, cut, Shard.ALL, false)));
-    Pages<ExampleColumns> pages = cluster.client.readExampleChanges(0, cut, Shard.ALL, false);
+        countRows(
+            cluster.readAll(cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false)));
+    Pages<ExampleColumns> pages =
+        cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false);
     int rowCount = 0;
     for (int readCount = 0; readCount < 8; readCount++) {
       rowCount += countRows(simulator.await(pages.readNext(), 1000));
@@ -163,8 +166,10 @@ class JoinClusterTest {
     cluster.log.predictionsPerSegment = 0;
     long cut = cluster.getJoinedCut();
     int expectedCount =
-        countRows(cluster.readAll(cluster.client.readExampleChanges(0, cut, Shard.ALL, false)));
-    Pages<ExampleColumns> pages = cluster.client.readExampleChanges(0, cut, Shard.ALL, false);
+        countRows(
+            cluster.readAll(cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false)));
+    Pages<ExampleColumns> pages =
+        cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false);
     int rowCount = countRows(simulator.await(pages.readNext(), 1000));
     cluster.checkPeriodMillis = 5000;
     simulator.runForMillis(200_000);
@@ -208,7 +213,10 @@ class JoinClusterTest {
     long cut = cluster.getJoinedCut();
     Function<Shard, List<String>> readShard =
         shard ->
-            cluster.readAll(cluster.client.readExampleChanges(0, cut, shard, false)).stream()
+            cluster
+                .readAll(
+                    cluster.client.readExampleChanges(0, cut, new ChangeFilter(shard, null), false))
+                .stream()
                 .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
                 .map(
                     example ->
@@ -232,8 +240,10 @@ class JoinClusterTest {
     cluster.log.predictionsPerSegment = 1;
     long cut = cluster.getJoinedCut();
     int expectedCount =
-        countRows(cluster.readAll(cluster.client.readExampleChanges(0, cut, Shard.ALL, false)));
-    Pages<ExampleColumns> pages = cluster.client.readExampleChanges(0, cut, Shard.ALL, false);
+        countRows(
+            cluster.readAll(cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false)));
+    Pages<ExampleColumns> pages =
+        cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false);
     int firstCount = countRows(simulator.await(pages.readNext(), 1000));
     IntStream.range(0, 12)
         .forEach(
@@ -257,10 +267,11 @@ class JoinClusterTest {
     cluster.log.predictionsPerSegment = 1;
     long cut = cluster.getJoinedCut();
     int expectedCount =
-        countRows(cluster.readAll(cluster.client.readExampleChanges(0, cut, Shard.ALL, false)));
+        countRows(
+            cluster.readAll(cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false)));
     List<Pages<ExampleColumns>> scans =
         IntStream.range(0, 16)
-            .mapToObj(_ -> cluster.client.readExampleChanges(0, cut, Shard.ALL, false))
+            .mapToObj(_ -> cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false))
             .toList();
     List<Integer> firstCounts =
         scans.stream().map(pages -> countRows(simulator.await(pages.readNext(), 1000))).toList();
@@ -286,7 +297,7 @@ class JoinClusterTest {
             () -> {
               for (int count = 0; count < 2; count++) {
                 simulator.await(
-                    cluster.client.readExampleChanges(0, cut, Shard.ALL, false).readNext(),
+                    cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false).readNext(),
                     JoinFixture.TIMEOUT_MILLIS);
               }
             })
@@ -326,7 +337,7 @@ class JoinClusterTest {
                 .toList()));
     simulator.runForMillis(100);
 
-    assertThat(cluster.readAll(cluster.client.readExampleChanges(0, 1, Shard.ALL, false)))
+    assertThat(cluster.readAll(cluster.client.readExampleChanges(0, 1, ChangeFilter.ALL, false)))
         .isEmpty();
     assertThat(pageCounts.stream().mapToInt(count -> count).sum()).isEqualTo(64);
     assertThat(Collections.max(pageCounts) * Schema.MAX_FEATURE_COUNT * Schema.MAX_STRING_BYTES)

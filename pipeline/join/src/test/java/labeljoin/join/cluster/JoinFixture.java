@@ -20,6 +20,7 @@ import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
@@ -239,7 +240,7 @@ final class JoinFixture {
       case 0 ->
           assertThat(
                   assertSameExamples(
-                      client.readExampleChanges(afterCut, cut, Shard.ALL, false),
+                      client.readExampleChanges(afterCut, cut, ChangeFilter.ALL, false),
                       reference.readExampleChanges(
                           afterCut, cut, Shard.ALL, layout, Integer.MAX_VALUE)))
               .isSortedAccordingTo(Comparator.comparingLong(Example::cut));

@@ -16,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.importer.SourceModel.Leaf;
 import labeljoin.learning.importer.SourceModel.Node;
@@ -25,6 +26,9 @@ import labeljoin.learning.importer.SourceModel.Split;
 final class LightgbmParser {
   /** LightGBM reads a value of at most this magnitude as zero. */
   private static final double ZERO_THRESHOLD = 1e-35f;
+
+  /** A threshold is the double after the mean of two doubles, which takes several roundings. */
+  private static final int MAX_MIDPOINT_ERROR_ULPS = 4;
 
   private static final int CATEGORICAL_MASK = 1;
   private static final int DEFAULT_LEFT_MASK = 2;
@@ -42,8 +46,11 @@ final class LightgbmParser {
   private final Map<String, double[]> arrays = new HashMap<>();
   private final TreeWalk walk;
   private final double leafScale;
+  private final BitSet float32Features;
 
-  private LightgbmParser(Map<String, String> fields, int treeIndex, double leafScale) {
+  private LightgbmParser(
+      Map<String, String> fields, int treeIndex, double leafScale, BitSet float32Features) {
+    this.float32Features = float32Features;
     this.fields = fields;
     this.leafScale = leafScale;
     walk = new TreeWalk(treeIndex);
@@ -62,17 +69,24 @@ final class LightgbmParser {
     double leafScale =
         parseSigmoid(header.getOrDefault("objective", "custom"))
             / (header.containsKey("average_output") ? stateEntries.size() - 1 : 1);
+    List<String> names = List.of(getField(header, "feature_names").split(" "));
+    BitSet float32Features = new BitSet();
+    schema.features().stream()
+        .filter(feature -> feature.type() == FeatureType.FLOAT32 && names.contains(feature.name()))
+        .forEach(feature -> float32Features.set(names.indexOf(feature.name())));
     List<Node> trees = new ArrayList<>();
     for (Map<String, String> stateKey : stateEntries.subList(1, stateEntries.size())) {
       if (!stateKey.getOrDefault("is_linear", "0").equals("0")) {
         throw ServiceException.invalid("linear_tree must be false, since leaves are constants");
       }
       int root = getField(stateKey, "num_leaves").equals("1") ? ~0 : 0;
-      trees.add(new LightgbmParser(stateKey, trees.size(), leafScale).parseNode(root, 0));
+      trees.add(
+          new LightgbmParser(stateKey, trees.size(), leafScale, float32Features)
+              .parseNode(root, 0));
     }
     return new SourceModel(
         "lightgbm",
-        List.of(getField(header, "feature_names").split(" ")),
+        names,
         parseCategories(header, text.substring(treesEnd), schema, trees),
         /* roundsToFloat32= */ false,
         0,
@@ -157,6 +171,7 @@ final class LightgbmParser {
     Node left = parseNode((int) getNumber("left_child", node), depth + 1);
     Node right = parseNode((int) getNumber("right_child", node), depth + 1);
     if ((decisionType & CATEGORICAL_MASK) == 0) {
+      threshold = float32Features.get(feature) ? alignToFloat32(threshold) : threshold;
       return new Split(
           feature,
           createNumericalRule(decisionType, threshold),
@@ -175,6 +190,20 @@ final class LightgbmParser {
             .toArray(),
         left,
         right);
+  }
+
+  /**
+   * A model of float64 amounts has thresholds such as 12.34, and the float32 that stands for that
+   * amount may be on the other side. Returns a threshold that puts it on the side of the decimal. A
+   * model of float32 values has no such threshold, and is unchanged.
+   */
+  private static double alignToFloat32(double threshold) {
+    float nearest = (float) threshold;
+    double decimal = Double.parseDouble(Float.toString(nearest));
+    if (Math.abs(decimal - threshold) <= MAX_MIDPOINT_ERROR_ULPS * Math.ulp(threshold)) {
+      return decimal <= threshold ? nearest : Math.nextDown((double) nearest);
+    }
+    return threshold;
   }
 
   private static DoublePredicate createNumericalRule(int decisionType, double threshold) {

@@ -105,6 +105,37 @@ class ImportedModelTest {
   }
 
   @Test
+  void aFloat32AmountIsOnTheSideOfALightgbmThresholdThatItsDecimalIs() throws IOException {
+    String template =
+        """
+        tree
+        objective=binary sigmoid:1
+        feature_names=amount
+        Tree=0
+        num_leaves=2
+        split_feature=0
+        decision_type=2
+        threshold=%s
+        left_child=-1
+        right_child=-2
+        leaf_value=-1 1
+        end of trees
+        """;
+    ObjectMapper mapper = new ObjectMapper();
+    for (int cents = -1000; cents < 6_500_000; cents += 3001) {
+      double threshold = Math.nextUp(((cents - 1) / 100.0 + (cents + 1) / 100.0) / 2);
+      byte[] artifact = compileText(template.formatted(threshold), SCHEMA).artifact();
+      Model model = Artifacts.load(artifact, List.of());
+      for (int offset = -1; offset <= 1; offset++) {
+        double amount = (cents + offset) / 100.0;
+        assertThat(model.score(createRecord(mapper.createObjectNode().put("amount", amount))) < 0.5)
+            .as("amount %s, threshold %s", amount, threshold)
+            .isEqualTo(amount <= threshold);
+      }
+    }
+  }
+
+  @Test
   void refusesARetiredFeature() throws IOException {
     List<Feature> features = new ArrayList<>(SCHEMA.features());
     features.set(0, new Feature("country", FeatureType.STRING, true));

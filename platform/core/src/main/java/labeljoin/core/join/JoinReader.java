@@ -92,7 +92,7 @@ public interface JoinReader {
 
   /** Returns each example or revision emitted in the cuts, in cut order. */
   Pages<ExampleColumns> readExampleChanges(
-      long afterCut, long cut, Shard shard, boolean omitFeatures);
+      long afterCut, long cut, ChangeFilter filter, boolean omitFeatures);
 
   Pages<LabelEvent> readUnmatchedLabels(long cut);
 

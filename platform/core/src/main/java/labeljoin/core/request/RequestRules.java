@@ -159,6 +159,7 @@ public final class RequestRules {
     if (expired) {
       throw refuseTime(
           now,
+          ServiceException.EVENT_TIME_EXPIRED,
           "event_time %s is older than the retention; the cluster clock reads %s"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
     }
@@ -209,6 +210,7 @@ public final class RequestRules {
       }
       throw refuseTime(
           now,
+          "",
           "%s %s is more than one minute of wall time ahead of the cluster clock, which reads %s"
               .formatted(field, Times.formatTime(time), Times.formatTime(now)));
     }
@@ -218,9 +220,9 @@ public final class RequestRules {
    * Clients never retry an invalid request, so only a confirmed clock may declare one invalid. The
    * reading {@code now} may be from before the confirmation, and then far from the present one.
    */
-  private ServiceException refuseTime(long now, String message) {
+  private ServiceException refuseTime(long now, String reason, String message) {
     return clock.isConfirmed() && Math.abs(clock.getEventTime() - now) < maxLeadMillis / 2
-        ? ServiceException.invalid(message)
+        ? new ServiceException(ErrorCode.INVALID_ARGUMENT, reason, message)
         : ServiceException.unavailable(message + ", but is not confirmed; retry on any scorer");
   }
 }

@@ -26,6 +26,7 @@ import labeljoin.connectors.table.RowReader;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TimeColumns;
+import labeljoin.core.ServiceException;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
@@ -265,7 +266,7 @@ public final class PaymentImport {
         }
         throw failure;
       } else if (settings.skipsExpired
-          && String.valueOf(failure.getMessage()).contains("older than the retention")) {
+          && failure.getReason().equals(ServiceException.EVENT_TIME_EXPIRED)) {
         return false;
       }
       throw mapping

@@ -10,6 +10,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.AliasConflict;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
@@ -128,9 +129,16 @@ public final class ReadService {
 
   /**
    * Fails with {@code EXPIRED} if {@code afterCut} has expired, since changes after it may have.
+   *
+   * @param window null for every window
    */
   public CompletableFuture<Snapshot<ExampleColumns>> readExampleChanges(
-      long afterCut, @Nullable Long cut, Shard shard, boolean omitFeatures) {
+      long afterCut,
+      @Nullable Long cut,
+      @Nullable String window,
+      Shard shard,
+      boolean omitFeatures) {
+    ChangeFilter filter = new ChangeFilter(shard, window == null ? null : getWindowIndex(window));
     RequestRules.checkNotNegative("after_cut", afterCut);
     if (cut != null && afterCut > cut) {
       throw ServiceException.invalid("after_cut " + afterCut + " is greater than cut " + cut);
@@ -143,7 +151,8 @@ public final class ReadService {
             })
         .thenApply(
             last ->
-                new Snapshot<>(last, join.readExampleChanges(afterCut, last, shard, omitFeatures)));
+                new Snapshot<>(
+                    last, join.readExampleChanges(afterCut, last, filter, omitFeatures)));
   }
 
   public CompletableFuture<Snapshot<LabelEvent>> readUnmatchedLabels() {

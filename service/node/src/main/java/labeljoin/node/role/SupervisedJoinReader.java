@@ -5,12 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.join.AliasConflict;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Pages;
-import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.NodeContext;
@@ -48,8 +48,8 @@ public final class SupervisedJoinReader implements JoinReader {
 
   @Override
   public Pages<ExampleColumns> readExampleChanges(
-      long afterCut, long cut, Shard shard, boolean omitFeatures) {
-    return client.openPages(join -> join.readExampleChanges(afterCut, cut, shard, omitFeatures));
+      long afterCut, long cut, ChangeFilter filter, boolean omitFeatures) {
+    return client.openPages(join -> join.readExampleChanges(afterCut, cut, filter, omitFeatures));
   }
 
   @Override

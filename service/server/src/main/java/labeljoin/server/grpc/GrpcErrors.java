@@ -40,8 +40,10 @@ final class GrpcErrors {
   }
 
   static Refusal toRefusal(RuntimeException failure) {
-    Status status = toStatus(failure);
+    ServiceException expected = toServiceException(failure);
+    Status status = toStatus(expected);
     return Refusal.newBuilder()
+        .setReason(expected.getReason())
         .setCode(status.getCode().value())
         .setMessage(String.valueOf(status.getDescription()))
         .build();

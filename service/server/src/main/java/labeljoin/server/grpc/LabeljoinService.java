@@ -121,6 +121,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
             api.reads.readExampleChanges(
                 request.getAfterCut(),
                 cut,
+                request.hasWindow() ? request.getWindow() : null,
                 toShard(request.getShard(), request.getShardCount()),
                 request.getOmitFeatures()));
   }

@@ -156,7 +156,11 @@ final class DataRoutes {
     long afterCut = Objects.requireNonNullElse(request.findNumber("after_cut"), 0L);
     return streamExamples(
         api.reads.readExampleChanges(
-            afterCut, request.findNumber("cut"), readShard(request), /* omitFeatures= */ false));
+            afterCut,
+            request.findNumber("cut"),
+            request.findString("window"),
+            readShard(request),
+            /* omitFeatures= */ false));
   }
 
   /** A source's own token may list its held labels, so that its sender can count what matched. */

@@ -48,11 +48,17 @@ sealed interface Reply {
     return createError(
         code.getHttpStatus(),
         code.name().toLowerCase(Locale.ROOT),
+        failure.getReason(),
         failure.getMessage(),
         code == ErrorCode.UNAUTHENTICATED ? "www-authenticate: Bearer\r\n" : "");
   }
 
   static Complete createError(int status, String code, String message, String extraHeaders) {
+    return createError(status, code, "", message, extraHeaders);
+  }
+
+  private static Complete createError(
+      int status, String code, String reason, String message, String extraHeaders) {
     // Encoding first replaces a lone surrogate that the message quotes from the request.
     byte[] utf8 = message.getBytes(StandardCharsets.UTF_8);
     byte[] body =
@@ -60,6 +66,9 @@ sealed interface Reply {
             json -> {
               json.writeObjectFieldStart("error");
               json.writeStringField("code", code);
+              if (!reason.isEmpty()) {
+                json.writeStringField("reason", reason);
+              }
               JsonOutput.writeUtf8(json, "message", utf8, utf8.length);
               json.writeEndObject();
             });

@@ -3,8 +3,8 @@ package labeljoin.join.store.query;
 import java.util.List;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
-import labeljoin.core.join.Shard;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
@@ -20,7 +20,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
 
   private final StoreState state;
   private final long lastCut;
-  private final Shard shard;
+  private final ChangeFilter filter;
   private final MiniblockExtents miniblocks;
   private final ExampleCollector collector;
 
@@ -45,7 +45,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
       long cut,
       long clockLiveFromTime,
       long maxLiveFromTime,
-      Shard shard,
+      ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes) {
     this.state = state;
@@ -54,7 +54,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
     this.clockLiveFromTime = clockLiveFromTime;
     this.maxLiveFromTime = maxLiveFromTime;
     joinStalled = state.isJoinStalled();
-    this.shard = shard;
+    this.filter = filter;
     miniblocks = new MiniblockExtents(state);
     finishedCut = afterCut;
     firstRecentCut = state.findFirstRecentCut();
@@ -116,7 +116,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
         scanner.scanPage(
             collector.createVisitor(
                 row -> {
-                  if (row.eventTime >= liveFromTime && row.isIn(shard)) {
+                  if (row.eventTime >= liveFromTime && row.isIn(filter.shard())) {
                     addChanges(row, current, recent);
                   }
                 }));
@@ -128,6 +128,9 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
     Timeline timeline = row.createTimeline();
     boolean annotated = row.isAnnotatedAfter(cuts.afterCut);
     for (int window = 0; window < cuts.windowCount; window++) {
+      if (!filter.includesWindow(window)) {
+        continue;
+      }
       if (cuts.emitsExample(window, row.eventTime, row.arrivalCut)) {
         checkExpiryIsKnown(row, includesExpired);
         collector.addExample(row, timeline, window, cuts.cut, cuts.cut);
