@@ -41,6 +41,13 @@ public final class TableOptions {
   private Charset encoding = StandardCharsets.UTF_8;
 
   @Option(
+      names = "--title-rows",
+      paramLabel = "N",
+      description =
+          "How many lines at the start of a CSV file are titles, although they look like data.")
+  private int titleLineCount;
+
+  @Option(
       names = "--footer-rows",
       paramLabel = "N",
       description = "How many rows at the end of a CSV file hold totals, and not data.")
@@ -55,6 +62,12 @@ public final class TableOptions {
       names = "--literal-quotes",
       description = "For a file that quotes no values, so that one may start with a quote.")
   private boolean literalQuotes;
+
+  @Option(
+      names = "--padding",
+      paramLabel = "ACTION",
+      description = "For white space inside the quotes of an id or a string: keep or strip.")
+  private TableReader.@Nullable Padding padding;
 
   public TextFile openFile(Path path) throws IOException {
     return TextFile.open(path, encoding);
@@ -71,8 +84,11 @@ public final class TableOptions {
   public TableReader.Dialect getDialect() {
     if (footerRowCount < 0 || footerRowCount > MAX_FOOTER_ROW_COUNT) {
       throw new UsageException("--footer-rows must be from 0 to " + MAX_FOOTER_ROW_COUNT);
+    } else if (titleLineCount < 0) {
+      throw new UsageException("--title-rows must not be negative");
     }
-    return new TableReader.Dialect(footerRowCount, backslashEscapes, literalQuotes);
+    return new TableReader.Dialect(
+        titleLineCount, footerRowCount, backslashEscapes, literalQuotes, padding);
   }
 
   public TimeColumns createTimeColumns(List<String> names) {

@@ -252,7 +252,7 @@ class ImportPaymentsTest {
   }
 
   @Test
-  void aRetiredStringFeatureTakesAFloatingPointNumber() throws SQLException {
+  void aFloatingPointNumberOfARetiredStringFeatureIsMissing() throws SQLException {
     api.post("/v1/admin/features", Map.of("name", "mcc", "type", "string"));
     api.post("/v1/admin/features/mcc/retire", Map.of());
     importPayments(
@@ -261,8 +261,21 @@ class ImportPaymentsTest {
             "SELECT 'retired-double' AS request_id, 'm' AS merchant_id, 0 AS label, '' AS label_time, '' AS label_source, TIMESTAMP '2026-01-31 12:00:00' AS event_time, 'DE' AS country, 5411::DOUBLE AS mcc",
             "FORMAT parquet"));
     api.flush();
-    assertThat(api.get("/v1/predictions/retired-double").at("/records/0/features/country").asText())
-        .isEqualTo("DE");
+    JsonNode features = api.get("/v1/predictions/retired-double").at("/records/0/features");
+    assertThat(features.get("country").asText()).isEqualTo("DE");
+    assertThat(features.hasNonNull("mcc")).isFalse();
+  }
+
+  @Test
+  void aLabelTimeThatIsADateAloneIsFlagged() throws IOException {
+    importPayments(
+        Files.writeString(
+            directory.resolve("dates.csv"),
+            HEADER
+                + "dated,2026-01-31 12:00,m,1,fraud,2026-01-31,issuer\ntimed,2026-01-31 12:00,m,1,fraud,2026-01-31 13:00,issuer\n"));
+    api.flush();
+    assertThat(api.get("/v1/predictions/dated").at("/labels/0/date_only").asBoolean()).isTrue();
+    assertThat(api.get("/v1/predictions/timed").at("/labels/0/date_only").asBoolean()).isFalse();
   }
 
   @Test

@@ -1,8 +1,7 @@
 package labeljoin.cli.load;
 
-import com.fasterxml.jackson.databind.SequenceWriter;
-import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
-import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -273,21 +272,16 @@ public final class ReplayCommand extends LoadCommand {
   private static void writeScores(
       BufferedWriter output, List<PastPayment> payments, List<ScoreReply> replies)
       throws IOException {
-    SequenceWriter writer =
-        new CsvMapper()
-            .writer()
-            .with(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
-            .writeValues(output);
-    writer.write(List.of("request_id", "event_time", "label", "score", "model_version"));
+    CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
+    writer.writeRecord("request_id", "event_time", "label", "score", "model_version");
     for (int row = 0; row < payments.size(); row++) {
       PastPayment payment = payments.get(row);
-      writer.write(
-          List.of(
-              SpreadsheetText.escapeFormula(payment.request().requestId()),
-              Times.formatTime(payment.getEventTime()),
-              payment.isDeclined() ? "declined" : payment.isFraud() ? "1" : "0",
-              replies.get(row).score(),
-              replies.get(row).modelVersion()));
+      writer.writeRecord(
+          SpreadsheetText.escapeFormula(payment.request().requestId()),
+          Times.formatTime(payment.getEventTime()),
+          payment.isDeclined() ? "declined" : payment.isFraud() ? "1" : "0",
+          String.valueOf(replies.get(row).score()),
+          String.valueOf(replies.get(row).modelVersion()));
     }
     writer.flush();
   }

@@ -115,7 +115,7 @@ class ImportedModelTest {
         num_leaves=2
         split_feature=0
         decision_type=2
-        threshold=%s
+        threshold=THRESHOLD
         left_child=-1
         right_child=-2
         leaf_value=-1 1
@@ -124,7 +124,8 @@ class ImportedModelTest {
     ObjectMapper mapper = new ObjectMapper();
     for (int cents = -1000; cents < 6_500_000; cents += 3001) {
       double threshold = Math.nextUp(((cents - 1) / 100.0 + (cents + 1) / 100.0) / 2);
-      byte[] artifact = compileText(template.formatted(threshold), SCHEMA).artifact();
+      byte[] artifact =
+          compileText(template.replace("THRESHOLD", Double.toString(threshold)), SCHEMA).artifact();
       Model model = Artifacts.load(artifact, List.of());
       for (int offset = -1; offset <= 1; offset++) {
         double amount = (cents + offset) / 100.0;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.cli.TableOptions;
@@ -17,6 +18,7 @@ import labeljoin.connectors.label.LabelMapping;
 import labeljoin.connectors.label.LabelMatches;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.label.LabelValues;
+import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TextFile;
 import labeljoin.core.config.Times;
 import labeljoin.core.request.RequestRules;
@@ -95,6 +97,20 @@ final class ImportLabelsCommand extends ConnectorCommand {
   private @Nullable String revisionColumn;
 
   @Option(
+      names = "--label-id-column",
+      paramLabel = "NAME",
+      description =
+          "The column of label ids, such as disputes', or '' for none. Default: label_id, if the file has it.")
+  private String labelIdColumn = LabelFile.LABEL_ID_COLUMN;
+
+  @Option(
+      names = "--event-time-column",
+      paramLabel = "NAME",
+      description =
+          "The column of the payments' exact times, or '' for none. Default: event_time, if the file has it.")
+  private String eventTimeColumn = LabelFile.EVENT_TIME_COLUMN;
+
+  @Option(
       names = "--label",
       paramLabel = "VALUE",
       description = "The label of every row, for a file without a label column.")
@@ -156,6 +172,8 @@ final class ImportLabelsCommand extends ConnectorCommand {
           "--time-zone",
           "--label-column",
           "--revision-column",
+          "--label-id-column",
+          "--event-time-column",
           "--label");
       return LabelFile.Mapping.createForEvents(LabelMapping.readFile(mappingFile));
     }
@@ -167,9 +185,18 @@ final class ImportLabelsCommand extends ConnectorCommand {
         table.createTimeColumns(timeColumns),
         labelColumn,
         revisionColumn,
+        isUnassigned(labelIdColumn) ? labelIdColumn : null,
+        isUnassigned(eventTimeColumn) ? table.createTimeColumns(List.of(eventTimeColumn)) : null,
         fixedLabel == null ? null : LabelValues.parseValue(fixedLabel),
         aliasColumn != null,
         null);
+  }
+
+  /** In a feed whose label time is named event_time, that column is not the payment's time. */
+  private boolean isUnassigned(String column) {
+    return !column.isEmpty()
+        && Stream.concat(timeColumns.stream(), Stream.of(idColumn, aliasColumn, labelColumn))
+            .noneMatch(name -> name != null && TableReader.isSameName(name, column));
   }
 
   private void refuseOptions(String givenName, String... excludedNames) {

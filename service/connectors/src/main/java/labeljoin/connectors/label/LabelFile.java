@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelValue;
 import labeljoin.connectors.table.Cell;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The labels of a CSV or NDJSON file. Construction validates every row, in bounded memory. */
 public final class LabelFile {
+  public static final String LABEL_ID_COLUMN = "label_id";
+  public static final String EVENT_TIME_COLUMN = "event_time";
+  private static final String DATE_ONLY_COLUMN = "date_only";
   private static final String DEFAULT_REVISION_COLUMN = "revision";
   private static final FieldNames REVISION_NAME = new FieldNames(0, DEFAULT_REVISION_COLUMN);
 
@@ -39,6 +43,8 @@ public final class LabelFile {
    * Where a label's fields are.
    *
    * @param revisionColumn null for the column {@code revision}, which the file need not have
+   * @param labelIdColumn null for none. The file need not have one that is named {@code label_id}
+   * @param eventTimes null for none. The file need not have one that is named {@code event_time}
    * @param fixedValue the value of every row, in which case the file need not have {@code
    *     labelColumn}
    * @param aliased whether {@code idColumn} holds aliases
@@ -49,13 +55,37 @@ public final class LabelFile {
       TimeColumns times,
       String labelColumn,
       @Nullable String revisionColumn,
+      @Nullable String labelIdColumn,
+      @Nullable TimeColumns eventTimes,
       @Nullable LabelValue fixedValue,
       boolean aliased,
       @Nullable LabelMapping events) {
     public static Mapping createForEvents(LabelMapping events) {
       var times = new TimeColumns(List.of("label_time"), TimeParser.Format.AUTO, ZoneOffset.UTC);
+      var eventTimes =
+          new TimeColumns(List.of(EVENT_TIME_COLUMN), TimeParser.Format.AUTO, ZoneOffset.UTC);
       return new Mapping(
-          events.getKeyName(), times, "label", null, null, events.isAliased(), events);
+          events.getKeyName(),
+          times,
+          "label",
+          null,
+          LABEL_ID_COLUMN,
+          eventTimes,
+          null,
+          events.isAliased(),
+          events);
+    }
+
+    /** Returns the columns that a row may leave empty, but that the file must have. */
+    private List<String> listNamedOptionalColumns() {
+      return Stream.of(
+              revisionColumn,
+              labelIdColumn,
+              eventTimes == null ? null : eventTimes.getNames().getFirst())
+          .filter(
+              name ->
+                  name != null && !name.equals(LABEL_ID_COLUMN) && !name.equals(EVENT_TIME_COLUMN))
+          .toList();
     }
   }
 
@@ -66,17 +96,32 @@ public final class LabelFile {
    */
   public record TimeRange(long minTime, long maxTime, boolean skipsExpired) {
     /** Returns false for an expired time that is skipped, and throws for any other outside. */
-    public boolean contains(Cell cell, long time) {
-      if (time > maxTime) {
-        throw cell.createError(
-            "is %s, which is ahead of the cluster clock; check --time-format and --time-zone"
-                .formatted(Times.formatTime(time)));
+    public boolean contains(TimeColumns times, NamedRow row, long time) {
+      checkNotAhead(times, row, time);
+      if (time < minTime && times.mayBeCurrent(row, minTime, maxTime)) {
+        throw times
+            .getCell(row)
+            .createError(
+                "is ambiguous: as %s it has expired, but it may be a later date. Pass --time-format dmy, mdy, ymd, epoch_seconds or epoch_millis"
+                    .formatted(Times.formatTime(time)));
       } else if (time < minTime && !skipsExpired) {
-        throw cell.createError(
-            "is %s, but the cluster keeps no payment before %s; check --time-format, or pass --skip-expired to leave out such rows"
-                .formatted(Times.formatTime(time), Times.formatTime(minTime)));
+        throw times
+            .getCell(row)
+            .createError(
+                "is %s, but the cluster keeps no payment before %s; check --time-format, or pass --skip-expired to leave out such rows"
+                    .formatted(Times.formatTime(time), Times.formatTime(minTime)));
       }
       return time >= minTime;
+    }
+
+    public void checkNotAhead(TimeColumns times, NamedRow row, long time) {
+      if (time > maxTime) {
+        throw times
+            .getCell(row)
+            .createError(
+                "is %s, which is ahead of the cluster clock; check --time-format and --time-zone"
+                    .formatted(Times.formatTime(time)));
+      }
     }
   }
 
@@ -93,10 +138,10 @@ public final class LabelFile {
   private final Mapping mapping;
   private final TimeRange range;
   private final boolean isNdjson;
+  private final List<String> unseenColumns;
   private long totalRowCount;
   private long rowCount;
   private long skippedLineCount;
-  private boolean hasRevisions;
 
   /** Throws {@link TableException}, which names the line and the cause, on the first bad row. */
   public LabelFile(TextFile file, TableReader.Dialect dialect, Mapping mapping, TimeRange range)
@@ -105,10 +150,16 @@ public final class LabelFile {
     this.dialect = dialect;
     this.mapping = mapping;
     this.range = range;
+    unseenColumns = new ArrayList<>(mapping.listNamedOptionalColumns());
     isNdjson = detectNdjson() || mapping.events != null;
+    if (!isNdjson) {
+      try (TableReader table = openTable()) {
+        table.checkTitles(this::mayBeLabel);
+      }
+    }
     readRows(this::observeRow);
-    if (mapping.revisionColumn != null && !hasRevisions && totalRowCount > 0) {
-      throw new TableException(getPath() + " has no field " + mapping.revisionColumn);
+    if (!unseenColumns.isEmpty() && totalRowCount > 0) {
+      throw new TableException(getPath() + " has no field " + unseenColumns.getFirst());
     }
     read(_ -> rowCount++);
   }
@@ -135,16 +186,26 @@ public final class LabelFile {
     readRows(
         row -> {
           Label label = parseLabel(row);
-          if (range.contains(mapping.times.getCell(row), label.getLabelTimeMs())) {
+          if (range.contains(mapping.times, row, label.getLabelTimeMs())) {
             consumer.accept(new Row(label, row.getCell(0).lineNumber()));
           }
         });
   }
 
+  private boolean mayBeLabel(NamedRow row) {
+    return !row.getCell(mapping.idColumn).text().isEmpty()
+        && mapping.times.mayHaveTime(row)
+        && (mapping.fixedValue != null
+            || LabelValues.findValue(row.getCell(mapping.labelColumn)).isPresent());
+  }
+
   private void observeRow(NamedRow row) {
     mapping.times.observe(row);
+    if (mapping.eventTimes != null && hasValue(row, mapping.eventTimes.getNames().getFirst())) {
+      mapping.eventTimes.observe(row);
+    }
+    unseenColumns.removeIf(name -> row.findColumn(name) >= 0);
     boolean hasRevision = row.findColumn(getRevisionColumn()) >= 0;
-    hasRevisions |= hasRevision;
     if (!hasRevision && (isNdjson || totalRowCount == 0)) {
       for (int index = 0; index < row.getColumnNames().size(); index++) {
         try {
@@ -164,19 +225,47 @@ public final class LabelFile {
 
   private Label parseLabel(NamedRow row) {
     Label.Builder label = Label.newBuilder();
-    return (mapping.aliased ? label.setAlias(parseId(row)) : label.setRequestId(parseId(row)))
+    String key = parseId(row, mapping.idColumn);
+    if (mapping.labelIdColumn != null && hasValue(row, mapping.labelIdColumn)) {
+      label.setLabelId(parseId(row, mapping.labelIdColumn));
+    }
+    if (mapping.eventTimes != null && hasValue(row, mapping.eventTimes.getNames().getFirst())) {
+      label.setEventTimeMs(parseEventTime(mapping.eventTimes, row));
+    }
+    return (mapping.aliased ? label.setAlias(key) : label.setRequestId(key))
         .setLabelTimeMs(mapping.times.parse(row))
+        .setDateOnly(
+            mapping.times.isDateOnly(row)
+                || (hasValue(row, DATE_ONLY_COLUMN)
+                    && row.getCell(DATE_ONLY_COLUMN).parseBoolean()))
         .setValue(parseValue(row))
         .setRevision(parseRevision(row))
         .build();
   }
 
+  private static boolean hasValue(NamedRow row, String column) {
+    int index = row.findColumn(column);
+    return index >= 0 && !row.getCell(index).isMissing();
+  }
+
+  private long parseEventTime(TimeColumns eventTimes, NamedRow row) {
+    if (eventTimes.isDateOnly(row)) {
+      throw eventTimes
+          .getCell(row)
+          .createError(
+              "is a date, but must be the payment's exact time; pass --event-time-column '' to ignore this column");
+    }
+    long time = eventTimes.parse(row);
+    range.checkNotAhead(eventTimes, row, time);
+    return time;
+  }
+
   /** A JSON string is exact. Any other id may have passed through a numeric type. */
-  private String parseId(NamedRow row) {
-    Cell cell = row.getCell(mapping.idColumn);
+  private String parseId(NamedRow row, String column) {
+    Cell cell = row.getStringCell(column);
     String id = cell.parseId();
     if (row instanceof NdjsonRow object) {
-      if (!object.isString(mapping.idColumn) && !JSON_INTEGER.matcher(id).matches()) {
+      if (!object.isString(column) && !JSON_INTEGER.matcher(id).matches()) {
         throw cell.createError("must be a string or an integer");
       }
     } else if (cell.isMissing()) {
@@ -203,11 +292,10 @@ public final class LabelFile {
   }
 
   private int parseRevision(NamedRow row) {
-    int index = row.findColumn(getRevisionColumn());
-    if (index < 0 || row.getCell(index).isMissing()) {
+    if (!hasValue(row, getRevisionColumn())) {
       return 0;
     }
-    return row.getCell(index)
+    return row.getCell(getRevisionColumn())
         .applyRule(
             text ->
                 LabelValues.parseRevision(
@@ -238,19 +326,21 @@ public final class LabelFile {
       readNdjson(consumer);
       return;
     }
+    try (TableReader table = openTable()) {
+      for (TableReader.Row row; (row = table.readRow()) != null; ) {
+        consumer.accept(row);
+      }
+    }
+  }
+
+  private TableReader openTable() throws IOException {
     List<String> required = new ArrayList<>(List.of(mapping.idColumn));
     required.addAll(mapping.times.getNames());
     if (mapping.fixedValue == null) {
       required.add(mapping.labelColumn);
     }
-    if (mapping.revisionColumn != null) {
-      required.add(mapping.revisionColumn);
-    }
-    try (TableReader table = TableReader.open(file, dialect, required)) {
-      for (TableReader.Row row; (row = table.readRow()) != null; ) {
-        consumer.accept(row);
-      }
-    }
+    required.addAll(mapping.listNamedOptionalColumns());
+    return TableReader.open(file, dialect, required);
   }
 
   private void readNdjson(Consumer<NamedRow> consumer) throws IOException {

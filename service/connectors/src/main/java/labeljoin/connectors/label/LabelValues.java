@@ -31,7 +31,7 @@ public final class LabelValues {
                     "must be fraud, legit, declined or withdrawn; or 1 or true for fraud, and 0 or false for legit"));
   }
 
-  static Optional<LabelValue> findValue(Cell cell) {
+  public static Optional<LabelValue> findValue(Cell cell) {
     Optional<Boolean> isFraud = cell.findBoolean();
     try {
       return Optional.of(

@@ -144,10 +144,10 @@ public final class PaymentImport {
       checkId(payment, mapping.idColumn(), payment.id());
       checkId(payment, mapping.merchantColumn(), payment.merchantId());
     }
-    range.contains(mapping.times().getCell(payment.row()), payment.eventTime());
+    range.contains(mapping.times(), payment.row(), payment.eventTime());
     TimeColumns labelTimes = mapping.labelTimes();
     if (payment.label() != null && labelTimes != null) {
-      range.contains(labelTimes.getCell(payment.row()), payment.labelTime());
+      range.checkNotAhead(labelTimes, payment.row(), payment.labelTime());
       findSource(payment);
     }
   }
@@ -236,6 +236,7 @@ public final class PaymentImport {
                 Label.newBuilder()
                     .setRequestId(payment.id())
                     .setLabelTimeMs(payment.labelTime())
+                    .setDateOnly(payment.dateOnly())
                     .setValue(payment.label())
                     .build());
       }

@@ -84,6 +84,7 @@ public final class PaymentTable {
    * @param values by index in {@link #getFeatures}; null if missing
    * @param label null if the row has none, or says only that no fraud was reported
    * @param labelTime {@link Times#NONE} without a label, or a column of label times
+   * @param dateOnly whether the file gives the label's time as a date alone
    */
   public record Payment(
       String id,
@@ -92,6 +93,7 @@ public final class PaymentTable {
       @Nullable Object[] values,
       @Nullable LabelValue label,
       long labelTime,
+      boolean dateOnly,
       NamedRow row) {}
 
   private record Chunk(long firstRowNumber, List<NamedRow> rows) {}
@@ -122,6 +124,7 @@ public final class PaymentTable {
     this.mapping = mapping;
     numbers = new NumberParser(mapping.decimalMark);
     try (RowReader reader = openReader()) {
+      reader.checkTitles(this::mayBePayment);
       if (reader.usesSemicolons()) {
         numbers.requirePointEvidence();
       }
@@ -172,6 +175,14 @@ public final class PaymentTable {
           .gather(Gatherers.mapConcurrent(concurrency, chunk -> processor.apply(parseChunk(chunk))))
           .forEachOrdered(consumer);
     }
+  }
+
+  private boolean mayBePayment(NamedRow row) {
+    Cell label = row.getCell(mapping.labelColumn);
+    return mapping.times.mayHaveTime(row)
+        && (label.isMissing() || LabelValues.findValue(label).isPresent())
+        && Stream.of(mapping.idColumn, mapping.merchantColumn)
+            .allMatch(column -> column == null || !row.getCell(column).text().isEmpty());
   }
 
   private void checkRows(Consumer<Payment> check) throws IOException {
@@ -297,9 +308,13 @@ public final class PaymentTable {
   private Payment parsePayment(NamedRow row, long rowNumber) {
     long eventTime = mapping.times.parse(row);
     String id =
-        mapping.idColumn == null ? "row-" + rowNumber : parseId(row.getCell(mapping.idColumn));
+        mapping.idColumn == null
+            ? "row-" + rowNumber
+            : parseId(row.getStringCell(mapping.idColumn));
     String merchant =
-        mapping.merchantColumn == null ? "unknown" : parseId(row.getCell(mapping.merchantColumn));
+        mapping.merchantColumn == null
+            ? "unknown"
+            : parseId(row.getStringCell(mapping.merchantColumn));
     @Nullable Object[] values = new Object[features.size()];
     for (int index = 0; index < values.length; index++) {
       values[index] = readValue(row, featureIndexes.get(index), features.get(index));
@@ -310,8 +325,10 @@ public final class PaymentTable {
     boolean isUnreported =
         (label == LabelValue.LABEL_VALUE_LEGIT || label == LabelValue.LABEL_VALUE_WITHDRAWN)
             && labelTime == Times.NONE;
+    boolean dateOnly =
+        label != null && mapping.labelTimes != null && mapping.labelTimes.isDateOnly(row);
     return new Payment(
-        id, eventTime, merchant, values, isUnreported ? null : label, labelTime, row);
+        id, eventTime, merchant, values, isUnreported ? null : label, labelTime, dateOnly, row);
   }
 
   private String parseId(Cell cell) {
@@ -356,7 +373,9 @@ public final class PaymentTable {
       throw createRoundingError(row.getCell(columnIndex));
     }
     return parseValue(
-        row.getCell(columnIndex), feature, row.isText(columnIndex) ? numbers : typedNumbers);
+        type == FeatureType.STRING ? row.getStringCell(columnIndex) : row.getCell(columnIndex),
+        feature,
+        row.isText(columnIndex) ? numbers : typedNumbers);
   }
 
   private static boolean isBelowRounding(Number number) {
@@ -371,9 +390,9 @@ public final class PaymentTable {
         throw cell.createError("is not UTF-8");
       } else if (!cell.isExact()
           && !infersTypes
-          && !feature.retired()
           && TableReader.findColumns(mapping.strings, cell.column()).length == 0) {
-        if (cell.isMissing()) {
+        // The number does not show its text, and a retired feature must not fail the import.
+        if (cell.isMissing() || feature.retired()) {
           return null;
         }
         throw cell.createError(

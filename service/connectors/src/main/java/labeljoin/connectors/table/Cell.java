@@ -10,7 +10,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.request.RequestRules;
 
 /**
- * One value of a table, without surrounding white space, and where it came from.
+ * One value of a table, and where it came from.
  *
  * @param isExact false for a floating-point number, and for bytes that are not UTF-8
  */
@@ -89,19 +89,17 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
 
   /** Returns an error whose message continues "column C: "value" ...". */
   public TableException createError(String cause) {
+    return new TableException(
+        "%s, line %s, column %s: %s %s"
+            .formatted(file, lineNumber, column, quoteText(text), cause));
+  }
+
+  /** Shortens {@code text}, and escapes its control characters. */
+  static String quoteText(String text) {
     String shown =
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
-    return new TableException(
-        file
-            + ", line "
-            + lineNumber
-            + ", column "
-            + column
-            + ": \""
-            + CONTROL_CHARACTER
-                .matcher(shown)
-                .replaceAll(match -> "<U+%04X>".formatted((int) match.group().charAt(0)))
-            + "\" "
-            + cause);
+    return CONTROL_CHARACTER
+        .matcher('"' + shown + '"')
+        .replaceAll(match -> "<U+%04X>".formatted((int) match.group().charAt(0)));
   }
 }

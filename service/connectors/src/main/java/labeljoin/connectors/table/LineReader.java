@@ -18,11 +18,6 @@ public final class LineReader extends Reader {
   /** Twice the largest payment, which has 2,000 features of 1,024 bytes. */
   static final int MAX_RECORD_CHARS = 4 << 20;
 
-  /** More than {@link #MAX_RECORD_CHARS} were read since {@link #startRecord}. */
-  static final class RecordTooLongException extends IOException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final Path path;
   private final Charset encoding;
   private final Reader text;
@@ -31,7 +26,6 @@ public final class LineReader extends Reader {
   private int limit;
   private long lineBreakCount;
   private boolean followsCarriageReturn;
-  private long recordCharCount;
 
   LineReader(Path path, Charset encoding, Reader text) {
     this.path = path;
@@ -57,15 +51,9 @@ public final class LineReader extends Reader {
     return line.isEmpty() ? null : line.toString();
   }
 
-  void startRecord() {
-    recordCharCount = 0;
-  }
-
   @Override
   public int read(char[] target, int offset, int length) throws IOException {
-    if (recordCharCount > MAX_RECORD_CHARS) {
-      throw new RecordTooLongException();
-    } else if (!fillBuffer()) {
+    if (!fillBuffer()) {
       return -1;
     }
     int count = Math.min(length, limit - position);
@@ -74,7 +62,6 @@ public final class LineReader extends Reader {
       takeChar();
       skipPlainChars(end);
     }
-    recordCharCount += count;
     return count;
   }
 

@@ -12,6 +12,16 @@ public interface NamedRow {
 
   Cell getCell(int columnIndex);
 
+  /** Returns the cell of an id or a string feature, whose padding may be part of the value. */
+  default Cell getStringCell(int columnIndex) {
+    return getCell(columnIndex);
+  }
+
+  default Cell getStringCell(String name) {
+    int index = findColumn(name);
+    return index < 0 ? getCell(name) : getStringCell(index);
+  }
+
   /** Returns the value if the file stores it as a finite float or double; otherwise null. */
   default @Nullable Number findFloatingPoint(int columnIndex) {
     return null;

@@ -2,6 +2,7 @@ package labeljoin.connectors.table;
 
 import java.io.Closeable;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a {@link Table}. A row that it has returned may be read on any thread. */
@@ -14,6 +15,12 @@ public interface RowReader extends Closeable {
 
   /** Returns the next data row, or null at the end. */
   @Nullable NamedRow readRow();
+
+  /**
+   * Throws {@link TableException} if {@code isData} accepts a record before the header. Otherwise
+   * it logs those lines as titles.
+   */
+  default void checkTitles(Predicate<NamedRow> isData) {}
 
   /** Returns whether the delimiter is that of the locales with a decimal comma. */
   default boolean usesSemicolons() {

@@ -1,6 +1,6 @@
 package labeljoin.connectors.table;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -10,10 +10,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a delimited text file row by row, in bounded memory.
@@ -27,21 +30,31 @@ public final class TableReader implements RowReader {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINE_COUNT = 50;
 
-  /** A title such as a report's period can look like a row. */
-  private static final int MAX_ROW_LIKE_TITLE_COUNT = 2;
-
   private static final int MAX_SUGGESTED_FOOTER_ROW_COUNT = 10;
   private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\h\\v_-]");
+
+  /** What becomes of white space at the ends of a quoted id or string. */
+  public enum Padding {
+    KEEP,
+    STRIP
+  }
 
   /**
    * What a file's content cannot show.
    *
+   * @param titleLineCount how many lines at the start hold no data, whatever they look like
    * @param footerRowCount how many rows at the end, not counting blank ones, hold no data
    * @param backslashEscapes whether a backslash escapes the next character
    * @param literalQuotes whether a quote is an ordinary character
+   * @param padding null if padding is an error
    */
-  public record Dialect(int footerRowCount, boolean backslashEscapes, boolean literalQuotes) {
-    public static final Dialect DEFAULT = new Dialect(0, false, false);
+  public record Dialect(
+      int titleLineCount,
+      int footerRowCount,
+      boolean backslashEscapes,
+      boolean literalQuotes,
+      @Nullable Padding padding) {
+    public static final Dialect DEFAULT = new Dialect(0, 0, false, false, null);
   }
 
   private record Header(List<String> names, char delimiter, long lineNumber) {}
@@ -81,11 +94,27 @@ public final class TableReader implements RowReader {
     public Cell getCell(int columnIndex) {
       return new Cell(getText(values.get(columnIndex)), path, lineNumber, names.get(columnIndex));
     }
+
+    @Override
+    public Cell getStringCell(int columnIndex) {
+      String value = values.get(columnIndex);
+      if (RecordReader.stripPadding(value).length() == value.length()
+          || dialect.padding() == Padding.STRIP) {
+        return getCell(columnIndex);
+      }
+      Cell padded = new Cell(value, path, lineNumber, names.get(columnIndex));
+      if (dialect.padding() == null) {
+        throw padded.createError(
+            "has padding inside its quotes; pass --padding keep if live payments have it too, or else --padding strip");
+      }
+      return padded;
+    }
   }
 
   private final Path file;
   private final Dialect dialect;
   private final LineReader text;
+  private final List<String> titleLines = new ArrayList<>();
   private final Header header;
   private final RecordReader records;
   private final Map<String, Integer> indexesByName = new ConcurrentHashMap<>();
@@ -94,8 +123,7 @@ public final class TableReader implements RowReader {
   private final ArrayDeque<Row> pendingRows = new ArrayDeque<>();
 
   private TableReader(
-      Path file, Dialect dialect, LineReader text, Collection<String> requiredColumns)
-      throws IOException {
+      Path file, Dialect dialect, LineReader text, Collection<String> requiredColumns) {
     this.file = file;
     this.dialect = dialect;
     this.text = text;
@@ -109,7 +137,7 @@ public final class TableReader implements RowReader {
     LineReader text = file.openLines();
     try {
       return new TableReader(file.getPath(), dialect, text, requiredColumns);
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       text.close();
       throw e;
     }
@@ -148,7 +176,33 @@ public final class TableReader implements RowReader {
 
   @Override
   public void close() throws IOException {
-    records.close();
+    text.close();
+  }
+
+  /** Sorting a file moves rows before its header. A row may start on any line, and span several. */
+  @Override
+  public void checkTitles(Predicate<NamedRow> isData) {
+    for (int index = 0; index < titleLines.size(); index++) {
+      long lineNumber = dialect.titleLineCount() + index + 1L;
+      List<String> values =
+          splitRecord(
+              String.join("\n", titleLines.subList(index, titleLines.size())), header.delimiter());
+      if (values.size() >= header.names().size() && isData.test(new Row(values, lineNumber))) {
+        throw new TableException(
+            "%s, line %d: is the header, but line %d is a valid row. Move the header above every row, or pass --title-rows %d if the lines before it are titles"
+                .formatted(
+                    file,
+                    header.lineNumber(),
+                    lineNumber,
+                    dialect.titleLineCount() + titleLines.size()));
+      }
+    }
+    titleLines.stream()
+        .filter(line -> !line.isBlank())
+        .forEach(
+            line ->
+                LoggerFactory.getLogger(TableReader.class)
+                    .info("skipped a title: {}", Cell.quoteText(line)));
   }
 
   @Override
@@ -163,12 +217,17 @@ public final class TableReader implements RowReader {
 
   private void readAhead(int rowCount) {
     while (pendingRows.size() < rowCount) {
-      text.startRecord();
       List<String> values;
       try {
         values = records.readRecord();
-      } catch (IOException e) {
-        throw createSyntaxError(header.lineNumber() + records.getLineNumber(), e);
+      } catch (CsvParseException e) {
+        throw new TableException(
+            "%s, line %d: has a quote that is not closed, text after a closing quote, or a row of more than %d characters. Double each quote inside a value, or pass --backslash-escapes if it is written as \\\". If the file quotes no values, pass --literal-quotes"
+                .formatted(
+                    file,
+                    header.lineNumber() + records.getLineNumber(),
+                    LineReader.MAX_RECORD_CHARS),
+            e);
       }
       if (values == null) {
         return;
@@ -203,47 +262,10 @@ public final class TableReader implements RowReader {
    * Removes padding, and the formula {@code ="text"} that keeps digits as text in a spreadsheet.
    */
   private static String getText(String value) {
-    int start = 0;
-    int end = value.length();
-    while (start < end && isPadding(value.charAt(start))) {
-      start++;
-    }
-    while (start < end && isPadding(value.charAt(end - 1))) {
-      end--;
-    }
-    return value.startsWith("=\"", start) && value.indexOf('"', start + 2) == end - 1
-        ? value.substring(start + 2, end - 1)
-        : value.substring(start, end);
-  }
-
-  private static boolean isPadding(char character) {
-    boolean isPrintableAscii = character > ' ' && character < 0x7f;
-    return !isPrintableAscii
-        && (Character.isWhitespace(character)
-            || Character.isSpaceChar(character)
-            || character == '\u200b'
-            || character == '\ufeff');
-  }
-
-  private TableException createSyntaxError(long lineNumber, IOException failure) {
-    String cause;
-    if (failure instanceof LineReader.RecordTooLongException) {
-      cause =
-          "has a quote that is not closed, or a row of more than %d characters"
-              .formatted(LineReader.MAX_RECORD_CHARS);
-    } else if (!(failure instanceof JsonProcessingException)) {
-      cause = String.valueOf(failure.getMessage());
-    } else if (String.valueOf(failure.getMessage()).contains("Missing closing quote")) {
-      cause = "has a quote that is not closed";
-    } else {
-      cause =
-          "has a quote that is not closed, or text after a closing quote. Double each quote inside a value, or pass --backslash-escapes if it is written as \\\"";
-    }
-    if (failure instanceof LineReader.RecordTooLongException
-        || failure instanceof JsonProcessingException) {
-      cause += ". If the file quotes no values, pass --literal-quotes";
-    }
-    return new TableException(file + ", line " + lineNumber + ": " + cause, failure);
+    String text = RecordReader.stripPadding(value);
+    return text.startsWith("=\"") && text.indexOf('"', 2) == text.length() - 1
+        ? text.substring(2, text.length() - 1)
+        : text;
   }
 
   private TableException createWidthError(Row row) {
@@ -264,16 +286,17 @@ public final class TableReader implements RowReader {
                     : ""));
   }
 
-  private Header readHeader(Collection<String> requiredColumns) throws IOException {
+  private Header readHeader(Collection<String> requiredColumns) {
     List<String> closestNames = List.of();
     List<String> closestMissing = List.copyOf(requiredColumns);
     // The lines since an unclosed quote: a header with a line break in a name, or mere titles.
     String openRecord = "";
-    List<String> titleLines = new ArrayList<>();
-    for (int lineNumber = 1; lineNumber <= MAX_TITLE_LINE_COUNT; lineNumber++) {
-      String line = text.readLine();
-      if (line == null) {
-        break;
+    String line;
+    for (long lineNumber = 1;
+        titleLines.size() < MAX_TITLE_LINE_COUNT && (line = text.readLine()) != null;
+        lineNumber++) {
+      if (lineNumber <= dialect.titleLineCount()) {
+        continue;
       }
       String record = openRecord + line;
       boolean hasOpenQuote = record.chars().filter(character -> character == '"').count() % 2 == 1;
@@ -288,9 +311,7 @@ public final class TableReader implements RowReader {
         List<String> missing =
             requiredColumns.stream().filter(name -> findColumns(names, name).length == 0).toList();
         if (missing.isEmpty()) {
-          Header found = new Header(names, delimiter, lineNumber);
-          checkTitles(titleLines, found);
-          return found;
+          return new Header(List.copyOf(names), delimiter, lineNumber);
         }
         if (missing.size() < closestMissing.size()
             || (missing.size() == closestMissing.size() && names.size() > closestNames.size())) {
@@ -311,36 +332,20 @@ public final class TableReader implements RowReader {
             + closestNames);
   }
 
-  /** Sorting a file moves rows before its header. In two columns, titles look the same. */
-  private void checkTitles(List<String> lines, Header found) throws IOException {
-    int rowCount = 0;
-    for (String line : lines) {
-      List<String> values = splitNames(line, found.delimiter());
-      if (values.size() > 2
-          && values.size() <= found.names().size()
-          && values.stream().anyMatch(TimeParser::hasTimeShape)) {
-        rowCount++;
-      }
-    }
-    if (rowCount > MAX_ROW_LIKE_TITLE_COUNT) {
-      throw new TableException(
-          "%s, line %d: is the header, but %d earlier lines seem to be rows; make it the first line"
-              .formatted(file, found.lineNumber(), rowCount));
-    }
+  private List<String> splitNames(String record, char delimiter) {
+    return splitRecord(record, delimiter).reversed().stream()
+        .map(TableReader::getText)
+        .dropWhile(String::isEmpty)
+        .toList()
+        .reversed();
   }
 
-  private List<String> splitNames(String line, char delimiter) throws IOException {
-    try (RecordReader lineRecords = new RecordReader(new StringReader(line), delimiter, dialect)) {
-      List<String> names = new ArrayList<>();
-      List<String> values = lineRecords.readRecord();
-      if (values != null) {
-        values.forEach(name -> names.add(getText(name)));
-      }
-      while (!names.isEmpty() && names.getLast().isEmpty()) {
-        names.removeLast();
-      }
-      return List.copyOf(names);
-    } catch (JsonProcessingException unbalancedQuotes) {
+  /** Returns the first record of {@code lines}, or no values if it is malformed. */
+  private List<String> splitRecord(String lines, char delimiter) {
+    try {
+      return Objects.requireNonNullElse(
+          new RecordReader(new StringReader(lines), delimiter, dialect).readRecord(), List.of());
+    } catch (CsvParseException unbalancedQuotes) {
       return List.of();
     }
   }

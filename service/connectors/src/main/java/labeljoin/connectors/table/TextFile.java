@@ -5,8 +5,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
@@ -15,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -93,7 +92,9 @@ public final class TextFile implements Closeable {
       BOMInputStream content =
           BOMInputStream.builder()
               .setInputStream(
-                  isGzip ? new WholeGzipInputStream(bytes, BUFFER_BYTES, readTrailer()) : bytes)
+                  isGzip
+                      ? new GzipCompressorInputStream(bytes, /* decompressConcatenated= */ true)
+                      : bytes)
               .setByteOrderMarks(
                   ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
               .get();
@@ -116,11 +117,5 @@ public final class TextFile implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
-  }
-
-  private long readTrailer() throws IOException {
-    ByteBuffer trailer = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    channel.read(trailer, Math.max(0, byteCount - Long.BYTES));
-    return trailer.getLong(0);
   }
 }

@@ -63,6 +63,20 @@ public final class TimeColumns {
     return parser.parse(time);
   }
 
+  public boolean isDateOnly(NamedRow row) {
+    return parser.isDateOnly(getCell(row));
+  }
+
+  /** Returns whether {@code row} has a time under any format. */
+  public boolean mayHaveTime(NamedRow row) {
+    return parser.mayBeTime(getCell(row));
+  }
+
+  /** Returns whether a time that was read as one before {@code minTime} has a later reading. */
+  public boolean mayBeCurrent(NamedRow row, long minTime, long maxTime) {
+    return parser.mayBeCurrent(getCell(row), minTime, maxTime);
+  }
+
   /** Returns the joined value. */
   public Cell getCell(NamedRow row) {
     Cell first = row.getCell(names.getFirst());
@@ -92,7 +106,7 @@ public final class TimeColumns {
         continue;
       }
       Cell other = row.getCell(index);
-      if (TIME_OF_DAY.matcher(other.text()).matches() && TimeParser.isDateOnly(time)) {
+      if (TIME_OF_DAY.matcher(other.text()).matches() && parser.isDateOnly(time)) {
         throw createError(other, "the time of day", time);
       } else if (isZoneOtherThanUtc(other) && TimeParser.isLocalDateTime(time)) {
         throw createError(other, "the time zone", time);

@@ -9,8 +9,12 @@ import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,12 +42,19 @@ public final class TimeParser {
 
   private static final String ISO_SHAPE = "0000-00-00T00:00:00.000000000";
   private static final int ISO_SECONDS_LENGTH = ISO_SHAPE.indexOf('.');
-  private static final int EPOCH_SECONDS_LENGTH = 10;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,15}(?:[.,]\\d{1,15})?");
   private static final Pattern COMPACT_DATE =
       Pattern.compile(
           "((?:19|20)\\d\\d)(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])"
               + "(?:[T _-]?([01]\\d|2[0-3])(?:([0-5]\\d)(?:([0-5]\\d)(?:[.,]?(\\d{3}))?)?)?(Z|[-+]\\d{4})?)?");
+
+  /** Such as 14072026, 07142026 or 260714. */
+  private static final Pattern UNSEPARATED_DATE =
+      Pattern.compile(
+          "(?:%2$s%1$s|%1$s%2$s)(?:19|20)?\\d\\d|\\d\\d%1$s%2$s"
+              .formatted("(?:0[1-9]|1[0-2])", "(?:0[1-9]|[12]\\d|3[01])"));
+
+  private static final List<Format> DATE_ORDERS = List.of(Format.DMY, Format.MDY, Format.YMD);
   private static final Pattern DATE_TIME =
       Pattern.compile(
           "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?"
@@ -75,6 +86,12 @@ public final class TimeParser {
   private long compactDateMargin;
 
   private boolean mayBeSpreadsheetDays = true;
+  private boolean mayBeUnseparatedDates = true;
+
+  /** The column's latest time under each order, or {@code Long.MAX_VALUE} if a date is invalid. */
+  private final Map<Format, Long> latestTimesByOrder = new EnumMap<>(Format.class);
+
+  private @Nullable Cell largestNumber;
 
   /** {@code zone} applies to the times that have no offset. */
   public TimeParser(Format format, ZoneId zone) {
@@ -90,6 +107,11 @@ public final class TimeParser {
       double value = parseNumber(cell).doubleValue();
       compactDateMargin += COMPACT_DATE.matcher(cell.text()).matches() ? 1 : -1;
       mayBeSpreadsheetDays &= value >= MIN_SPREADSHEET_DAYS && value < MAX_SPREADSHEET_DAYS;
+      mayBeUnseparatedDates =
+          mayBeUnseparatedDates && UNSEPARATED_DATE.matcher(cell.text()).matches();
+      if (largestNumber == null || value > parseNumber(largestNumber).doubleValue()) {
+        largestNumber = cell;
+      }
       return;
     }
     Matcher match = DATE_TIME.matcher(cell.text());
@@ -97,6 +119,48 @@ public final class TimeParser {
       hasDayFirst |= Integer.parseInt(match.group("first")) > 12;
       hasMonthFirst |= Integer.parseInt(match.group("second")) > 12;
       mayBeYearFirst &= !hasMonthFirst && Integer.parseInt(match.group("third")) <= 31;
+    }
+    if (match.matches() && match.group("first").length() <= 2) {
+      for (Format order : DATE_ORDERS) {
+        if (latestTimesByOrder.getOrDefault(order, 0L) != Long.MAX_VALUE) {
+          latestTimesByOrder.merge(order, findTime(cell, order).orElse(Long.MAX_VALUE), Math::max);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code cell}, which was read as a time before {@code minTime}, may be a later
+   * one. A date may if the whole column is valid and not after {@code maxTime} in another order. A
+   * number may be any digits of a date, unless one as long is an epoch time from {@code minTime}
+   * on.
+   */
+  boolean mayBeCurrent(Cell cell, long minTime, long maxTime) {
+    if (NUMBER.matcher(cell.text()).matches()) {
+      return (format == Format.AUTO || DATE_ORDERS.contains(format))
+          && !isDateOfDigits(cell.text())
+          && (largestNumber == null
+              || parseNumber(largestNumber).toBigInteger().toString().length()
+                  != parseNumber(cell).toBigInteger().toString().length()
+              || parse(largestNumber) < minTime);
+    }
+    return format == Format.AUTO
+        && !hasIsoShape(cell.text())
+        && DATE_ORDERS.stream()
+            .filter(order -> latestTimesByOrder.getOrDefault(order, Long.MAX_VALUE) <= maxTime)
+            .anyMatch(order -> findTime(cell, order).orElse(Long.MIN_VALUE) >= minTime);
+  }
+
+  /** Returns whether {@code cell} is a time under any format. */
+  boolean mayBeTime(Cell cell) {
+    return Arrays.stream(Format.values()).anyMatch(other -> findTime(cell, other).isPresent());
+  }
+
+  private OptionalLong findTime(Cell cell, Format otherFormat) {
+    try {
+      return OptionalLong.of(new TimeParser(otherFormat, zone).parse(cell));
+    } catch (TableException invalid) {
+      return OptionalLong.empty();
     }
   }
 
@@ -143,11 +207,11 @@ public final class TimeParser {
       }
       Matcher compact = COMPACT_DATE.matcher(cell.text());
       boolean isNumber = NUMBER.matcher(cell.text()).matches();
-      boolean hasCompactDates =
-          format == Format.YMD || (format == Format.AUTO && compactDateMargin >= 0);
-      if (compact.matches() && (hasCompactDates || !isNumber)) {
+      if (compact.matches() && (!isNumber || hasCompactDates())) {
         return parseCompactDate(cell, compact);
-      } else if (isNumber && hasCompactDates) {
+      } else if (isNumber && isDateOfDigits(cell.text())) {
+        return toMillis(parseUnseparatedDate(cell.text()).atStartOfDay(), zone);
+      } else if (isNumber && hasCompactDates()) {
         throw cell.createError("is not a date such as 20260131, as the column's other values are");
       } else if (isNumber) {
         return parseEpoch(cell);
@@ -164,6 +228,28 @@ public final class TimeParser {
     }
   }
 
+  private boolean hasCompactDates() {
+    return format == Format.YMD
+        || (compactDateMargin >= 0 && (format == Format.AUTO || DATE_ORDERS.contains(format)));
+  }
+
+  /** Returns whether the number {@code text} is read as the digits of a date. */
+  private boolean isDateOfDigits(String text) {
+    return (hasCompactDates() && COMPACT_DATE.matcher(text).matches())
+        || (DATE_ORDERS.contains(format) && UNSEPARATED_DATE.matcher(text).matches());
+  }
+
+  private LocalDate parseUnseparatedDate(String text) {
+    String first = text.substring(0, 2);
+    String second = text.substring(2, 4);
+    String third = text.substring(4);
+    return format == Format.YMD
+        ? createDate(first, second, third)
+        : format == Format.DMY
+            ? createDate(third, second, first)
+            : createDate(third, first, second);
+  }
+
   private long parseEpoch(Cell cell) {
     BigDecimal value = parseNumber(cell);
     if (format == Format.SPREADSHEET) {
@@ -173,6 +259,8 @@ public final class TimeParser {
       throw cell.createError("is too large for epoch seconds or milliseconds");
     } else if (format == Format.AUTO && mayBeSpreadsheetDays) {
       throw cell.createError("is ambiguous; pass --time-format epoch_seconds or spreadsheet");
+    } else if (format == Format.AUTO && mayBeUnseparatedDates) {
+      throw cell.createError("is ambiguous; pass --time-format dmy, mdy, ymd or epoch_seconds");
     }
     boolean isMillis =
         format == Format.EPOCH_MILLIS
@@ -181,7 +269,7 @@ public final class TimeParser {
   }
 
   private long parseCompactDate(Cell cell, Matcher match) {
-    if (format == Format.AUTO && match.group(4) != null && match.group(5) == null) {
+    if (format != Format.YMD && match.group(4) != null && match.group(5) == null) {
       throw cell.createError("is ambiguous; pass --time-format ymd or epoch_seconds");
     }
     int[] parts =
@@ -205,20 +293,18 @@ public final class TimeParser {
                             .formatted(name)));
   }
 
-  /** Returns whether {@code text} has the shape of a date, or of epoch seconds or milliseconds. */
-  static boolean hasTimeShape(String text) {
-    return DATE_TIME.matcher(text).matches()
-        || COMPACT_DATE.matcher(text).matches()
-        || (text.length() >= EPOCH_SECONDS_LENGTH && NUMBER.matcher(text).matches());
-  }
-
   /** Returns whether {@code cell} is a date without a time of day. */
-  static boolean isDateOnly(Cell cell) {
-    Matcher match = DATE_TIME.matcher(cell.text());
-    Matcher compact = COMPACT_DATE.matcher(cell.text());
-    return compact.matches()
-        ? compact.group(4) == null
-        : match.matches() && match.group("hour") == null;
+  boolean isDateOnly(Cell cell) {
+    String text = cell.text();
+    if (hasIsoShape(text)) {
+      return false;
+    } else if (NUMBER.matcher(text).matches()) {
+      return format == Format.SPREADSHEET
+          ? parseNumber(cell).stripTrailingZeros().scale() <= 0
+          : text.length() <= "yyyymmdd".length() && isDateOfDigits(text);
+    }
+    Matcher match = DATE_TIME.matcher(text);
+    return match.matches() && match.group("hour") == null;
   }
 
   /** Returns whether {@code cell} is a date and a time of day without a zone. */

@@ -26,8 +26,8 @@ import labeljoin.connectors.table.TimeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LabelFileTest {
   private static final String HEADER = "request_id,label_time,label\n";
@@ -42,6 +42,8 @@ class LabelFileTest {
 
   @TempDir private Path directory;
   private List<String> timeColumns = List.of("label_time");
+  private TimeParser.Format format = TimeParser.Format.AUTO;
+  private TableReader.Dialect dialect = TableReader.Dialect.DEFAULT;
   private ZoneId zone;
   private String revisionColumn;
   private LabelValue fixedValue;
@@ -53,12 +55,20 @@ class LabelFileTest {
   }
 
   private LabelFile openLabels(TextFile text) throws IOException {
-    TimeColumns times = new TimeColumns(timeColumns, TimeParser.Format.AUTO, zone);
+    TimeColumns times = new TimeColumns(timeColumns, format, zone);
     return new LabelFile(
         text,
-        TableReader.Dialect.DEFAULT,
+        dialect,
         new LabelFile.Mapping(
-            "request_id", times, "label", revisionColumn, fixedValue, false, null),
+            "request_id",
+            times,
+            "label",
+            revisionColumn,
+            "label_id",
+            new TimeColumns(List.of("event_time"), format, zone),
+            fixedValue,
+            false,
+            null),
         new LabelFile.TimeRange(TIME - 180 * DAY, TIME + DAY, skipsExpired));
   }
 
@@ -127,7 +137,7 @@ class LabelFileTest {
     String rows = HEADER + "8800001,2026-03-14 09:30,fraud\n";
     assertThatThrownBy(() -> readLabels(rows + "b,2062-03-14 09:30,fraud"))
         .hasMessageContainingAll("line 3", "is 2062-03-14T09:30:00Z, which is ahead");
-    String expired = rows + "b,26/03/14 09:30,fraud";
+    String expired = rows + "b,26/03/2014 09:30,fraud";
     assertThatThrownBy(() -> readLabels(expired))
         .hasMessageContainingAll("line 3", "is 2014-03-26", "--skip-expired");
     skipsExpired = true;
@@ -220,7 +230,7 @@ class LabelFileTest {
   void refusesRowsBeforeTheHeader() throws IOException {
     String row = "8800001,2026-03-14T09:30:00Z,fraud\n";
     assertThatThrownBy(() -> readLabels(row.repeat(3) + HEADER))
-        .hasMessageContaining("line 4: is the header, but 3 earlier lines seem to be rows");
+        .hasMessageContaining("line 4: is the header, but line 1 is a valid row");
     String titles =
         "From,2026-03-01,\nTo,2026-03-31,\nCreated,2026-04-01,\nPeriod,2026-03-01,2026-03-31\n";
     assertThat(readLabels(titles + HEADER + row)).containsExactly(EXPECTED);
@@ -230,22 +240,16 @@ class LabelFileTest {
   void refusesRowsBeforeTheHeaderWhoseLastColumnIsEmpty() {
     String rows = "8800001,2026-03-14T09:30:00Z,fraud,\n".repeat(3);
     assertThatThrownBy(() -> readLabels(rows + "request_id,label_time,label,note\n" + rows))
-        .hasMessageContaining("3 earlier lines seem to be rows");
+        .hasMessageContaining("line 1 is a valid row");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-113b: one or two rows before the header look like titles",
-      withExceptions = AssertionError.class)
   void refusesOneRowBeforeTheHeader() {
     String row = "8800001,2026-03-14T09:30:00Z,fraud\n";
     assertThatThrownBy(() -> readLabels(row + HEADER + row)).hasMessageContaining("is the header");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "last-2: the check of the titles reads lines, not records",
-      withExceptions = AssertionError.class)
   void refusesRowsWithALineBreakBeforeTheHeader() {
     String rows = "8800001,2026-03-14T09:30:00Z,fraud,\"two\nlines\"\n".repeat(3);
     assertThatThrownBy(() -> readLabels(rows + "request_id,label_time,label,note\n" + rows))
@@ -262,13 +266,91 @@ class LabelFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-103b: a year of two digits before a slash is read as the day",
-      withExceptions = AssertionError.class)
   void skipsNoRowThatIsCurrentIfItsYearIsFirst() {
     skipsExpired = true;
     assertThatThrownBy(() -> readLabels(HEADER + "a,26/03/14,fraud"))
         .hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  void aTitleThatIsAValidRowNeedsItsOption() throws IOException {
+    fixedValue = LabelValue.LABEL_VALUE_FRAUD;
+    String content = "Disputes\nCreated,46095\nrequest_id,label_time\n8800001,2026-03-14 09:30\n";
+    assertThatThrownBy(() -> readLabels(content))
+        .hasMessageContainingAll("line 2 is a valid row", "--title-rows 2");
+    dialect = new TableReader.Dialect(2, 0, false, false, null);
+    assertThat(readLabels(content)).containsExactly(EXPECTED);
+  }
+
+  @Test
+  void skipsAnExpiredRowOnceTheColumnOrAnOptionShowsItsFormat() throws IOException {
+    skipsExpired = true;
+    assertThat(readLabels(HEADER + "a,26/03/14,fraud\nb,28/02/26,fraud")).hasSize(1);
+    assertThat(readLabels(HEADER + "a,1600000000,fraud\n8800001,1773480600,fraud"))
+        .containsExactly(EXPECTED);
+    format = TimeParser.Format.DMY;
+    assertThat(readLabels(HEADER + "a,26/03/14,fraud")).isEmpty();
+    format = TimeParser.Format.EPOCH_SECONDS;
+    assertThat(readLabels(HEADER + "a,1600000000,fraud")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "03142026",
+        "3142026",
+        "260314",
+        "2026073",
+        "1403260930",
+        "260314093000",
+        "26-Mar-14"
+      })
+  void skipsNoDateThatHasExpiredOnlyAsItWasRead(String date) {
+    skipsExpired = true;
+    assertThatThrownBy(() -> readLabels(HEADER + "a," + date + ",fraud"))
+        .hasMessageContainingAll("ambiguous", "--time-format");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MDY,03142026", "MDY,031426", "DMY,14032026", "DMY,20260314", "YMD,260314"})
+  void readsADateWithoutSeparatorsInTheGivenOrder(TimeParser.Format order, String date)
+      throws IOException {
+    format = order;
+    assertThat(readLabels(HEADER + "a," + date + ",fraud"))
+        .extracting(Label::getLabelTimeMs)
+        .containsExactly(TIME - TIME % DAY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AUTO,2026-03-14,true",
+    "AUTO,14 March 2026,true",
+    "AUTO,20260314,true",
+    "DMY,140326,true",
+    "SPREADSHEET,46095,true",
+    "AUTO,2026-03-14T00:00:00Z,false",
+    "AUTO,14.03.2026 0:00,false",
+    "AUTO,202603140000,false",
+    "AUTO,1773446400,false"
+  })
+  void flagsADateAloneAndKeepsItsTime(TimeParser.Format timeFormat, String time, boolean expected)
+      throws IOException {
+    format = timeFormat;
+    Label label = readLabels(HEADER + "a," + time + ",fraud").getFirst();
+    assertThat(label.getLabelTimeMs()).isEqualTo(TIME - TIME % DAY);
+    assertThat(label.getDateOnly()).isEqualTo(expected);
+  }
+
+  @Test
+  void readsTheOptionalLabelIdAndEventTime() throws IOException {
+    String header = "Label ID,event_time," + HEADER;
+    String row = ",8800001,2026-03-14 09:30,fraud\n";
+    assertThat(readLabels(header + "dp_1,2026-03-13T09:30:00.001Z" + row + "," + row))
+        .containsExactly(
+            EXPECTED.toBuilder().setLabelId("dp_1").setEventTimeMs(TIME - DAY + 1).build(),
+            EXPECTED);
+    assertThatThrownBy(() -> readLabels(header + "dp_1,2026-03-13" + row))
+        .hasMessageContainingAll("column event_time", "exact time");
   }
 
   @Test
@@ -286,7 +368,7 @@ class LabelFileTest {
     try (TextFile text =
         TextFile.open(Files.write(directory.resolve("labels.gz"), bytes), StandardCharsets.UTF_8)) {
       assertThatThrownBy(() -> openLabels(text).read(_ -> {}))
-          .hasMessageContaining("no valid member");
+          .hasMessageContaining("after a valid .gz stream");
     }
   }
 

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableReaderTest {
   @TempDir private Path directory;
@@ -33,10 +32,7 @@ class TableReaderTest {
     try (TextFile text = TextFile.open(file, encoding);
         TableReader reader = TableReader.open(text, dialect, List.of("request_id", "name"))) {
       for (TableReader.Row row; (row = reader.readRow()) != null; ) {
-        rows.add(
-            row.getCell(reader.findColumn("request_id")).text()
-                + "="
-                + row.getCell(reader.findColumn("name")).text());
+        rows.add(row.getStringCell("request_id").text() + "=" + row.getStringCell("name").text());
       }
     }
     return rows;
@@ -60,11 +56,14 @@ class TableReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-104b: padding is removed inside quotes too",
-      withExceptions = AssertionError.class)
-  void keepsPaddingInsideQuotes() throws IOException {
-    assertThat(readRows("request_id,name\n1,\"ACME1   \"\n")).containsExactly("1=ACME1   ");
+  void paddingInsideQuotesIsAnErrorUntilItIsKeptOrStripped() throws IOException {
+    String text = "request_id,name,note\n 1 , \"ACME1   \" ,\" x \"\n";
+    assertThatThrownBy(() -> readRows(text))
+        .hasMessageContainingAll("line 2, column name: \"ACME1   \"", "--padding keep");
+    dialect = new TableReader.Dialect(0, 0, false, false, TableReader.Padding.KEEP);
+    assertThat(readRows(text)).containsExactly("1=ACME1   ");
+    dialect = new TableReader.Dialect(0, 0, false, false, TableReader.Padding.STRIP);
+    assertThat(readRows(text)).containsExactly("1=ACME1");
   }
 
   @Test
@@ -112,7 +111,7 @@ class TableReaderTest {
     assertThatThrownBy(() -> readRows(text))
         .hasMessageContaining("line 3")
         .hasMessageEndingWith("--footer-rows 2");
-    dialect = new TableReader.Dialect(2, false, false);
+    dialect = new TableReader.Dialect(0, 2, false, false, null);
     assertThat(readRows(text)).containsExactly("1=a");
   }
 
@@ -120,18 +119,17 @@ class TableReaderTest {
   void quoteErrorsNameTheLineWhereTheRowStarts() throws IOException {
     String start = "title\r\nrequest_id,name\r\n1,\"a\r\nb\"\r\n\r\n";
     assertThatThrownBy(() -> readRows(start + "2,\"c\r\n3,d\r\n"))
-        .hasMessageEndingWith(
-            "line 6: has a quote that is not closed. If the file quotes no values, pass --literal-quotes");
+        .hasMessageContainingAll("line 6: has a quote that is not closed", "--literal-quotes");
     String escaped = start + "2,\"say \\\"c\\\"\"\r\n";
     assertThatThrownBy(() -> readRows(escaped))
         .hasMessageContainingAll("line 6:", "--backslash-escapes");
-    dialect = new TableReader.Dialect(0, true, false);
+    dialect = new TableReader.Dialect(0, 0, true, false, null);
     assertThat(readRows(escaped)).containsExactly("1=a\r\nb", "2=say \"c\"");
   }
 
   @Test
   void aBackslashThatStartsNoEscapeSequenceIsText() throws IOException {
-    dialect = new TableReader.Dialect(0, true, false);
+    dialect = new TableReader.Dialect(0, 0, true, false, null);
     assertThat(readRows("request_id,name\nC:\\data,a\\,\\\\d\n2,\\"))
         .containsExactly("C:\\data=a,\\d", "2=\\");
   }
@@ -140,7 +138,9 @@ class TableReaderTest {
   void unclosedQuoteOrEndlessLineIsRefusedAtTheRecordLimit() {
     String rows = "2,b\n".repeat(LineReader.MAX_RECORD_CHARS / 2);
     assertThatThrownBy(() -> readRows("request_id,name\n1,\"a\n" + rows))
-        .hasMessageContaining("line 2: has a quote that is not closed, or a row of more than");
+        .hasMessageContainingAll("line 2: has a quote that is not closed", "a row of more than");
+    assertThatThrownBy(() -> readRows("request_id,name\n" + rows.replace('\n', ',') + "\n"))
+        .hasMessageContainingAll("line 2:", "a row of more than");
     assertThatThrownBy(() -> readRows(rows.replace('\n', ',')))
         .hasMessageContaining("line 1: is longer than");
   }
@@ -149,7 +149,7 @@ class TableReaderTest {
   void readsAnUnquotedTsvValueThatStartsWithAQuote() throws IOException {
     String text = "request_id\tname\n1\t\"a\n2\t\"b\" c\n";
     assertThatThrownBy(() -> readRows(text)).hasMessageContaining("--literal-quotes");
-    dialect = new TableReader.Dialect(0, false, true);
+    dialect = new TableReader.Dialect(0, 0, false, true, null);
     assertThat(readRows(text)).containsExactly("1=\"a", "2=\"b\" c");
   }
 
