@@ -106,7 +106,8 @@ public final class SimulatedReader implements ClusterReader {
   public float rescore(ServedRecord record) {
     return cluster
         .callUntilAvailable(
-            scorer -> scorer.services().models().load(record.reply().modelVersion()))
+            scorer -> scorer.services().models().loadVersion(record.reply().modelVersion()))
+        .model()
         .score(types.toRecord(record));
   }
 

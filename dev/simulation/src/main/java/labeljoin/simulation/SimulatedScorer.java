@@ -24,13 +24,7 @@ public record SimulatedScorer(
     NodeContext context = services.context();
     EventLoop loop = context.createLoop("client");
     ScoringService scoring =
-        new ScoringService(
-            context,
-            services.state(),
-            services.log(),
-            services.models(),
-            services.cuts(),
-            services.join());
+        new ScoringService(context, services.state(), services.log(), services.models());
     StatusService status =
         new StatusService(context, services.state(), services.cuts(), services.models());
     return new SimulatedScorer(

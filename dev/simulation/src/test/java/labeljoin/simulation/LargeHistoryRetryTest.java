@@ -11,13 +11,13 @@ import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 
-/** Retries beyond the retry horizon, whose logged records exceed one look-up. */
+/** Old retries of an id that has many large records. */
 class LargeHistoryRetryTest {
   private final Scenario scenario = new Scenario(1, 3);
   private final long eventTime = scenario.simulator.getEventTime();
 
   @Test
-  void anIdWithOver16MiBOfRecordsGetsItsLoggedAnswers() {
+  void anIdWithOver16MiBOfRecordsKeepsItsAnswers() {
     List<ScoreRequest> requests = createRequests(17_000);
     List<ScoreReply> replies = scoreRequests(requests);
     ScoreRequest last = createRequest(requests.size(), 0);
@@ -28,11 +28,11 @@ class LargeHistoryRetryTest {
     assertThat(scoreRequests(List.of(requests.getFirst(), createRequest(0, 1), last)))
         .containsExactly(replies.getFirst(), replies.getFirst(), lastReply);
     assertThat(scoreRequests(List.of(createRequest(-1, 0))).getFirst().modelVersion())
-        .isGreaterThan(lastReply.modelVersion());
+        .isEqualTo(lastReply.modelVersion());
   }
 
   @Test
-  void aBatchWithOver64MiBOfRecordsGetsItsLoggedAnswers() {
+  void aBatchWithOver64MiBOfRecordsKeepsItsAnswers() {
     List<ScoreRequest> requests = createRequests(900);
     ScoreReply expected = scoreRequests(requests).getFirst();
     passRetryHorizon();

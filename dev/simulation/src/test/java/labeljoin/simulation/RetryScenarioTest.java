@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Role;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry gets the first answer. */
 class RetryScenarioTest {
@@ -40,18 +38,21 @@ class RetryScenarioTest {
   private final SimulatedCluster cluster = scenario.cluster;
   private int paymentCount;
 
+  /** Each retry follows a delay of {@code ageMillis}. */
   @ParameterizedTest
   @ValueSource(longs = {0, 15_000})
   void afterAFeatureIsRetiredOrRestored(long ageMillis) {
-    ScoreRequest before = createPayment(ageMillis);
+    ScoreRequest before = createPayment(0);
     ScoreReply beforeReply = scorePayment(before, 0);
     cluster.callUntilAvailable(scorer -> scorer.admin().retireFeature("amount"));
+    simulator.runForMillis(ageMillis);
     assertThat(scorePayment(before, 1)).isEqualTo(beforeReply);
-    ScoreRequest during = createPayment(ageMillis);
+    ScoreRequest during = createPayment(0);
     ScoreReply duringReply = scorePayment(during, 0);
     cluster.callUntilAvailable(scorer -> scorer.admin().addFeature("amount", FeatureType.FLOAT32));
+    simulator.runForMillis(ageMillis);
     assertThat(scorePayment(during, 1)).isEqualTo(duringReply);
-    ScoreRequest after = createPayment(ageMillis);
+    ScoreRequest after = createPayment(0);
     scorePayment(after, 0);
     assertThat(readOnlyRecord(before).isPresent(0)).isTrue();
     assertThat(readOnlyRecord(during).isPresent(0)).isFalse();
@@ -204,12 +205,12 @@ class RetryScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"controller", "joiner", "controller joiner"})
-  void anOldPaymentWaitsBrieflyWhileANodeRestarts(String roles) {
+  void anOldPaymentDoesNotWaitWhileANodeRestarts(String roles) {
     Arrays.stream(roles.split(" ")).map(scenario::findMachine).forEach(this::stopNode);
     for (int count = 0; count < 50; count++) {
       long startMillis = simulator.getNowMillis();
       scorePayment(createPayment(HORIZON_MILLIS + 100), 0);
-      assertThat(simulator.getNowMillis() - startMillis).isLessThan(1000);
+      assertThat(simulator.getNowMillis() - startMillis).isLessThan(25);
       simulator.runForMillis(100);
     }
     scenario.assertAuditPasses();
@@ -273,7 +274,6 @@ class RetryScenarioTest {
         .listMachines(
             node -> losesCoordinators ? !node.hasRole(Role.SCORER) : node.hasRole(Role.JOINER))
         .forEach(SimulatedMachine::kill);
-    scorePayment(createPayment(15_000), 0);
     for (int count = 0; count < 100; count++) {
       long startMillis = simulator.getNowMillis();
       scorePayment(createPayment(15_000), 0);
@@ -282,89 +282,39 @@ class RetryScenarioTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theFirstOldPaymentWaitsBrieflyWhenOnlyScorersRun(boolean hasFlushed) {
+  @Test
+  void theFirstOldPaymentDoesNotWaitWhenOnlyScorersRun() {
     scenario.clients.stop();
-    if (hasFlushed) {
-      simulator.runForMillis(8000);
-      scorePayment(createPayment(20_000), 0);
-    }
+    simulator.runForMillis(12_000);
     scenario
         .listMachines(node -> !node.hasRole(Role.SCORER))
         .forEach(machine -> machine.setPaused(true));
     long startMillis = simulator.getNowMillis();
 
-    scorePayment(createPayment(20_000), 0);
+    assertThat(scorePayment(createPayment(11_000), 0).modelVersion()).isPositive();
 
-    assertThat(simulator.getNowMillis() - startMillis).isLessThan(1200);
+    assertThat(simulator.getNowMillis() - startMillis).isLessThan(25);
   }
 
   @Test
-  void whileColdStorageFails() {
-    ScoreRequest payment = createPayment(15_000);
-    ScoreReply first = scorePayment(payment, 0);
-    scenario.waitForNewModel();
-    simulator.runForMillis(2000);
-    failColdLookups();
-    CompletableFuture<ScoreReply> retry =
-        cluster.score(cluster.getScorerIds().getLast(), payment, 10_000);
-    simulator.runForMillis(11_000);
-
-    assertThat(retry.exceptionally(_ -> first)).isCompletedWithValue(first);
-  }
-
-  @Test
-  void anOldPaymentWaitsBrieflyWhileColdStorageFails() {
-    failColdLookups();
-    long startMillis = simulator.getNowMillis();
-
-    scorePayment(createPayment(20_000), 0);
-
-    assertThat(simulator.getNowMillis() - startMillis).isLessThan(1500);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void whileAJoinerFailsOverBesideAnotherFault(boolean failsColdStorage) {
+  void whileAJoinerFailsOverAndTheCoordinatorsArePaused() {
     List<ScoreRequest> payments = Stream.generate(() -> createPayment(15_000)).limit(80).toList();
     List<ScoreReply> first = payments.stream().map(payment -> scorePayment(payment, 0)).toList();
     scenario.waitForNewModel();
     simulator.runForMillis(2000);
-    if (failsColdStorage) {
-      failColdLookups();
-    } else {
-      for (SimulatedMachine machine :
-          scenario.listMachines(node -> node.hasRole(Role.COORDINATOR))) {
-        machine.setPaused(true);
-        simulator.scheduleMillis(6500, () -> machine.setPaused(false));
-      }
+    for (SimulatedMachine machine : scenario.listMachines(node -> node.hasRole(Role.COORDINATOR))) {
+      machine.setPaused(true);
+      simulator.scheduleMillis(6500, () -> machine.setPaused(false));
     }
     scenario.listMachines(node -> node.hasRole(Role.JOINER)).getLast().kill();
     List<CompletableFuture<ScoreReply>> retries = new ArrayList<>();
     for (ScoreRequest payment : payments) {
-      ScoreReply expected = first.get(retries.size());
-      retries.add(
-          cluster
-              .score(cluster.getScorerIds().getFirst(), payment, 10_000)
-              .exceptionally(_ -> expected));
+      retries.add(cluster.score(cluster.getScorerIds().getFirst(), payment, 10_000));
       simulator.runForMillis(100);
     }
     simulator.runForMillis(10_000);
 
     assertThat(retries.stream().map(CompletableFuture::resultNow)).isEqualTo(first);
-  }
-
-  @Test
-  void beforeItsRecordIsJoinedWhileColdStorageFails() {
-    simulator.runForMillis(6000);
-    failColdLookups();
-    scenario.findMachine("controller").kill();
-    ScoreRequest payment = createPayment(HORIZON_MILLIS - 50);
-    ScoreReply first = scorePayment(payment, 0);
-    simulator.runForMillis(100);
-
-    assertThat(scorePayment(payment, 1)).isEqualTo(first);
   }
 
   @Test
@@ -415,9 +365,6 @@ class RetryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "state-61: a join that completes no cut for 2 minutes counts as down",
-      withExceptions = AssertionError.class)
   void beforeItsRecordIsJoinedWhileOneCutTakesMinutes() {
     retryUnjoinedPayment(130_000);
   }
@@ -463,8 +410,7 @@ class RetryScenarioTest {
 
     List<CompletableFuture<ScoreReply>> retries = new ArrayList<>();
     for (ScoreRequest payment : payments) {
-      ScoreReply expected = first.get(retries.size());
-      retries.add(large.cluster.score(scorerId, payment, 10_000).exceptionally(_ -> expected));
+      retries.add(large.cluster.score(scorerId, payment, 10_000));
       large.simulator.runForMillis(150);
     }
     large.simulator.runForMillis(10_000);
@@ -477,43 +423,28 @@ class RetryScenarioTest {
     scenario
         .listMachines(node -> node.hasRole(Role.JOINER))
         .forEach(machine -> machine.getDisk().setHang(SimulatedDisk.Hang.SYNCS));
-    String scorerId = cluster.getScorerIds().getFirst();
-    simulator.runForMillis(1000);
-    cluster.score(scorerId, createPayment(15_000), 10_000);
-    simulator.runForMillis(30_000);
-    scorePayment(createPayment(0), 0);
 
-    CompletableFuture<ScoreReply> reply = cluster.score(scorerId, createPayment(15_000), 10_000);
-    simulator.runForMillis(10_000);
-
-    assertThat(reply).isCompleted();
+    assertOldPaymentsAreScored();
   }
 
   /** A joiner answers in each case, but no cut can be joined. */
   @ParameterizedTest
-  @CsvSource({
-    "coordinators, 12000",
-    "joiners, 15000",
-    "shuffle, 125000",
-    "metadata, 130000",
-    "databases, 12000",
-    "joiner-disks-hang, 15000",
-    "joiner-disks-full, 15000",
-    "joiner-calls, 15000",
-    "coordinator-links, 20000",
-    "archive, 15000"
-  })
-  void oldPaymentsAreScoredWhileTheJoinCannotRecover(String fault, long detectionMillis) {
+  @ValueSource(
+      strings = {
+        "coordinators",
+        "joiners",
+        "shuffle",
+        "metadata",
+        "joiner-disks-hang",
+        "joiner-disks-full",
+        "joiner-calls",
+        "coordinator-links",
+        "archive"
+      })
+  void oldPaymentsAreScoredWhileTheJoinCannotRecover(String fault) {
     switch (fault) {
-      case "shuffle" -> blockShuffle(10 * detectionMillis);
+      case "shuffle" -> blockShuffle(Scenario.TIMEOUT_MILLIS);
       case "metadata" -> simulator.getMetadata().setFailureProbability(1);
-      case "databases" -> {
-        simulator.getMetadata().setFailureProbability(1);
-        scenario
-            .listMachines(node -> node.hasRole(Role.COORDINATOR) && !node.zone().equals("a"))
-            .forEach(
-                machine -> cluster.getNode(machine.getId()).state().setMetadataServerFaulty(true));
-      }
       case "joiner-disks-hang" ->
           listMachines(Role.JOINER)
               .forEach(machine -> machine.getDisk().setHang(SimulatedDisk.Hang.SYNCS));
@@ -546,50 +477,33 @@ class RetryScenarioTest {
                           && !node.zone().equals("a"))
               .forEach(SimulatedMachine::kill);
     }
-    simulator.runForMillis(1000);
-    cluster.score(cluster.getScorerIds().getFirst(), createPayment(15_000), 10_000);
-    simulator.runForMillis(detectionMillis);
 
-    for (int count = 0; count < 50; count++) {
-      long startMillis = simulator.getNowMillis();
-      scorePayment(createPayment(15_000), 0);
-      assertThat(simulator.getNowMillis() - startMillis).isLessThan(1000);
-      simulator.runForMillis(130);
-    }
+    assertOldPaymentsAreScored();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "state-71b: a stuck election without a detectable fault looks like a slow one",
-      withExceptions = AssertionError.class)
   void oldPaymentsAreScoredSoonAfterAnUndetectableFault() {
     simulator.getMetadata().setFailureProbability(1);
 
-    assertOldPaymentsAreScoredAfter(20_000);
+    assertOldPaymentsAreScored();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "state-71c: a joiner that reaches no scorer gets its partitions back",
-      withExceptions = AssertionError.class)
   void oldPaymentsAreScoredWhileOneJoinerReachesNoScorer() {
     String joinerId = scenario.findMachine("joiner").getId();
     cluster.getScorerIds().forEach(id -> simulator.getNetwork().blockCalls(joinerId, id));
 
-    assertOldPaymentsAreScoredAfter(20_000);
+    assertOldPaymentsAreScored();
   }
 
-  /** Sends an old payment each second, and checks those of the 30 s after {@code delayMillis}. */
-  private void assertOldPaymentsAreScoredAfter(long delayMillis) {
-    List<CompletableFuture<ScoreReply>> replies = new ArrayList<>();
-    for (long elapsedMillis = 0; elapsedMillis < delayMillis + 30_000; elapsedMillis += 1000) {
-      var reply = cluster.score(cluster.getScorerIds().getFirst(), createPayment(15_000), 10_000);
-      if (elapsedMillis >= delayMillis) {
-        replies.add(reply);
-      }
-      simulator.runForMillis(1000);
+  /** Sends old payments for 50 s, each of which must be answered without a wait. */
+  private void assertOldPaymentsAreScored() {
+    for (int count = 0; count < 100; count++) {
+      long startMillis = simulator.getNowMillis();
+      scorePayment(createPayment(15_000), 0);
+      assertThat(simulator.getNowMillis() - startMillis).isLessThan(25);
+      simulator.runForMillis(500);
     }
-    assertThat(replies).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   /** The join or the election takes 30 s, beside a fault that does not prevent it. */
@@ -640,77 +554,18 @@ class RetryScenarioTest {
                 endpoint.name().equals("join.shuffle") && simulator.getNowMillis() < endMillis);
   }
 
-  /** A retry may fail during {@code durationMillis}, but not afterwards. */
+  /** Every retry during {@code durationMillis} must be answered. */
   private void assertRetriesKeepAnswer(
       ScoreRequest payment, ScoreReply expected, long durationMillis) {
     List<CompletableFuture<ScoreReply>> retries = new ArrayList<>();
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 200) {
       simulator.runForMillis(200);
-      retries.add(
-          cluster
-              .score(cluster.getScorerIds().getFirst(), payment, 10_000)
-              .exceptionally(_ -> expected));
+      retries.add(cluster.score(cluster.getScorerIds().getFirst(), payment, 10_000));
     }
     simulator.runForMillis(10_000);
     assertThat(retries.stream().map(CompletableFuture::resultNow).distinct())
         .containsOnly(expected);
     assertThat(scorePayment(payment, 0)).isEqualTo(expected);
-  }
-
-  @Test
-  void justAfterTheJoinHasReturned() {
-    List<ScoreRequest> payments = Stream.generate(() -> createPayment(15_000)).limit(20).toList();
-    List<ScoreReply> first = payments.stream().map(payment -> scorePayment(payment, 0)).toList();
-    scenario.waitForNewModel();
-    scenario.clients.stop();
-    String scorerId = cluster.getScorerIds().getFirst();
-    List<SimulatedMachine> joiners = scenario.listMachines(node -> node.hasRole(Role.JOINER));
-    joiners.forEach(SimulatedMachine::kill);
-    scorePayment(createPayment(15_000), 0);
-    simulator.runForMillis(12_000);
-    // The scorer's own flush and probes are still failing when another flush completes.
-    simulator
-        .getNetwork()
-        .setFilter(
-            (senderId, _, endpoint, _) ->
-                senderId.equals(scorerId)
-                    && (endpoint.name().equals("join.find-records")
-                        || endpoint.name().endsWith("flush")));
-    simulator.runForMillis(11_000);
-    joiners.forEach(machine -> cluster.start(machine.getId()));
-    long cut =
-        simulator
-            .await(
-                cluster.call(
-                    cluster.getScorerIds().getLast(),
-                    Scenario.TIMEOUT_MILLIS,
-                    scorer -> scorer.services().cuts().flush(Scenario.TIMEOUT_MILLIS)),
-                Scenario.TIMEOUT_MILLIS)
-            .number();
-    simulator.waitUntil(
-        "the scorer knows that cut " + cut + " is joined",
-        () -> cluster.getNode(scorerId).state().get(StateKeys.JOIN_PROGRESS).joinedCut() >= cut,
-        Scenario.TIMEOUT_MILLIS);
-    simulator.getNetwork().setFilter((_, _, _, _) -> false);
-
-    assertThat(payments.stream().map(payment -> scorePayment(payment, 0))).isEqualTo(first);
-  }
-
-  /** A joiner reports its bucket, and look-ups hang as they do when they need it. */
-  private void failColdLookups() {
-    cluster
-        .getNode(scenario.findMachine("joiner").getId())
-        .state()
-        .reportHealth(
-            "injected",
-            new Health(
-                0,
-                List.of(WaitReason.Code.COLD_STORAGE_FAILING.createReason("n", "down")),
-                List.of()));
-    simulator.runForMillis(2000);
-    simulator
-        .getNetwork()
-        .setFilter((_, _, endpoint, _) -> endpoint.name().equals("join.find-records"));
   }
 
   @Test
@@ -837,28 +692,6 @@ class RetryScenarioTest {
     assertThat(retiresFeature ? first.exceptionally(_ -> retry) : first)
         .isCompletedWithValue(retry);
     assertThat(readOnlyRecord(payment).modelVersion).isEqualTo(retry.modelVersion());
-  }
-
-  @Test
-  void oldPaymentsThatWaitForTheJoinLeaveCapacityForCurrentOnes() {
-    scenario.clients.stop();
-    simulator
-        .getNetwork()
-        .setFilter((_, _, endpoint, _) -> endpoint.name().equals("join.find-records"));
-    List<CompletableFuture<ScoreReply>> replies = new ArrayList<>();
-    for (int index = 0; index < 15_000; index++) {
-      replies.add(cluster.score(cluster.getScorerIds().getFirst(), createPayment(15_000), 5000));
-      if (index % 10 == 0) {
-        simulator.runForMillis(1);
-      }
-    }
-    simulator.runForMillis(100);
-    assertThat(replies.get(8000))
-        .as("a request just beyond the half that a bulk load uses")
-        .isNotDone();
-    assertThat(replies.getLast().exceptionNow()).hasMessageContaining("overloaded");
-
-    scorePayment(createPayment(0), 0);
   }
 
   /** The scorers' disks are slower than the coordinators', and the scorers restart first. */

@@ -1,27 +1,24 @@
 package labeljoin.scoring;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.concurrent.Future;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.join.JoinReader;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.model.ServedModels.Version;
 import labeljoin.core.record.BatchEntryWriter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.request.Failures;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
-import labeljoin.scoring.LoggedAnswers.LookupResult;
-import labeljoin.scoring.LoggedAnswers.Match;
-import labeljoin.scoring.LoggedAnswers.ScoringInputs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +36,15 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>If the model schedule is stale, as after a pause, requests wait for one refresh. If no peer
  *       answers it they fail, as their append would.
- *   <li>If the event time is too old for the schedule, the request may be a retry whose version is
- *       no longer loaded. {@link LoggedAnswers} looks for its earlier record, one batch per
- *       iteration.
+ *   <li>If an old request's version is not in memory, it waits with the others of that version.
  * </ul>
  */
 public final class BatchScorer {
+  /** The {@code modelVersion} of a request that names none. */
+  public static final int NO_VERSION = -1;
+
   /** Below a chunk of the log, which would otherwise split the append by copying it. */
   private static final int MAX_APPEND_BYTES = 80 << 10;
-
-  private static final int MAX_LOOKUP_COUNT = 4096;
 
   /** What a waiting request occupies besides its record, which may take only a few bytes. */
   private static final int REQUEST_OVERHEAD_BYTES = 128;
@@ -56,15 +52,8 @@ public final class BatchScorer {
   /** A request that joined a refresh less than this before its timeout waits for one more. */
   private static final long MIN_REFRESH_WAIT_MILLIS = 500;
 
-  private record Deferred(byte[] record, ScoreListener listener, int row, long retryUntilMillis) {}
-
-  /**
-   * A request whose logged records from {@code nextIndex} have not been compared with it yet.
-   *
-   * @param answered the request with the answer of another attempt among the earlier records, or
-   *     null
-   */
-  private record Search(Deferred request, int nextIndex, byte @Nullable [] answered) {}
+  private record Deferred(
+      byte[] record, ScoreListener listener, int row, int namedVersion, long retryUntilMillis) {}
 
   private final ScoringService service;
   private final Executor executor;
@@ -75,20 +64,16 @@ public final class BatchScorer {
   private final ByteWriter deferredRecord = new ByteWriter(0);
 
   private final BatchEntryWriter entryWriter;
+  private final Map<CompletableFuture<Version>, List<Deferred>> awaitingVersion = new HashMap<>();
   private FeatureIndex features;
   private UnscoredRows unscored;
   private ScoredRows scoredRows = new ScoredRows(8);
   private List<Deferred> awaitingRefresh = new ArrayList<>();
-  private List<Deferred> awaitingLookup = new ArrayList<>();
   private long appendStartNanos;
-
-  /** By the cluster clock, which also counts a suspend. */
-  private long appendStartTime;
-
   private boolean endScheduled;
 
-  /** Whether the last admitted request or batch may not wait for the join, which takes seconds. */
-  private boolean shedsLookups;
+  /** Whether the last admitted request or batch may not wait for a version to be loaded. */
+  private boolean shedsLoads;
 
   BatchScorer(ScoringService service, Executor executor) {
     this.service = service;
@@ -111,13 +96,17 @@ public final class BatchScorer {
     return features;
   }
 
-  /** Returns a record with no ids or features, for the next {@link #submit}. */
+  /**
+   * Returns a record with no ids or features, for the next {@link #submit}. The caller sets its
+   * {@code modelVersion} if the request names one.
+   */
   public PredictionRecord resetRecord() {
     PredictionRecord record = unscored.getNextRecord();
     record.clearFeatures();
     record.requestIdLength = 0;
     record.merchantIdLength = 0;
     record.attempt = 0;
+    record.modelVersion = NO_VERSION;
     return record;
   }
 
@@ -135,7 +124,7 @@ public final class BatchScorer {
       countRefusal();
       return false;
     }
-    shedsLookups = !hasBulkCapacity(0);
+    shedsLoads = !hasBulkCapacity(0);
     scheduleEndOfIteration();
     return shedder.tryAdmit();
   }
@@ -143,7 +132,7 @@ public final class BatchScorer {
   /** Admits a batch of a caller that waits while {@link #isBusy}, and is therefore never shed. */
   public void admitBulkLoad() {
     checkRunning();
-    shedsLookups = false;
+    shedsLoads = false;
   }
 
   /** Reports the size of a batch that {@link #checkAdmission} has admitted. */
@@ -213,6 +202,11 @@ public final class BatchScorer {
 
   /** Admits and submits one request. The future also carries a refusal. */
   public CompletableFuture<ScoreResult> score(PredictionRecord request) {
+    return score(request, NO_VERSION);
+  }
+
+  /** Does the same for a request that may name a version. */
+  public CompletableFuture<ScoreResult> score(PredictionRecord request, int namedVersion) {
     CompletableFuture<ScoreResult> result = new CompletableFuture<>();
     ScoreListener listener =
         new ScoreListener() {
@@ -229,7 +223,7 @@ public final class BatchScorer {
     try {
       checkAdmission();
       refreshFeatures();
-      unscored.getNextRecord().decode(request.encode());
+      unscored.getNextRecord().decode(request.encode()).modelVersion = namedVersion;
       submit(listener, 0);
     } catch (ServiceException refusal) {
       result.completeExceptionally(refusal);
@@ -250,7 +244,7 @@ public final class BatchScorer {
     RequestRules.checkIdLength("merchant_id", request.merchantIdLength);
     RequestRules.checkNotNegative("attempt", request.attempt);
     try {
-      checkEventTime(request);
+      service.rules.checkEventTime(request.eventTime, service.state.get(StateKeys.NEWEST_CUT));
     } catch (ServiceException refusal) {
       if (!service.rules.isFarAhead(request.eventTime)) {
         throw refusal;
@@ -258,21 +252,15 @@ public final class BatchScorer {
       refuseAfterClockCheck(defer(request, listener, row), refusal);
       return;
     }
-    if (shedsLookups
-        && service.models.select(request.eventTime) == null
-        && service.loggedAnswers.isAvailable()) {
-      countRefusal();
-      throw createOverloadFailure();
+    if (request.modelVersion != NO_VERSION) {
+      RequestRules.checkNotNegative("model_version", request.modelVersion);
+      service.rules.checkMayNameVersion(request.eventTime);
     }
-    if (service.models.isFresh() || service.dryRun) {
-      scoreBySchedule(request, listener, row);
-      return;
+    if (!service.models.isFresh() && !service.dryRun) {
+      awaitRefresh(defer(request, listener, row));
+    } else {
+      selectVersion(request, listener, row, shedsLoads);
     }
-    awaitRefresh(defer(request, listener, row));
-  }
-
-  private void checkEventTime(PredictionRecord request) {
-    service.rules.checkEventTime(request.eventTime, service.state.get(StateKeys.NEWEST_CUT));
   }
 
   private void refuseAfterClockCheck(Deferred request, ServiceException refusal) {
@@ -294,64 +282,97 @@ public final class BatchScorer {
       service
           .models
           .refresh()
-          .whenComplete(
-              (_, failure) -> executor.execute(() -> finishRefresh(failure == null, tokens)));
+          .whenComplete((_, failure) -> executor.execute(() -> finishRefresh(failure, tokens)));
     }
   }
 
   /** {@code tokens} are those by which the first waiting request was authorized. */
-  private void finishRefresh(boolean refreshed, @Nullable Tokens tokens) {
+  private void finishRefresh(@Nullable Throwable failure, @Nullable Tokens tokens) {
     boolean authorized = Objects.equals(tokens, service.state.get(StateKeys.TOKENS));
     List<Deferred> requests = awaitingRefresh;
     awaitingRefresh = new ArrayList<>();
     for (Deferred request : requests) {
-      if (authorized
-          && !refreshed
-          && service.clock.getMonotonicMillis() < request.retryUntilMillis()) {
+      if (!authorized) {
+        failRequest(
+            request,
+            ServiceException.unavailable(
+                "the tokens changed while the request waited; retry on any scorer"));
+      } else if (failure == null) {
+        selectVersion(resume(request), request.listener(), request.row(), /* mayShed= */ false);
+      } else if (service.clock.getMonotonicMillis() < request.retryUntilMillis()) {
         awaitRefresh(
-            new Deferred(request.record(), request.listener(), request.row(), Long.MIN_VALUE));
-        continue;
-      }
-      PredictionRecord resumed = resume(request);
-      if (authorized && refreshed) {
-        scoreBySchedule(resumed, request.listener(), request.row());
-      } else {
-        service.metrics.failedCount().accept(1);
-        request
-            .listener()
-            .onFailed(
+            new Deferred(
+                request.record(),
+                request.listener(),
                 request.row(),
-                ServiceException.unavailable(
-                    authorized
-                        ? "no peer scorer answers; retry on any scorer"
-                        : "the tokens changed while the request waited; retry on any scorer"));
+                request.namedVersion(),
+                Long.MIN_VALUE));
+      } else {
+        failRequest(request, failure);
       }
     }
   }
 
-  private void scoreBySchedule(PredictionRecord request, ScoreListener listener, int row) {
-    Version version = service.models.select(request.eventTime);
-    if (version != null) {
-      features.dropRetired(request, request.eventTime);
-      scoreAndLog(version, listener, row);
-    } else if (service.loggedAnswers.isAvailable()) {
-      scheduleEndOfIteration();
-      awaitingLookup.add(defer(request, listener, row));
-      if (awaitingLookup.size() >= MAX_LOOKUP_COUNT) {
-        startLookup();
-      }
+  /** With {@code mayShed}, throws {@code UNAVAILABLE} instead of waiting for the version. */
+  private void selectVersion(
+      PredictionRecord request, ScoreListener listener, int row, boolean mayShed) {
+    boolean named = request.modelVersion != NO_VERSION;
+    Version resident = named ? null : service.models.select(request.eventTime);
+    if (resident != null || service.dryRun) {
+      scoreAndLog(resident != null ? resident : service.models.getNewest(), listener, row);
+      return;
+    }
+    CompletableFuture<Version> load =
+        named
+            ? service.models.loadVersion(request.modelVersion)
+            : service.models.loadEffectiveVersion(request.eventTime);
+    if (load.state() == Future.State.SUCCESS) {
+      scoreAndLog(load.resultNow(), listener, row);
+    } else if (mayShed) {
+      countRefusal();
+      throw createOverloadFailure();
     } else {
-      scoreByNewest(service.models.getNewest(), request, listener, row);
+      awaitVersion(load, defer(request, listener, row));
     }
   }
 
-  private void scoreByNewest(
-      Version newest, PredictionRecord request, ScoreListener listener, int row) {
-    features.dropRetired(request, service.clusterClock.getLatestPossibleTime());
-    scoreAndLog(newest, listener, row);
+  private void awaitVersion(CompletableFuture<Version> load, Deferred request) {
+    List<Deferred> requests = awaitingVersion.computeIfAbsent(load, _ -> new ArrayList<>());
+    requests.add(request);
+    if (requests.size() == 1) {
+      load.whenComplete(
+          (version, failure) -> executor.execute(() -> finishLoad(load, version, failure)));
+    }
   }
 
+  private void finishLoad(
+      CompletableFuture<Version> load, Version version, @Nullable Throwable failure) {
+    for (Deferred request : Objects.requireNonNull(awaitingVersion.remove(load))) {
+      if (failure == null) {
+        resume(request);
+        scoreAndLog(version, request.listener(), request.row());
+      } else {
+        failRequest(request, failure);
+      }
+    }
+  }
+
+  private void failRequest(Deferred request, Throwable cause) {
+    resume(request);
+    ServiceException failure =
+        ServiceException.unwrap(cause) instanceof ServiceException expected
+            ? expected
+            : Failures.toUnconfirmed(cause);
+    if (failure.getCode() == ErrorCode.UNAVAILABLE) {
+      service.metrics.failedCount().accept(1);
+    }
+    request.listener().onFailed(request.row(), failure);
+  }
+
+  /** Scores the next record of {@link #unscored}. */
   private void scoreAndLog(Version version, ScoreListener listener, int row) {
+    PredictionRecord request = unscored.getNextRecord();
+    features.dropRetired(request, request.eventTime);
     scheduleEndOfIteration();
     unscored.addNextRecord(version, listener, row);
   }
@@ -363,15 +384,10 @@ public final class BatchScorer {
     for (int index = 0; index < count; ) {
       if (scoredRows.getCount() == 0) {
         appendStartNanos = service.clock.getMonotonicNanos();
-        appendStartTime = clock.getEventTime();
       }
       for (int end = writeEntry(scored, index, count, scoredTime); index < end; index++) {
         scoredRows.add(
-            listeners[index],
-            rows[index],
-            scored[index].score,
-            scored[index].modelVersion,
-            scored[index].eventTime);
+            listeners[index], rows[index], scored[index].score, scored[index].modelVersion);
         listeners[index] = null;
       }
       if (entries.getSize() >= MAX_APPEND_BYTES) {
@@ -405,9 +421,6 @@ public final class BatchScorer {
     if (scoredRows.getCount() > 0) {
       startAppend();
     }
-    if (!awaitingLookup.isEmpty()) {
-      startLookup();
-    }
   }
 
   private void startAppend() {
@@ -417,23 +430,17 @@ public final class BatchScorer {
     entries.truncate(0);
     int byteCount = bytes.length + rows.getCount() * REQUEST_OVERHEAD_BYTES;
     long startNanos = appendStartNanos;
-    long startTime = appendStartTime;
     unloggedMemory.charge(byteCount);
     service
         .log
         .appendPredictions(bytes, rows.getCallCount())
         .whenComplete(
             (_, failure) ->
-                executor.execute(
-                    () -> finishAppend(rows, byteCount, startNanos, startTime, failure)));
+                executor.execute(() -> finishAppend(rows, byteCount, startNanos, failure)));
   }
 
   private void finishAppend(
-      ScoredRows rows,
-      int byteCount,
-      long startNanos,
-      long startTime,
-      @Nullable Throwable failure) {
+      ScoredRows rows, int byteCount, long startNanos, @Nullable Throwable failure) {
     unloggedMemory.release(byteCount);
     if (failure != null) {
       service.metrics.failedCount().accept(rows.getCount());
@@ -442,211 +449,30 @@ public final class BatchScorer {
     }
     service.loggedCount.addAndGet(rows.getCount());
     service.metrics.batchSeconds().accept((service.clock.getMonotonicNanos() - startNanos) / 1e9);
-    ClusterClock clock = service.clusterClock;
-    if (service.dryRun
-        || clock.getEventTime() - startTime
-            <= clock.toEventDuration(LoggedAnswers.MAX_APPEND_WALL_MILLIS)) {
-      completeRows(rows);
-      return;
-    }
-    ScoredRows heldRows = new ScoredRows(8);
-    ScoredRows readyRows = new ScoredRows(8);
-    rows.partitionRows(
-        eventTime -> service.loggedAnswers.mayMissRecord(eventTime, startTime),
-        heldRows,
-        readyRows);
-    if (heldRows.getCount() > 0) {
-      completeAfterFlush(heldRows);
-    }
-    completeRows(readyRows);
-  }
-
-  private void completeRows(ScoredRows rows) {
     service.metrics.scoredCount().accept(rows.getCount());
     rows.complete(service.metrics.servedScores());
   }
 
-  private void completeAfterFlush(ScoredRows rows) {
-    int byteCount = rows.getCount() * REQUEST_OVERHEAD_BYTES;
-    unloggedMemory.charge(byteCount);
-    service
-        .loggedAnswers
-        .awaitFlush()
-        .whenComplete(
-            (_, failure) -> executor.execute(() -> finishFlush(rows, byteCount, failure)));
-  }
-
-  private void finishFlush(ScoredRows rows, int byteCount, @Nullable Throwable failure) {
-    unloggedMemory.release(byteCount);
-    if (failure == null) {
-      completeRows(rows);
-    } else {
-      service.metrics.failedCount().accept(rows.getCount());
-      rows.fail(createLookupFailure(ServiceException.unwrap(failure).getMessage()));
-    }
-  }
-
-  private void startLookup() {
-    List<Search> searches =
-        awaitingLookup.stream().map(request -> new Search(request, 0, null)).toList();
-    awaitingLookup = new ArrayList<>();
-    continueLookup(searches, searches.size());
-  }
-
-  /**
-   * Reads one page for at most {@code maxKeyCount} of {@code searches} at a time, until all end.
-   */
-  private void continueLookup(List<Search> searches, int maxKeyCount) {
-    if (searches.isEmpty()) {
-      return;
-    }
-    List<Search> current = searches.subList(0, Math.min(maxKeyCount, searches.size()));
-    List<Search> remaining = new ArrayList<>(searches.subList(current.size(), searches.size()));
-    List<RecordKey> keys =
-        current.stream()
-            .map(search -> LoggedAnswers.readKey(search.request().record(), search.nextIndex()))
-            .toList();
-    service
-        .loggedAnswers
-        .findRecords(keys)
-        .whenComplete(
-            (result, failure) ->
-                executor.execute(
-                    failure == null
-                        ? () -> refreshAndFinishLookup(current, result, remaining)
-                        : () -> splitOrFailLookup(searches, keys.size(), failure)));
-  }
-
-  private void splitOrFailLookup(List<Search> searches, int keyCount, Throwable cause) {
-    if (keyCount > 1
-        && ServiceException.unwrap(cause) instanceof ServiceException failure
-        && failure.getCode() == ErrorCode.TOO_LARGE) {
-      continueLookup(searches, keyCount / 2);
-    } else {
-      failLookup(searches.stream().map(Search::request).toList(), cause);
-    }
-  }
-
-  private void failLookup(List<Deferred> requests, Throwable cause) {
-    ServiceException failure = createLookupFailure(ServiceException.unwrap(cause).getMessage());
-    service.metrics.failedCount().accept(requests.size());
-    for (Deferred request : requests) {
-      resume(request);
-      request.listener().onFailed(request.row(), failure);
-    }
-  }
-
-  private static ServiceException createLookupFailure(@Nullable String reason) {
-    return ServiceException.unavailable(
-        "event_time is beyond the retry horizon, and a logged answer cannot be looked up now ("
-            + reason
-            + "); retry on any scorer");
-  }
-
-  /** The schedule that was fresh before the look-up is stale if the scorer was paused since. */
-  private void refreshAndFinishLookup(
-      List<Search> searches, LookupResult result, List<Search> remaining) {
-    if (service.models.isFresh() || service.dryRun) {
-      finishLookup(searches, result, remaining);
-      return;
-    }
-    List<Deferred> requests =
-        Stream.concat(searches.stream(), remaining.stream()).map(Search::request).toList();
-    service
-        .models
-        .refresh()
-        .whenComplete(
-            (_, failure) ->
-                executor.execute(
-                    failure == null
-                        ? () -> finishLookup(searches, result, remaining)
-                        : () -> failLookup(requests, failure)));
-  }
-
-  private void finishLookup(List<Search> searches, LookupResult result, List<Search> remaining) {
-    refreshFeatures();
-    Version newest = service.models.getNewest();
-    boolean inputsChanged =
-        result.requiredInputs() != null
-            && !result
-                .requiredInputs()
-                .equals(new ScoringInputs(newest.number(), features.getSchema()));
-    for (int index = 0; index < searches.size(); index++) {
-      Search search = searches.get(index);
-      List<byte[]> page = result.records().get(index);
-      Deferred deferred = search.request();
-      PredictionRecord request = resume(deferred);
-      Match match =
-          LoggedAnswers.copyAnswer(
-              features.getSchema(), page, request, service.clusterClock.getLatestPossibleTime());
-      if (match != Match.SAME_ATTEMPT && JoinReader.isIncomplete(page)) {
-        service.metrics.failedCount().accept(1);
-        deferred
-            .listener()
-            .onFailed(
-                deferred.row(),
-                createLookupFailure("the join lags the log, or cold storage fails"));
-        continue;
-      }
-      if (match != Match.SAME_ATTEMPT && search.answered() != null) {
-        request.decode(search.answered());
-        match = Match.OTHER_ATTEMPT;
-      }
-      if (match != Match.SAME_ATTEMPT
-          && (inputsChanged
-              || page.stream().mapToLong(record -> record.length).sum()
-                  >= JoinReader.RECORD_PAGE_BYTES)) {
-        unloggedMemory.charge(deferred.record().length + REQUEST_OVERHEAD_BYTES);
-        remaining.add(
-            new Search(
-                deferred,
-                search.nextIndex() + page.size(),
-                match == Match.NONE ? null : request.encode()));
-        continue;
-      }
-      switch (match) {
-        case NONE -> scoreUnlessExpired(newest, request, deferred);
-        case OTHER_ATTEMPT -> {
-          scheduleEndOfIteration();
-          log(
-              new PredictionRecord[] {request},
-              new ScoreListener[] {deferred.listener()},
-              new int[] {deferred.row()},
-              1);
-        }
-        case SAME_ATTEMPT -> {
-          service.metrics.scoredCount().accept(1);
-          service.metrics.servedScores().addScores(new float[] {request.score}, 1);
-          deferred.listener().onScored(deferred.row(), request.score, request.modelVersion);
-        }
-      }
-    }
-    continueLookup(remaining, searches.size());
-  }
-
-  /** The join hides the record of a request that has expired during its look-up. */
-  private void scoreUnlessExpired(Version newest, PredictionRecord request, Deferred deferred) {
-    try {
-      checkEventTime(request);
-    } catch (ServiceException refusal) {
-      deferred.listener().onFailed(deferred.row(), refusal);
-      return;
-    }
-    scoreByNewest(newest, request, deferred.listener(), deferred.row());
-  }
-
   private Deferred defer(PredictionRecord request, ScoreListener listener, int row) {
+    int namedVersion = request.modelVersion;
+    request.modelVersion = 0;
     deferredRecord.truncate(0);
     request.encode(deferredRecord);
     byte[] encoded = deferredRecord.toByteArray();
     unloggedMemory.charge(encoded.length + REQUEST_OVERHEAD_BYTES);
     return new Deferred(
-        encoded, listener, row, service.clock.getMonotonicMillis() + MIN_REFRESH_WAIT_MILLIS);
+        encoded,
+        listener,
+        row,
+        namedVersion,
+        service.clock.getMonotonicMillis() + MIN_REFRESH_WAIT_MILLIS);
   }
 
   private PredictionRecord resume(Deferred request) {
     unloggedMemory.release(request.record().length + REQUEST_OVERHEAD_BYTES);
     refreshFeatures();
-    return unscored.getNextRecord().decode(request.record());
+    PredictionRecord record = unscored.getNextRecord().decode(request.record());
+    record.modelVersion = request.namedVersion();
+    return record;
   }
 }

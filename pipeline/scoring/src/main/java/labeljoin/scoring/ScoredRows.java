@@ -1,7 +1,6 @@
 package labeljoin.scoring;
 
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 import labeljoin.core.ServiceException;
 
 /** The answers that wait for one log append, in parallel arrays. */
@@ -15,7 +14,6 @@ final class ScoredRows {
   private int[] rows;
   private float[] scores;
   private int[] modelVersions;
-  private long[] eventTimes;
   private int count;
   private int callCount;
 
@@ -24,7 +22,6 @@ final class ScoredRows {
     rows = new int[capacity];
     scores = new float[capacity];
     modelVersions = new int[capacity];
-    eventTimes = new long[capacity];
   }
 
   int getCount() {
@@ -40,7 +37,7 @@ final class ScoredRows {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void add(ScoreListener listener, int row, float score, int modelVersion, long eventTime) {
+  void add(ScoreListener listener, int row, float score, int modelVersion) {
     if (count == 0 || listeners[count - 1] != listener) {
       callCount++;
     }
@@ -49,30 +46,12 @@ final class ScoredRows {
       rows = Arrays.copyOf(rows, count * 2);
       scores = Arrays.copyOf(scores, count * 2);
       modelVersions = Arrays.copyOf(modelVersions, count * 2);
-      eventTimes = Arrays.copyOf(eventTimes, count * 2);
     }
     listeners[count] = listener;
     rows[count] = row;
     scores[count] = score;
     modelVersions[count] = modelVersion;
-    eventTimes[count] = eventTime;
     count++;
-  }
-
-  /**
-   * Adds each row to {@code matching} if its event time passes {@code filter}, or to {@code
-   * others}.
-   */
-  void partitionRows(LongPredicate filter, ScoredRows matching, ScoredRows others) {
-    for (int index = 0; index < count; index++) {
-      (filter.test(eventTimes[index]) ? matching : others)
-          .add(
-              listeners[index],
-              rows[index],
-              scores[index],
-              modelVersions[index],
-              eventTimes[index]);
-    }
   }
 
   void complete(ServedScores servedScores) {

@@ -5,8 +5,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cut.Cuts;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.IdHasher;
@@ -30,7 +28,6 @@ public final class ScoringService {
   final ServedModels models;
   final RequestRules rules;
   final IdHasher hasher;
-  final LoggedAnswers loggedAnswers;
   final ScoringMetrics metrics;
 
   /** A dry run scores with a stale schedule too, since it runs before any peer has answered. */
@@ -45,19 +42,8 @@ public final class ScoringService {
   private volatile boolean stopping;
 
   public ScoringService(
-      NodeContext context,
-      ClusterState state,
-      LogWriter log,
-      ServedModels models,
-      Cuts cuts,
-      JoinReader join) {
-    this(
-        context,
-        state,
-        log,
-        models,
-        new LoggedAnswers(context, state, models, cuts, join),
-        ScoringMetrics.register(context, state));
+      NodeContext context, ClusterState state, LogWriter log, ServedModels models) {
+    this(context, state, log, models, ScoringMetrics.register(context, state));
     context
         .getMetrics()
         .addGauge(
@@ -71,13 +57,11 @@ public final class ScoringService {
       ClusterState state,
       LogWriter log,
       ServedModels models,
-      LoggedAnswers loggedAnswers,
       ScoringMetrics metrics) {
     this.context = context;
     this.state = state;
     this.log = log;
     this.models = models;
-    this.loggedAnswers = loggedAnswers;
     this.metrics = metrics;
     dryRun = log instanceof DiscardingLog;
     clock = context.getClock();
@@ -122,8 +106,7 @@ public final class ScoringService {
 
   /** Returns a service for warm-up. It runs the same code, but logs and counts nothing. */
   public ScoringService createDryRun() {
-    return new ScoringService(
-        context, state, new DiscardingLog(), models, loggedAnswers, ScoringMetrics.DISABLED);
+    return new ScoringService(context, state, new DiscardingLog(), models, ScoringMetrics.DISABLED);
   }
 
   private static final class DiscardingLog implements LogWriter {

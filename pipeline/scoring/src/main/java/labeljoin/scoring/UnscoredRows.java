@@ -88,7 +88,7 @@ final class UnscoredRows {
     for (int index = 0; index < count; index++) {
       PredictionRecord record = records[index];
       if (record.eventTime < version.trainedUntil()) {
-        // The version's statistics include this backfilled payment's future.
+        // The version's statistics include this payment's future.
         Arrays.fill(record.derivedFeatures, Float.NaN);
       } else {
         model.deriveFeatures(record);

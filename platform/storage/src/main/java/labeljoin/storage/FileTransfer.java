@@ -3,6 +3,8 @@ package labeljoin.storage;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +13,7 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.PackedMessage;
+import labeljoin.core.runtime.DiskFile;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -115,6 +118,22 @@ public final class FileTransfer {
               onMismatch.accept(file);
               return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
             });
+  }
+
+  /** Serves the files in {@code path} on this node's disk, for receivers that verify them. */
+  public void serveDirectory(String path) {
+    servePieces(
+        readEndpoint,
+        request -> {
+          byte[] piece = new byte[request.length()];
+          try (DiskFile file = context.getDisk().open(path + "/" + request.file().name())) {
+            file.read(request.position(), ByteBuffer.wrap(piece));
+            return piece;
+          } catch (UncheckedIOException e) {
+            throw ServiceException.unavailable(
+                "cannot read " + request.file().name() + ": " + e.getMessage());
+          }
+        });
   }
 
   /** Serves the files that this node offers from its memory, which {@code findContent} returns. */

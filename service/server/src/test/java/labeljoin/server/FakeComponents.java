@@ -278,6 +278,12 @@ final class FakeComponents {
   /** Version v scores {@code amount + v}, and derives the merchant volume v. */
   static final class FakeModels implements ServedModels {
     volatile int newestVersion;
+
+    /** The version that is effective at the event time of any old request. */
+    volatile int oldVersion;
+
+    volatile long trainedUntil = Times.NONE;
+    volatile CompletableFuture<?> versionLoad = CompletableFuture.completedFuture(true);
     volatile boolean fresh = true;
     volatile CompletableFuture<?> refresh = CompletableFuture.completedFuture(true);
     final AtomicInteger refreshCount = new AtomicInteger();
@@ -327,16 +333,22 @@ final class FakeComponents {
     }
 
     @Override
-    public CompletableFuture<Model> load(int version) {
+    public CompletableFuture<Version> loadEffectiveVersion(long eventTime) {
+      return loadVersion(oldVersion);
+    }
+
+    @Override
+    public CompletableFuture<Version> loadVersion(int version) {
       return version > newestVersion
           ? CompletableFuture.failedFuture(
               new ServiceException(ErrorCode.NOT_FOUND, "version is unknown"))
-          : CompletableFuture.completedFuture(new FakeModel(version, scoringHook));
+          : versionLoad.thenApply(
+              _ -> new Version(version, 0, trainedUntil, new FakeModel(version, scoringHook)));
     }
 
     @Override
     public CompletableFuture<byte[]> readArtifact(int version) {
-      return load(version).thenApply(_ -> new byte[] {'m', (byte) ('0' + version)});
+      return loadVersion(version).thenApply(_ -> new byte[] {'m', (byte) ('0' + version)});
     }
 
     @Override

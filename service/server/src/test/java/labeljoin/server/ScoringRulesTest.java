@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -20,7 +19,7 @@ import labeljoin.server.api.WarmUp;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Version choice, logged answers, readiness and overload. */
+/** Version choice, readiness and overload. */
 class ScoringRulesTest {
   private final String oldTime = Instant.now().minus(Duration.ofDays(2)).toString();
 
@@ -32,36 +31,41 @@ class ScoringRulesTest {
   }
 
   @Test
-  void givesAnOldRetryItsLoggedAnswer() {
+  void scoresAnOldRequestByTheVersionOfItsEventTimeWithoutTheJoin() {
+    scorer.models.oldVersion = 1;
     scorer.models.newestVersion = 1;
     assertThat(scoreOld("a", 0.5, 0)).isEqualTo(1);
     scorer.models.newestVersion = 2;
     assertThat(scoreOld("a", 0.5, 0)).isEqualTo(1);
-    assertThat(scorer.log.records).hasSize(1);
+    assertThat(scorer.log.records.getLast()).isEqualTo(scorer.log.records.getFirst());
 
-    assertThat(scoreOld("a", 0.5, 3)).isEqualTo(1);
+    assertThat(scoreOld("a", 0.25, 3)).isEqualTo(1);
     assertThat(scorer.getLastRecord().attempt).isEqualTo(3);
-    assertThat(scorer.getLastRecord().score).isEqualTo(1.5f);
+    assertThat(scorer.getLastRecord().score).isEqualTo(1.25f);
     assertThat(scorer.getLastRecord().derivedFeatures[0]).isEqualTo(1);
-
-    assertThat(scoreOld("a", 0.25, 4)).as("other features").isEqualTo(2);
-    assertThat(scorer.log.records).hasSize(3);
-    assertThat(scorer.cuts.flushCount).as("one flush per version").hasValue(2);
+    assertThat(scorer.cuts.flushCount).hasValue(0);
   }
 
   @Test
-  void skipsTheJoinUntilAProbeSucceeds() {
-    scoreOld("a", 0.5, 0);
-    scorer.models.newestVersion = 1;
-    scorer.join.up = false;
-    assertThat(scoreOld("b", 0.5, 0)).isEqualTo(1);
-    assertThat(scoreOld("c", 0.5, 0)).isEqualTo(1);
-    assertThat(scorer.join.lookedUpKeys)
-        .extracting(JoinReader.RecordKey::requestId)
-        .contains("b")
-        .doesNotContain("c");
-    scorer.join.up = true;
-    FakeScorer.waitUntil("the logged answer returns", () -> scoreOld("a", 0.5, 0) == 0);
+  void anOldRequestWaitsForItsVersionAndDelaysNoCurrentOne() {
+    CompletableFuture<Boolean> load = new CompletableFuture<>();
+    scorer.models.versionLoad = load;
+    scorer.models.oldVersion = 1;
+    scorer.models.newestVersion = 2;
+    CompletableFuture<Integer> old = CompletableFuture.supplyAsync(() -> scoreOld("a", 0.5, 0));
+    FakeScorer.waitUntil("the load starts", () -> load.getNumberOfDependents() > 0);
+
+    assertThat(scorer.score("b", "").getJson().get("model_version").asInt()).isEqualTo(2);
+    assertThat(old).isNotDone();
+    load.complete(true);
+    assertThat(old.join()).isEqualTo(1);
+  }
+
+  @Test
+  void anOldRequestWhoseVersionIsUnavailableGetsNoOther() {
+    scorer.models.versionLoad = FakeComponents.createUnavailable();
+    scorer.post("/v1/score", FakeScorer.createBody("a", oldTime, "")).assertError(503, "injected");
+    assertThat(scorer.log.records).isEmpty();
   }
 
   @Test
@@ -78,7 +82,7 @@ class ScoringRulesTest {
     assertThat(response.join().getJson().get("model_version").asInt()).isEqualTo(4);
 
     scorer.models.refresh = FakeComponents.createUnavailable();
-    scorer.score("b", "").assertError(503, "peer");
+    scorer.score("b", "").assertError(503, "injected");
     assertThat(scorer.log.records).hasSize(1);
   }
 
@@ -178,7 +182,6 @@ class ScoringRulesTest {
     // One connection carries about 700 requests, so this many need a second one.
     assertThat(WarmUp.run(new ScorerApi(scorer.services, false))).isGreaterThan(800);
     assertThat(scorer.log.appendCount).hasValue(0);
-    assertThat(scorer.join.lookedUpKeys).isEmpty();
   }
 
   /** Returns the version that answered. */

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
 import labeljoin.simulation.SimulatedCluster;
@@ -155,6 +157,147 @@ class ModelServingTest {
       assertThat(listManifests(fixture, nodeId, staleVersion).getLast().version())
           .isEqualTo(version);
     }
+  }
+
+  @Test
+  void aPausedScorerThatReachesOnlyAWipedPeerListsNoManifests() {
+    TrainingFixture fixture = new TrainingFixture(4, 9);
+    List<SimulatedMachine> scorers = listScorers(fixture);
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    scorers.getFirst().setPaused(true);
+    int staleVersion = fixture.getProgress().modelVersion();
+    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+    fixture.simulator.getNetwork().isolate(scorers.getFirst().getId());
+    int version = stopAllButScorers(fixture);
+    scorers.subList(1, 3).forEach(SimulatedMachine::kill);
+    scorers.get(1).getDisk().wipe("models/");
+    scorers.getFirst().setPaused(false);
+    fixture.simulator.runForMillis(1000);
+    fixture.simulator.getNetwork().heal();
+    fixture.cluster.start(scorers.get(1).getId());
+    fixture.simulator.runForMillis(8000);
+
+    assertThatThrownBy(() -> listManifests(fixture, scorers.getFirst().getId(), staleVersion))
+        .hasMessageContaining("may lack");
+
+    fixture.cluster.start(scorers.getLast().getId());
+    fixture.simulator.runForMillis(3000);
+    scorers.get(1).kill();
+    assertThat(listManifests(fixture, scorers.getFirst().getId(), staleVersion).getLast().version())
+        .isEqualTo(version);
+  }
+
+  /** The first scorer has the fault, and only one peer runs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "absence", "restart", "wipe", "corrupt", "full"})
+  void aRetryOfAnyAgeKeepsItsAnswerWhileAllOtherRolesAreDown(String fault) {
+    TrainingFixture fixture = new TrainingFixture(2, 9);
+    List<SimulatedMachine> scorers = listScorers(fixture);
+    SimulatedMachine machine = scorers.getFirst();
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    machine.setPaused(fault.equals("absence"));
+    machine.getDisk().setFull(fault.equals("full"));
+    fixture.waitForVersions(30, 2 * TIMEOUT_MILLIS);
+    stopAllButScorers(fixture);
+    List<Scored> scored = selectFirstOfEachVersion(fixture);
+    assertThat(scored).hasSizeGreaterThan(30);
+    machine.setPaused(false);
+    if (List.of("restart", "wipe", "corrupt").contains(fault)) {
+      scorers.forEach(SimulatedMachine::losePower);
+      if (fault.equals("wipe")) {
+        machine.getDisk().wipe("models/");
+      } else if (fault.equals("corrupt")) {
+        machine.getDisk().listPaths().stream()
+            .filter(path -> path.startsWith("models/"))
+            .forEach(machine.getDisk()::flipBit);
+      }
+      scorers.subList(0, 2).forEach(scorer -> fixture.cluster.start(scorer.getId()));
+    }
+    // A scorer with a full disk needs both peers in order to log.
+    scorers.getLast().setPaused(!fault.equals("full"));
+
+    for (Scored first : scored) {
+      assertThat(scoreUntilAnswered(fixture, machine.getId(), first.request()))
+          .isEqualTo(first.reply());
+    }
+    fixture.simulator.runForMillis(5000);
+    assertThat(machine.getProcess().getMetrics().getValue("model_history_missing_files") > 0)
+        .isEqualTo(fault.equals("full"));
+  }
+
+  /** Release 0.3.1 kept no history on its scorers. */
+  @Test
+  void anOldVersionThatNoScorerHasGets503UntilItIsCopiedFromTheArchive() {
+    TrainingFixture fixture = new TrainingFixture(2, 9);
+    List<SimulatedMachine> scorers = listScorers(fixture);
+    fixture.waitForVersions(30, 2 * TIMEOUT_MILLIS);
+    stopAllButScorers(fixture);
+    List<Scored> scored = selectFirstOfEachVersion(fixture);
+    for (String directory : List.of("models/history/files", "models/history/")) {
+      scorers.forEach(SimulatedMachine::kill);
+      scorers.forEach(scorer -> scorer.getDisk().wipe(directory));
+      scorers.forEach(scorer -> fixture.cluster.start(scorer.getId()));
+      scoreUntilAnswered(fixture, scorers.getFirst().getId(), fixture.traffic.createRequest(1));
+      assertUnavailable(fixture, scorers.getFirst().getId(), scored.get(5).request());
+    }
+
+    fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
+    fixture.simulator.runForMillis(15_000);
+    stopAllButScorers(fixture);
+
+    for (Scored first : scored) {
+      assertThat(scoreUntilAnswered(fixture, scorers.getFirst().getId(), first.request()))
+          .isEqualTo(first.reply());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void aScorerThatCanLoadNoPublishedVersionNeverAnswersWithVersion0(int versionCount) {
+    TrainingFixture fixture = new TrainingFixture(2, 9);
+    List<SimulatedMachine> scorers = listScorers(fixture);
+    String nodeId = scorers.getFirst().getId();
+    fixture.waitForVersions(versionCount, 2 * TIMEOUT_MILLIS);
+    int version = stopAllButScorers(fixture);
+    scorers.getFirst().kill();
+    scorers.getFirst().getDisk().wipe("models/");
+    fixture
+        .simulator
+        .getNetwork()
+        .setFilter((_, _, endpoint, _) -> endpoint.name().endsWith(".find-file"));
+    fixture.cluster.start(nodeId);
+    fixture.simulator.runForMillis(60_000);
+
+    assertUnavailable(fixture, nodeId, fixture.traffic.createRequest(1));
+    assertThat(fixture.cluster.getScorer(nodeId).scoring().isReady()).isFalse();
+
+    fixture.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    assertThat(scoreUntilAnswered(fixture, nodeId, fixture.traffic.createRequest(1)).modelVersion())
+        .isEqualTo(version);
+  }
+
+  private static void assertUnavailable(
+      TrainingFixture fixture, String nodeId, ScoreRequest request) {
+    CompletableFuture<ScoreReply> reply = fixture.cluster.score(nodeId, request, TIMEOUT_MILLIS);
+    fixture.simulator.waitUntil("the scorer replies", reply::isDone, 20_000);
+    assertThat(ServiceException.unwrap(reply.exceptionNow()))
+        .hasMessageContaining("model version")
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  private static List<SimulatedMachine> listScorers(TrainingFixture fixture) {
+    return fixture.getNodeIds(Role.SCORER).stream().map(fixture.simulator::getMachine).toList();
+  }
+
+  private static List<Scored> selectFirstOfEachVersion(TrainingFixture fixture) {
+    Map<Integer, Scored> scoredByVersion = new TreeMap<>();
+    fixture
+        .traffic
+        .getScored()
+        .forEach(scored -> scoredByVersion.putIfAbsent(scored.reply().modelVersion(), scored));
+    return List.copyOf(scoredByVersion.values());
   }
 
   private static List<Manifest> listManifests(

@@ -97,8 +97,7 @@ class StalledJoinExpiryTest {
         .simulator
         .getNetwork()
         .setFilter((_, _, endpoint, _) -> endpoint.name().equals("join.shuffle"));
-    // An old payment would wait for the stalled join.
-    scorePayment("unjoined", fixture.simulator.getEventTime());
+    scorePayment("unjoined", eventTime + 4 * DAY);
     fixture.simulator.runForMillis(DAY / 4 / SPEED + 30_000);
     return cut;
   }

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.config.Role;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.scoring.ScoreResult;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
@@ -19,25 +21,19 @@ class VersionChangeRetryTest {
   private final TrainingFixture fixture = new TrainingFixture(1, 9);
 
   @Test
-  void anUnjoinedRecordKeepsItsAnswerIfAVersionTakesEffectDuringItsLookUp() {
+  void anUnjoinedRecordKeepsItsAnswerIfAVersionTakesEffectBeforeItsRetry() {
     fixture.waitForVersions(3, TIMEOUT_MILLIS);
     fixture.runAdminCommand(ModelAdmin::pause);
     fixture.simulator.runForMillis(6000);
     long eventTime = fixture.simulator.getEventTime() - 24 * 3_600_000;
-    // After this request's flush, later ones need none.
-    fixture.simulator.await(sendPayment("flushed", eventTime), TIMEOUT_MILLIS);
     blockEndpoints(Set.of("join.shuffle"));
     ScoreReply first = fixture.simulator.await(sendPayment("retried", eventTime), TIMEOUT_MILLIS);
-    blockEndpoints(Set.of("join.shuffle", "join.find-records"));
 
-    CompletableFuture<ScoreReply> retry = sendPayment("retried", eventTime);
     fixture.runAdminCommand(admin -> admin.rollback(1));
     fixture.simulator.runForMillis(2000);
-    blockEndpoints(Set.of("join.shuffle"));
-    fixture.simulator.runForMillis(2500);
-    blockEndpoints(Set.of());
 
-    assertThat(fixture.simulator.await(retry, TIMEOUT_MILLIS)).isEqualTo(first);
+    assertThat(fixture.simulator.await(sendPayment("retried", eventTime), TIMEOUT_MILLIS))
+        .isEqualTo(first);
   }
 
   @Test
@@ -45,8 +41,6 @@ class VersionChangeRetryTest {
     fixture.waitForVersions(3, TIMEOUT_MILLIS);
     fixture.runAdminCommand(ModelAdmin::pause);
     fixture.simulator.runForMillis(6000);
-    long eventTime = fixture.simulator.getEventTime() - 24 * 3_600_000;
-    fixture.simulator.await(sendPayment("flushed", eventTime), TIMEOUT_MILLIS);
     long effectiveFrom = fixture.runAdminCommand(admin -> admin.rollback(1)).effectiveFrom();
     fixture.simulator.runForMillis((effectiveFrom - fixture.simulator.getEventTime()) / 3600 - 300);
     fixture
@@ -57,7 +51,6 @@ class VersionChangeRetryTest {
     long recentTime = fixture.simulator.getEventTime() - 10 * 3_600_000;
     CompletableFuture<ScoreReply> first = sendPayment("retried", recentTime);
     fixture.simulator.runForMillis(2400);
-    fixture.simulator.await(sendPayment("flushed", eventTime, 1), TIMEOUT_MILLIS);
     assertThat(first).isNotDone();
     blockEndpoints(Set.of("join.shuffle"));
     fixture.simulator.scheduleMillis(2000, () -> blockEndpoints(Set.of()));
@@ -68,34 +61,42 @@ class VersionChangeRetryTest {
         .isEqualTo(expected);
   }
 
+  /** The pause falls between the choice of the version and the append. */
   @Test
-  void aScorerThatIsPausedDuringALookUpScoresWithTheNewestVersion() {
-    fixture.waitForVersions(3, TIMEOUT_MILLIS);
-    SimulatedMachine scorer =
-        fixture.simulator.getMachine(fixture.cluster.getScorerIds().getFirst());
-    fixture
-        .simulator
-        .getNetwork()
-        .setFilter(
-            (_, _, endpoint, _) -> {
-              if (endpoint.name().equals("join.find-records")) {
-                fixture.simulator.scheduleMillis(0, () -> scorer.setPaused(true));
-              }
-              return false;
+  void aScorerThatIsPausedBeforeItsAppendAnswersAsAnyOther() {
+    fixture.waitForVersions(15, TIMEOUT_MILLIS);
+    String scorerId = fixture.cluster.getScorerIds().getFirst();
+    SimulatedMachine machine = fixture.simulator.getMachine(scorerId);
+    long eventTime = fixture.simulator.getEventTime() - 11 * 3_600_000;
+    fixture.simulator.await(sendPayment("loads-the-version", eventTime), TIMEOUT_MILLIS);
+    PredictionRecord payment =
+        new PredictionRecord(fixture.simulator.getCluster().config().initialSchema());
+    payment.requestId[payment.requestIdLength++] = 'p';
+    payment.merchantId[payment.merchantIdLength++] = 'm';
+    payment.merchantId[payment.merchantIdLength++] = '0';
+    payment.eventTime = eventTime;
+    CompletableFuture<ScoreResult> first =
+        fixture.cluster.call(
+            scorerId,
+            TIMEOUT_MILLIS,
+            scorer -> {
+              var result = scorer.batchScorer().score(payment);
+              machine.setPaused(true);
+              return result;
             });
-    CompletableFuture<ScoreReply> old =
-        sendPayment("old", fixture.simulator.getEventTime() - 24 * 3_600_000);
-    fixture.simulator.waitUntil("the look-up starts", () -> !scorer.isResponsive(), TIMEOUT_MILLIS);
-    blockEndpoints(Set.of());
+    fixture.simulator.waitUntil(
+        "the scorer is paused", () -> !machine.isResponsive(), TIMEOUT_MILLIS);
     int pausedVersion = scoreCurrentPayment("before");
     fixture.simulator.runForMillis(10_000);
-    int newestVersion = scoreCurrentPayment("after");
-    assertThat(newestVersion).isGreaterThan(pausedVersion + 2);
+    assertThat(scoreCurrentPayment("after")).isGreaterThan(pausedVersion + 2);
+    blockEndpoints(Set.of("join.shuffle"));
+    machine.setPaused(false);
 
-    scorer.setPaused(false);
+    ScoreResult result = fixture.simulator.await(first, TIMEOUT_MILLIS);
+    ScoreReply retry = fixture.simulator.await(sendPayment("p", eventTime, 1), TIMEOUT_MILLIS);
 
-    assertThat(fixture.simulator.await(old, TIMEOUT_MILLIS).modelVersion())
-        .isGreaterThanOrEqualTo(newestVersion);
+    assertThat(retry.modelVersion()).isPositive().isEqualTo(result.modelVersion());
+    assertThat(retry.score()).isEqualTo(result.score());
   }
 
   private int scoreCurrentPayment(String requestId) {
@@ -108,7 +109,7 @@ class VersionChangeRetryTest {
   /** The old payment leaves the retry horizon during the append that both payments share. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCurrentPaymentOfASlowAppendDoesNotWaitForTheJoin(boolean joinersDown) {
+  void noPaymentOfASlowAppendWaitsForTheJoin(boolean joinersDown) {
     fixture.waitForVersions(3, TIMEOUT_MILLIS);
     if (joinersDown) {
       fixture.simulator.getMachines().stream()
@@ -130,13 +131,7 @@ class VersionChangeRetryTest {
 
     fixture.simulator.await(current, TIMEOUT_MILLIS);
 
-    assertThat(old).isNotDone();
-    if (!joinersDown) {
-      fixture.simulator.runForMillis(1500);
-      assertThat(old).isNotDone();
-      blockEndpoints(Set.of());
-    }
-    fixture.simulator.await(old, TIMEOUT_MILLIS);
+    fixture.simulator.await(old, 25);
   }
 
   private CompletableFuture<ScoreReply> sendPayment(String requestId, long eventTime) {

@@ -1,6 +1,5 @@
 package labeljoin.learning.serving;
 
-import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.config.Times;
 import labeljoin.core.model.ServedModels.Version;
@@ -26,11 +25,18 @@ final class LoadedVersions {
     this.loadingFrom = loadingFrom;
   }
 
-  /** Returns the highest version that is effective at {@code eventTime}, or null. */
+  /**
+   * Returns the highest loaded version that is effective at {@code eventTime}, or null. Version 0
+   * never replaces a published one.
+   */
   @Nullable Version select(long eventTime) {
     for (int index = versions.length - 1; index >= 0; index--) {
       if (versions[index].effectiveFrom() <= eventTime) {
-        return versions[index];
+        return versions[index].number() == 0
+                && (loadedSchedule.getPreviousNumber() > 0
+                    || loadedSchedule.selectVersion(eventTime) != null)
+            ? null
+            : versions[index];
       }
     }
     return null;
@@ -41,10 +47,12 @@ final class LoadedVersions {
   }
 
   @Nullable Version findVersion(int number) {
-    return Arrays.stream(versions)
-        .filter(version -> version.number() == number)
-        .findFirst()
-        .orElse(null);
+    for (Version version : versions) {
+      if (version.number() == number) {
+        return version;
+      }
+    }
+    return null;
   }
 
   /**

@@ -1,8 +1,11 @@
 package labeljoin.learning.serving;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -10,9 +13,9 @@ import labeljoin.core.config.Times;
 import labeljoin.core.join.Pages;
 import labeljoin.core.limits.MemoryBudget;
 import labeljoin.core.model.Manifest;
-import labeljoin.core.model.Model;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * ScheduleGossip} learns the schedule, {@link ModelLoader} loads what it names, and {@link
  * ModelDirectory} stores both. A scorer is fresh if its schedule is, its clock has been compared
  * with another zone's, and no version that is about to be effective is still loading.
+ *
+ * <p>Those are the resident versions. A fourth loop keeps all earlier ones in a {@link
+ * VersionHistory}, and loads them on demand into an {@link OldModelCache}.
  */
 public final class ModelCache implements ServedModels {
   /** Added to the retry horizon, and subtracted from the time by which a version must be loaded. */
@@ -51,17 +57,24 @@ public final class ModelCache implements ServedModels {
       new Version(0, Times.NONE, Times.NONE, Artifacts.load(priorArtifact, List.of()));
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> pendingRefresh =
       new AtomicReference<>();
+  private final EventLoop historyLoop;
+  private final HistoryFiles historyFiles;
+  private final VersionHistory history;
   private final OldModelCache oldModels;
+
+  /** The versions that the controller is being asked for. */
+  private final Map<Integer, CompletableFuture<Version>> pendingLookUps = new ConcurrentHashMap<>();
+
   private volatile LoadedVersions loaded =
       new LoadedVersions(List.of(prior), ModelSchedule.EMPTY, Long.MAX_VALUE);
 
   private ModelCache(NodeContext context, ClusterState state, Archive archive) {
     clusterClock = context.getClusterClock();
     clockSlack = clusterClock.toEventDuration(CLOCK_SLACK_MILLIS);
-    retryHorizon = ModelSchedule.getRetryHorizon(clusterClock) + clockSlack;
+    retryHorizon = ServedModels.getRetryHorizon(clusterClock) + clockSlack;
     gossipLoop = context.createLoop(Loop.MODEL_GOSSIP);
     loaderLoop = context.createLoop(Loop.MODEL_LOADER);
-    oldModels = new OldModelCache(MemoryBudget.OLD_MODELS.getBytes(context.getMemoryBytes()));
+    historyLoop = context.createLoop(Loop.MODEL_HISTORY);
     ScorerPeers peers = new ScorerPeers(context.getSelf(), state);
     directory = new ModelDirectory(context);
     gossip = new ScheduleGossip(context, state, gossipLoop, peers, directory, new GossipListener());
@@ -69,10 +82,22 @@ public final class ModelCache implements ServedModels {
     loader =
         new ModelLoader(context, state, loaderLoop, fileStore, directory, prior, this::setLoaded);
     reader = new VersionReader(state, archive, loaderLoop);
+    historyFiles =
+        new HistoryFiles(context, historyLoop, archive, gossip::getFileSources, fileStore);
+    history =
+        new VersionHistory(
+            context, state, historyLoop, gossip::getFileSources, reader, historyFiles);
+    oldModels =
+        new OldModelCache(
+            context,
+            historyLoop,
+            historyFiles::readFile,
+            MemoryBudget.OLD_MODELS.getBytes(context.getMemoryBytes()));
   }
 
   public static ModelCache start(NodeContext context, ClusterState state, Archive archive) {
     ModelCache cache = new ModelCache(context, state, archive);
+    cache.historyLoop.execute(cache.history::start);
     cache.gossipLoop.execute(() -> cache.restoreAndSubscribe(state));
     context
         .getMetrics()
@@ -80,6 +105,12 @@ public final class ModelCache implements ServedModels {
             "served_model_version",
             "The model version that scores a request made now.",
             () -> cache.getNewest().number());
+    context
+        .getMetrics()
+        .addGauge(
+            "model_history_missing_files",
+            "Files of retained model versions that this scorer has yet to copy, plus 1 while its list of versions is incomplete.",
+            () -> cache.historyFiles.getMissingCount() + (cache.history.hasGap() ? 1 : 0));
     return cache;
   }
 
@@ -117,11 +148,6 @@ public final class ModelCache implements ServedModels {
     return created;
   }
 
-  @Override
-  public List<String> getPeerIds() {
-    return gossip.getFileSources();
-  }
-
   private void continueRefresh(CompletableFuture<Boolean> refresh, long remainingMillis) {
     completeRefreshIfFresh();
     if (refresh.isDone()) {
@@ -132,8 +158,8 @@ public final class ModelCache implements ServedModels {
       refresh.completeExceptionally(
           ServiceException.unavailable(
               gossip.isFresh() && clusterClock.isBounded()
-                  ? "this scorer is still loading the current model version"
-                  : "no other scorer answered, so this scorer cannot determine the current model version"));
+                  ? "this scorer has not loaded the current model version; retry on any scorer"
+                  : "no peer scorer answers, so this scorer cannot determine the current model version; retry on any scorer"));
       return;
     }
     if (!gossip.isFresh()) {
@@ -170,76 +196,103 @@ public final class ModelCache implements ServedModels {
   }
 
   @Override
-  public CompletableFuture<Model> load(int version) {
-    Version resident = version == 0 ? prior : loaded.findVersion(version);
-    if (resident != null) {
-      return CompletableFuture.completedFuture(resident.model());
+  public CompletableFuture<Version> loadEffectiveVersion(long eventTime) {
+    ModelSchedule schedule = gossip.getSchedule();
+    PublishedVersion scheduled = schedule.selectVersion(eventTime);
+    if (scheduled != null) {
+      return loadVersion(scheduled.getNumber());
     }
-    // The controller is asked each time, so that a cached version expires like any other.
-    return readVersion(version).thenComposeAsync(this::loadOldModel, loaderLoop);
+    int maxNumber = schedule.getPreviousNumber();
+    OptionalInt number = history.selectNumber(eventTime, maxNumber);
+    if (number.isPresent()) {
+      return loadVersion(number.getAsInt());
+    }
+    if (historyLoop.isStalled()) {
+      return CompletableFuture.failedFuture(Disk.createStallFailure());
+    }
+    return history
+        .awaitFetch()
+        .thenApply(
+            _ ->
+                history
+                    .selectNumber(eventTime, maxNumber)
+                    .orElseThrow(() -> createGapFailure(eventTime)))
+        .thenCompose(this::loadVersion);
   }
 
-  private CompletableFuture<Model> loadOldModel(PublishedVersion version) {
-    Model cached = oldModels.findModel(version.getNumber());
-    if (cached != null) {
-      return CompletableFuture.completedFuture(cached);
+  private static ServiceException createGapFailure(long eventTime) {
+    return ServiceException.unavailable(
+        "this scorer cannot fetch the model version of event_time "
+            + Times.formatTime(eventTime)
+            + " now; retry on any scorer");
+  }
+
+  @Override
+  public CompletableFuture<Version> loadVersion(int number) {
+    Version resident = number == 0 ? prior : loaded.findVersion(number);
+    if (resident != null) {
+      return CompletableFuture.completedFuture(resident);
     }
-    return readArtifactOf(version)
-        .thenApplyAsync(
-            artifact -> {
-              Model model = Artifacts.load(artifact, List.of());
-              oldModels.putModel(version.getNumber(), model, artifact.length);
-              return model;
-            },
-            loaderLoop);
+    PublishedVersion known = findKnownVersion(number);
+    if (known != null) {
+      return oldModels.loadVersion(known);
+    }
+    CompletableFuture<Version> lookUp =
+        pendingLookUps.computeIfAbsent(
+            number, _ -> reader.readVersion(number).thenCompose(oldModels::loadVersion));
+    lookUp.whenComplete((_, _) -> pendingLookUps.remove(number, lookUp));
+    return lookUp;
+  }
+
+  private @Nullable PublishedVersion findKnownVersion(int number) {
+    PublishedVersion retained = history.findVersion(number);
+    return retained != null ? retained : gossip.getSchedule().findVersion(number);
   }
 
   @Override
   public CompletableFuture<byte[]> readArtifact(int version) {
-    return version == 0
-        ? CompletableFuture.completedFuture(priorArtifact)
-        : readVersion(version).thenComposeAsync(this::readArtifactOf, loaderLoop);
+    if (version == 0) {
+      return CompletableFuture.completedFuture(priorArtifact);
+    }
+    PublishedVersion known = findKnownVersion(version);
+    return (known != null ? CompletableFuture.completedFuture(known) : reader.readVersion(version))
+        .thenApply(PublishedVersion::files)
+        .thenCompose(this::readArtifactFile);
   }
 
-  private CompletableFuture<PublishedVersion> readVersion(int number) {
-    PublishedVersion scheduled = gossip.getSchedule().findVersion(number);
-    return scheduled != null
-        ? CompletableFuture.completedFuture(scheduled)
-        : reader.readVersion(number);
-  }
-
-  private CompletableFuture<byte[]> readArtifactOf(PublishedVersion version) {
-    ModelFiles files = version.files();
-    byte[] artifact = fileStore.findLocalFile(files.artifactHash());
-    return artifact != null
-        ? CompletableFuture.completedFuture(artifact)
-        : reader.readFile(files.period(), files.artifactHash());
+  private CompletableFuture<byte[]> readArtifactFile(ModelFiles files) {
+    if (historyLoop.isStalled()) {
+      return reader.readFile(files.period(), files.artifactHash());
+    }
+    return historyLoop
+        .submit(() -> historyFiles.readFile(files.period(), files.artifactHash()))
+        .thenCompose(content -> content);
   }
 
   @Override
   public Pages<Manifest> readManifests(int afterVersion) {
-    return new ManifestPages(
-        reader, () -> refresh().thenApply(_ -> getFinalSchedule()), afterVersion);
+    return new ManifestPages(reader, this::collectFinalSchedule, afterVersion);
   }
 
   /** A version that is not effective yet may get another time, if only this scorer has it. */
-  private ModelSchedule getFinalSchedule() {
-    if (!gossip.isScheduleRecovered()) {
-      throw ServiceException.unavailable(
-          "this scorer may lack versions until a controller or its whole replica group answers; retry on any scorer");
-    }
-    ModelSchedule schedule = gossip.getSchedule();
-    if (schedule.getNewestEffectiveFrom() > clusterClock.getLatestPossibleTime()) {
-      throw ServiceException.unavailable(
-          "no controller confirms the manifest of version " + schedule.getNewestNumber());
-    }
-    return schedule;
+  private CompletableFuture<ModelSchedule> collectFinalSchedule() {
+    return refresh()
+        .thenComposeAsync(_ -> gossip.collectSchedule(), gossipLoop)
+        .thenApply(
+            schedule -> {
+              if (schedule.getNewestEffectiveFrom() > clusterClock.getLatestPossibleTime()) {
+                throw ServiceException.unavailable(
+                    "no controller confirms the manifest of version " + schedule.getNewestNumber());
+              }
+              return schedule;
+            });
   }
 
   private final class GossipListener implements ScheduleGossip.Listener {
     @Override
     public void onSchedule(ModelSchedule schedule) {
       loaderLoop.execute(() -> loader.setSchedule(schedule));
+      historyLoop.execute(() -> history.addSchedule(schedule));
     }
 
     @Override

@@ -45,10 +45,10 @@ final class ModelDirectory {
   private static final String FILE_DIRECTORY = "models/files";
 
   /** One sync of a whole merchant table would stall the log, which shares the disk. */
-  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
+  static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   /** An attempt may write a whole merchant table. */
-  private static final RetryPolicy RETRY_POLICY = new RetryPolicy(250, 2000);
+  static final RetryPolicy RETRY_POLICY = new RetryPolicy(250, 2000);
 
   private final Disk disk;
   private final EventLoop writerLoop;
@@ -78,14 +78,22 @@ final class ModelDirectory {
    * any {@link #save}.
    */
   byte @Nullable [] readFile(String hash) {
-    String path = FILE_DIRECTORY + "/" + hash;
+    byte[] content = readVerifiedFile(disk, FILE_DIRECTORY, hash);
+    if (content != null) {
+      intactHashes.add(hash);
+    }
+    return content;
+  }
+
+  /** Returns the file {@code hash} of {@code directory}, or null if it is absent or damaged. */
+  static byte @Nullable [] readVerifiedFile(Disk disk, String directory, String hash) {
+    String path = directory + "/" + hash;
     try {
       if (!disk.exists(path)) {
         return null;
       }
       byte[] content = disk.readAll(path);
       if (Sha256.computeHash(content).equals(hash)) {
-        intactHashes.add(hash);
         return content;
       }
       LOGGER.warn("ignoring {}: its SHA-256 differs from its name", path);

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
@@ -46,7 +48,7 @@ final class ModelFileStore {
   private final ScorerPeers peers;
   private final Supplier<List<String>> committedSources;
   private final FileTransfer transfer;
-  private final Map<String, byte[]> files = new TreeMap<>();
+  private final Map<String, byte[]> files = new ConcurrentSkipListMap<>();
   private final Map<FetchKey, CompletableFuture<byte[]>> fetches = new HashMap<>();
 
   ModelFileStore(
@@ -88,6 +90,7 @@ final class ModelFileStore {
     hashes.forEach(hash -> files.computeIfAbsent(hash, directory::readFile));
   }
 
+  /** Thread-safe. */
   byte @Nullable [] findLocalFile(String hash) {
     return files.get(hash);
   }
@@ -123,19 +126,32 @@ final class ModelFileStore {
           case STAGED -> Stream.ofNullable(peers.findParent()).toList();
           case COMMITTED -> committedSources.get();
         };
+    FileRequest request = new FileRequest(period, hash, route == Route.STAGED);
+    return fetchFromAny(
+        nodeIds,
+        nodeId -> download(nodeId, request, 0),
+        () -> readArchive(archive, period, hash, loop),
+        loop);
+  }
+
+  /** Tries each of {@code nodeIds} in turn, and then the archive. */
+  static CompletableFuture<byte[]> fetchFromAny(
+      List<String> nodeIds,
+      Function<String, CompletableFuture<byte[]>> download,
+      Supplier<CompletableFuture<byte[]>> archiveRead,
+      EventLoop loop) {
     CompletableFuture<byte[]> result =
         CompletableFuture.failedFuture(ServiceException.unavailable("no peer was asked"));
     for (String nodeId : nodeIds) {
-      result =
-          recover(
-              result,
-              () -> download(nodeId, new FileRequest(period, hash, route == Route.STAGED), 0));
+      result = recover(result, () -> download.apply(nodeId), loop);
     }
-    return recover(result, () -> readArchive(archive, period, hash, loop));
+    return recover(result, archiveRead, loop);
   }
 
-  private CompletableFuture<byte[]> recover(
-      CompletableFuture<byte[]> attempt, Supplier<CompletableFuture<byte[]>> alternative) {
+  private static CompletableFuture<byte[]> recover(
+      CompletableFuture<byte[]> attempt,
+      Supplier<CompletableFuture<byte[]>> alternative,
+      EventLoop loop) {
     return attempt.exceptionallyComposeAsync(
         failure ->
             ServiceException.unwrap(failure) instanceof ServiceException
@@ -144,7 +160,7 @@ final class ModelFileStore {
         loop);
   }
 
-  private static byte[] verify(String hash, byte[] content) {
+  static byte[] verify(String hash, byte[] content) {
     if (!Sha256.computeHash(content).equals(hash)) {
       throw ServiceException.unavailable("the received model file does not have SHA-256 " + hash);
     }

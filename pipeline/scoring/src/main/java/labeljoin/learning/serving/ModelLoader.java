@@ -38,7 +38,7 @@ final class ModelLoader {
 
   /**
    * Requests wait for this many attempts to load a version, so that one timeout does not make them
-   * use a stale one.
+   * use a stale one. Attempts count only while there is one: version 0 never stands in.
    */
   private static final int AWAITED_ATTEMPT_COUNT = 3;
 
@@ -146,8 +146,12 @@ final class ModelLoader {
   private void handleLoadFailure(LoadKey key, ServiceException failure) {
     if (key.route() == Route.COMMITTED) {
       failureCounter.accept(1);
-      if (failureCountsByHash.merge(key.artifactHash(), 1, Integer::sum) == AWAITED_ATTEMPT_COUNT) {
+      if (failureCountsByHash.putIfAbsent(key.artifactHash(), 0) == null) {
         LOGGER.warn("cannot load model {}; retrying: {}", key.artifactHash(), failure.getMessage());
+      }
+      if (listVersions().stream().anyMatch(version -> isLoaded(version.files()))
+          && failureCountsByHash.merge(key.artifactHash(), 1, Integer::sum)
+              == AWAITED_ATTEMPT_COUNT) {
         publishSnapshot();
       }
     }
@@ -200,20 +204,13 @@ final class ModelLoader {
     for (PublishedVersion version : listVersions()) {
       Model model = modelsByHash.get(version.files().artifactHash());
       if (model != null) {
-        versions.add(
-            new Version(
-                version.getNumber(),
-                version.getEffectiveFrom(),
-                version.manifest().computeTrainedUntil(config),
-                model));
+        versions.add(version.toLoaded(config, model));
       } else if (failureCountsByHash.getOrDefault(version.files().artifactHash(), 0)
           < AWAITED_ATTEMPT_COUNT) {
         loadingFrom = Math.min(loadingFrom, version.getEffectiveFrom());
       }
     }
-    if (versions.isEmpty()
-        || schedule.getNewestNumber() == 0
-        || schedule.findSuccessor(0) != null) {
+    if (versions.isEmpty() || schedule.getPreviousNumber() == 0) {
       versions.addFirst(prior);
     }
     listener.accept(new LoadedVersions(versions, schedule, loadingFrom));

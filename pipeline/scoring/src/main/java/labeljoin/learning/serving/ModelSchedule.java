@@ -3,13 +3,11 @@ package labeljoin.learning.serving;
 import java.util.List;
 import java.util.stream.Stream;
 import labeljoin.core.config.Times;
-import labeljoin.core.model.ServedModels;
-import labeljoin.core.runtime.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The successive versions that a request may still select, up to the newest. Of two schedules, the
- * one with the higher newest version supersedes the other. A version changes only if its
+ * The successive versions that a current request may select, up to the newest. Of two schedules,
+ * the one with the higher newest version supersedes the other. A version changes only if its
  * announcement failed, and then gets a later {@code effective_from}.
  */
 public record ModelSchedule(List<PublishedVersion> versions) {
@@ -23,11 +21,6 @@ public record ModelSchedule(List<PublishedVersion> versions) {
    * effective.
    */
   public static final long FRESHNESS_MILLIS = 1000;
-
-  /** Returns the event time for which a retry selects the version of the original request. */
-  public static long getRetryHorizon(ClusterClock clock) {
-    return ServedModels.getRetryHorizon(clock);
-  }
 
   public @Nullable PublishedVersion getNewest() {
     return versions.isEmpty() ? null : versions.getLast();
@@ -69,6 +62,21 @@ public record ModelSchedule(List<PublishedVersion> versions) {
       }
     }
     return null;
+  }
+
+  /** Returns the highest version with {@code effective_from <= eventTime}, or null. */
+  @Nullable PublishedVersion selectVersion(long eventTime) {
+    for (PublishedVersion version : versions.reversed()) {
+      if (version.getEffectiveFrom() <= eventTime) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the version that precedes those listed, which may be 0. */
+  int getPreviousNumber() {
+    return versions.isEmpty() ? 0 : versions.getFirst().manifest().parentVersion();
   }
 
   public ModelSchedule append(PublishedVersion version) {

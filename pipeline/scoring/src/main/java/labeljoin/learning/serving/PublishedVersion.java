@@ -1,6 +1,10 @@
 package labeljoin.learning.serving;
 
+import java.util.Map;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.model.Model;
+import labeljoin.core.model.ServedModels.Version;
 
 /**
  * A committed model version.
@@ -19,6 +23,20 @@ public record PublishedVersion(
   }
 
   public PublishedVersion withEffectiveFrom(long effectiveFrom) {
+    return copyWith(effectiveFrom, manifest.notes());
+  }
+
+  /** Scoring reads no notes, and they are most of a version's size. */
+  PublishedVersion withoutNotes() {
+    return copyWith(getEffectiveFrom(), Map.of());
+  }
+
+  Version toLoaded(PipelineConfig config, Model model) {
+    return new Version(
+        getNumber(), getEffectiveFrom(), manifest.computeTrainedUntil(config), model);
+  }
+
+  private PublishedVersion copyWith(long effectiveFrom, Map<String, String> notes) {
     return new PublishedVersion(
         new Manifest(
             manifest.version(),
@@ -28,7 +46,7 @@ public record PublishedVersion(
             manifest.sha256(),
             manifest.completenessThreshold(),
             manifest.windows(),
-            manifest.notes()),
+            notes),
         files,
         sourceRound,
         publishedRound);

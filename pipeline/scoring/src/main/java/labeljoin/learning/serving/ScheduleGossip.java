@@ -1,5 +1,6 @@
 package labeljoin.learning.serving;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -7,9 +8,12 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.RestorePoint;
+import labeljoin.core.config.Role;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Lease;
 import labeljoin.core.runtime.NodeContext;
@@ -118,10 +122,47 @@ final class ScheduleGossip {
   /**
    * Returns whether a controller, or every group peer in one round, has given this process its
    * schedule. Until then, the peers that answer may have lost or missed the same versions.
-   * Thread-safe.
    */
-  boolean isScheduleRecovered() {
+  private boolean isScheduleRecovered() {
     return groupMerged || state.get(ServingProtocol.SCHEDULE) != null;
+  }
+
+  /**
+   * Returns a schedule that no version that has served is newer than. Scorers of two zones have
+   * each such version, so this polls every scorer, and fails with {@code UNAVAILABLE} if two zones
+   * have one that does not answer or may have lost versions.
+   */
+  CompletableFuture<ModelSchedule> collectSchedule() {
+    Set<String> uncertainZones = new TreeSet<>();
+    Set<String> silentIds = new TreeSet<>();
+    Poll poll = new Poll(schedule.getNewestNumber(), schedule.getNewestEffectiveFrom(), null);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (Member scorer : state.getMembership().getMembers(Role.SCORER)) {
+      calls.add(
+          sendPoll(scorer.spec().id(), poll)
+              .handleAsync(
+                  (reply, failure) -> {
+                    if (failure != null) {
+                      silentIds.add(scorer.spec().id());
+                    } else if (reply.schedule() != null) {
+                      merge(reply.schedule());
+                    }
+                    return (failure != null || !reply.recovered())
+                        && uncertainZones.add(scorer.spec().zone());
+                  },
+                  loop));
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              if (!silentIds.isEmpty() && uncertainZones.size() > 1) {
+                throw ServiceException.unavailable(
+                    "this scorer may lack versions until a controller or the scorers "
+                        + silentIds
+                        + " answer; retry on any scorer");
+              }
+              return schedule;
+            });
   }
 
   /** Thread-safe. */
@@ -203,7 +244,8 @@ final class ScheduleGossip {
         state.getSchema().countRetirementChanges(),
         directory.getStoredSchedule().supersedes(poll.newestVersion(), poll.effectiveFrom()),
         poll.newestVersion() > 0
-            && !schedule.supersedes(poll.newestVersion(), poll.effectiveFrom() - 1));
+            && !schedule.supersedes(poll.newestVersion(), poll.effectiveFrom() - 1),
+        isScheduleRecovered());
   }
 
   private final class PollRound {

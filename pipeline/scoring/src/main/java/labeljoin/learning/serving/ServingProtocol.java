@@ -39,13 +39,15 @@ public final class ServingProtocol {
    * @param retirementChangeCount that of the peer's schema, which also decides a request's answer
    * @param stored whether a schedule that is newer than the caller's is on the peer's disk
    * @param outdated whether the peer lacks the caller's newest version
+   * @param recovered whether the peer has, since its start, got any versions that its disk had lost
    */
   public record PollReply(
       boolean fresh,
       @Nullable ModelSchedule schedule,
       int retirementChangeCount,
       boolean stored,
-      boolean outdated) {}
+      boolean outdated,
+      boolean recovered) {}
 
   /**
    * Asks a scorer for a model file, which it then offers for transfer.
@@ -76,10 +78,23 @@ public final class ServingProtocol {
 
   /** On a scorer. */
   public static final Endpoint<Poll, PollReply> POLL =
-      new Endpoint<>("models.poll", 3, Poll.class, PollReply.class, TrafficClass.CONTROL);
+      new Endpoint<>("models.poll", 4, Poll.class, PollReply.class, TrafficClass.CONTROL);
 
   static final Endpoint<FileRequest, FileReply> FIND_FILE =
       new Endpoint<>("models.find-file", 1, FileRequest.class, FileReply.class, TrafficClass.BULK);
+
+  /** On a scorer. The page may skip versions that the scorer lacks. */
+  static final Endpoint<VersionQuery, VersionPage> READ_HISTORY =
+      new Endpoint<>(
+          "model-history.read-versions",
+          1,
+          VersionQuery.class,
+          VersionPage.class,
+          TrafficClass.BULK);
+
+  static final Endpoint<FileRequest, FileRef> FIND_HISTORY_FILE =
+      new Endpoint<>(
+          "model-history.find-file", 1, FileRequest.class, FileRef.class, TrafficClass.BULK);
 
   private ServingProtocol() {}
 }

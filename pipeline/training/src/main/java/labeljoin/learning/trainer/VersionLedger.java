@@ -10,6 +10,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.model.ServedModels;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
@@ -69,7 +70,7 @@ final class VersionLedger {
             new Retention(List.of(new Mark(Times.NONE, 1, 0))));
     ClusterClock clock = term.getContext().getClusterClock();
     scheduleLength =
-        ModelSchedule.getRetryHorizon(clock) + clock.toEventDuration(SCHEDULE_SLACK_MILLIS);
+        ServedModels.getRetryHorizon(clock) + clock.toEventDuration(SCHEDULE_SLACK_MILLIS);
     unannounced =
         new StoredValue<>(term, stored, "unannounced", Unannounced.class, new Unannounced(0));
     inheritedVersion = findUnannouncedVersion();

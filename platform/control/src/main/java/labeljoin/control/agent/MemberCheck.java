@@ -1,8 +1,6 @@
 package labeljoin.control.agent;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import labeljoin.core.cluster.NodeDiagnosis;
 import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
@@ -43,11 +41,6 @@ public final class MemberCheck {
       new Endpoint<>("agent.call-back", 1, Empty.class, Contact.class, TrafficClass.CONTROL);
 
   public static final long CALL_BACK_TIMEOUT_MILLIS = 500;
-
-  /** Like {@link #CALL_BACK}, with {@link NodeDiagnosis#PEER_TIMEOUT_MILLIS} as its timeout. */
-  private static final Endpoint<Empty, Contact> DIAGNOSIS_CALL_BACK =
-      new Endpoint<>(
-          "agent.diagnosis-call-back", 1, Empty.class, Contact.class, TrafficClass.CONTROL);
 
   /** Says that the other zones may be unable to do this node's work. */
   public static final long NO_REFERENCE = -1;
@@ -91,19 +84,7 @@ public final class MemberCheck {
             CHECK,
             loop,
             (_, request) -> CompletableFuture.completedFuture(check.handleCheck(request)));
-    context
-        .getNetwork()
-        .serve(
-            CALL_BACK, loop, (senderId, _) -> check.callBack(senderId, CALL_BACK_TIMEOUT_MILLIS));
-    context
-        .getNetwork()
-        .serve(
-            DIAGNOSIS_CALL_BACK,
-            loop,
-            (senderId, _) -> check.callBack(senderId, NodeDiagnosis.PEER_TIMEOUT_MILLIS));
-    context
-        .getNetwork()
-        .serve(NodeDiagnosis.DIAGNOSE, loop, (_, request) -> check.diagnoseNode(request));
+    context.getNetwork().serve(CALL_BACK, loop, (senderId, _) -> check.callBack(senderId));
   }
 
   private SyncTimes handleCheck(Request request) {
@@ -141,22 +122,10 @@ public final class MemberCheck {
     }
   }
 
-  private CompletableFuture<NodeDiagnosis> diagnoseNode(NodeDiagnosis.Request request) {
-    List<String> peerIds =
-        request.peerIds().stream().filter(id -> !id.equals(context.getSelf().id())).toList();
-    return Broadcast.callNodes(
-            context, peerIds, DIAGNOSIS_CALL_BACK, NodeDiagnosis.PEER_TIMEOUT_MILLIS, loop)
-        .thenApply(
-            replies ->
-                new NodeDiagnosis(
-                    context.hasHungDiskCall() || syncProbe.isDiskUnwritable(),
-                    peerIds.size() - replies.size()));
-  }
-
-  private CompletableFuture<Contact> callBack(String senderId, long timeoutMillis) {
+  private CompletableFuture<Contact> callBack(String senderId) {
     return context
         .getNetwork()
-        .call(senderId, AgentProtocol.PROBE, Empty.INSTANCE, timeoutMillis, loop)
+        .call(senderId, AgentProtocol.PROBE, Empty.INSTANCE, CALL_BACK_TIMEOUT_MILLIS, loop)
         .thenApply(_ -> new Contact(context.getClock().getMonotonicMillis() - lastCheckMillis));
   }
 }

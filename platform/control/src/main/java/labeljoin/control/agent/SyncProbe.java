@@ -24,7 +24,6 @@ final class SyncProbe {
   private final ArrayDeque<Long> sampleMillis =
       new ArrayDeque<>(Collections.nCopies(SAMPLE_COUNT, 0L));
   private boolean started;
-  private volatile boolean diskUnwritable;
 
   /** When the sync in progress began. */
   private long syncStartMillis = Long.MAX_VALUE;
@@ -48,20 +47,14 @@ final class SyncProbe {
         Math.max(Collections.max(sampleMillis), nowMillis - Math.min(nowMillis, syncStartMillis)));
   }
 
-  /** Returns whether the last sync failed, or found less free space than a joiner needs. */
-  boolean isDiskUnwritable() {
-    return diskUnwritable;
-  }
-
   private void runSync(EventLoop loop) {
     beginSample();
     Disk disk = context.getDisk();
     try (DiskFile file = disk.exists(PATH) ? disk.open(PATH) : disk.create(PATH)) {
       file.write(0, ByteBuffer.allocate(1));
       file.sync();
-      diskUnwritable = disk.getUsableBytes() < context.getLimits().join().minUsableBytes();
     } catch (UncheckedIOException _) {
-      diskUnwritable = true;
+      // The roles report a failing disk. This measures only its latency.
     }
     // A simulated sync ends after its task.
     loop.execute(

@@ -1,6 +1,5 @@
 package labeljoin.core.model;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Times;
@@ -16,7 +15,7 @@ public interface ServedModels {
   long MIN_HORIZON_EVENT_MILLIS = 3_600_000;
   long MIN_HORIZON_WALL_MILLIS = 10_000;
 
-  /** Returns the event time for which a retry selects the version of the original request. */
+  /** Returns the age, in event time, from which a request is old. */
   static long getRetryHorizon(ClusterClock clock) {
     return Math.max(MIN_HORIZON_EVENT_MILLIS, clock.toEventDuration(MIN_HORIZON_WALL_MILLIS));
   }
@@ -39,25 +38,26 @@ public interface ServedModels {
    */
   CompletableFuture<?> refresh();
 
-  /** Returns scorers of other zones, of which one answers while this scorer is fresh. */
-  default List<String> getPeerIds() {
-    return List.of();
-  }
-
   /**
-   * Returns the highest version with {@code effectiveFrom <= eventTime}, or null if {@code
-   * eventTime} is too old for rule 2.
+   * Returns the resident version for a current request. Returns null if the request is old, or no
+   * such version is loaded; the caller then uses {@link #loadEffectiveVersion}.
    */
   @Nullable Version select(long eventTime);
+
+  /**
+   * Returns the highest version with {@code effectiveFrom <= eventTime}, and never another. The
+   * future is complete if that version is in memory. Fails with {@code UNAVAILABLE}.
+   */
+  CompletableFuture<Version> loadEffectiveVersion(long eventTime);
 
   /** Returns the highest version that is effective now. */
   Version getNewest();
 
   /**
-   * Returns any version within the retention, for {@link Model#score} alone. Fails with {@code
-   * NOT_FOUND} or {@code EXPIRED}.
+   * Returns any version within the retention. Callers that wait for one version share a future.
+   * Fails with {@code NOT_FOUND}, {@code EXPIRED} or {@code UNAVAILABLE}.
    */
-  CompletableFuture<Model> load(int version);
+  CompletableFuture<Version> loadVersion(int number);
 
   CompletableFuture<byte[]> readArtifact(int version);
 

@@ -9,6 +9,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -162,6 +163,18 @@ public final class RequestRules {
           ServiceException.EVENT_TIME_EXPIRED,
           "event_time %s is older than the retention; the cluster clock reads %s"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
+    }
+  }
+
+  /** Refuses the {@code model_version} of a request that is not old. */
+  public void checkMayNameVersion(long eventTime) {
+    long oldUntil = clock.getLatestPossibleTime() - ServedModels.getRetryHorizon(clock);
+    if (eventTime > oldUntil) {
+      throw refuseTime(
+          clock.getEventTime(),
+          "",
+          "model_version is only allowed in an old request, and event_time %s is after %s"
+              .formatted(Times.formatTime(eventTime), Times.formatTime(oldUntil)));
     }
   }
 

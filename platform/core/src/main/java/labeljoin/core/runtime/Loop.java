@@ -28,7 +28,7 @@ public enum Loop {
   /** Requests wait for a version that is effective and still loading. */
   MODEL_LOADER(Priority.INTERACTIVE),
   MODEL_WRITER(Priority.BACKGROUND),
-  ANSWER_PROBE(Priority.INTERACTIVE),
+  MODEL_HISTORY(Priority.BACKGROUND),
   SERVED_SCORES(Priority.INTERACTIVE),
   LABELS(Priority.INTERACTIVE),
   STATUS(Priority.INTERACTIVE),

@@ -60,14 +60,7 @@ public final class ScorerApi {
     this.services = services;
     this.tlsEnabled = tlsEnabled;
     NodeContext context = services.context();
-    scoring =
-        new ScoringService(
-            context,
-            services.state(),
-            services.log(),
-            services.models(),
-            services.cuts(),
-            services.join());
+    scoring = new ScoringService(context, services.state(), services.log(), services.models());
     labels = new LabelService(context, services.state(), services.log());
     labelThrottle = new LabelThrottle(context.getClock(), scoring::getLoggedCount);
     status = new StatusService(context, services.state(), services.cuts(), services.models());

@@ -62,7 +62,7 @@ final class ModelRoutes {
   }
 
   private Reply score(Request request) {
-    Model model = Blocking.await(models.load(request.getPathVersion()));
+    Model model = Blocking.await(models.loadVersion(request.getPathVersion())).model();
     FeatureIndex features = FeatureIndex.createForNode(api.services.state());
     float score = model.score(new RecordParser().parseModelInput(request.body, features));
     ByteWriter body = new ByteWriter(32);
