@@ -23,7 +23,6 @@ import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.Pages;
@@ -147,8 +146,6 @@ final class FakeComponents {
   static final class FakeJoin implements JoinReader {
     final AtomicInteger closedStreamCount = new AtomicInteger();
     final AtomicInteger pageCount = new AtomicInteger();
-    final List<RecordKey> lookedUpKeys = new CopyOnWriteArrayList<>();
-    volatile boolean up = true;
     volatile ExampleQuery lastQuery;
 
     /** How often a stream repeats the page of all examples, and whether it then fails. */
@@ -171,16 +168,6 @@ final class FakeComponents {
               .filter(event -> event.requestId().equals(requestId))
               .toList();
       return CompletableFuture.completedFuture(new History(records, labels, toExamples(records)));
-    }
-
-    @Override
-    public CompletableFuture<List<List<byte[]>>> findRecords(
-        List<RecordKey> keys, long timeoutMillis) {
-      lookedUpKeys.addAll(keys);
-      return up
-          ? CompletableFuture.completedFuture(
-              keys.stream().map(key -> findRecordsOfId(key.requestId())).toList())
-          : createUnavailable();
     }
 
     @Override

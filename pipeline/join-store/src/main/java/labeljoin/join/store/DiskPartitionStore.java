@@ -14,7 +14,6 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.TrainingChange;
@@ -178,11 +177,6 @@ final class DiskPartitionStore implements PartitionStore {
   public History lookUp(String requestId, long cut, int maxBytes, BlockReads reads) {
     checkCuts(0, cut);
     return new HistoryReader(state, reads).readHistory(requestId, cut, maxBytes);
-  }
-
-  @Override
-  public List<byte[]> findRecords(RecordKey key, int maxBytes, BlockReads reads) {
-    return new HistoryReader(state, reads).findRecords(key, maxBytes);
   }
 
   @Override

@@ -16,7 +16,6 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Shard;
@@ -177,16 +176,6 @@ public interface PartitionStore extends AutoCloseable {
    * pass the same {@code reads}.
    */
   History lookUp(String requestId, long cut, int maxBytes, BlockReads reads);
-
-  /**
-   * Returns the records with the key's id and event time, first logged first, and stops once they
-   * have {@code maxBytes}.
-   */
-  List<byte[]> findRecords(RecordKey key, int maxBytes, BlockReads reads);
-
-  default List<byte[]> findRecords(RecordKey key, int maxBytes) {
-    return findRecords(key, maxBytes, new BlockReads(0));
-  }
 
   /** Returns batches of about {@code batchBytes}, none of them empty. */
   Cursor<ExampleColumns> readExamples(

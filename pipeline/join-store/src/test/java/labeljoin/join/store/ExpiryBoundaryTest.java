@@ -19,7 +19,6 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
@@ -63,8 +62,6 @@ class ExpiryBoundaryTest {
     advanceAndExpire(ORIGIN + RETENTION + 19 * HOUR);
     assertThat(fixture.lookUp("pay", fixture.cut).records()).containsExactly(attempt.encode());
     assertThat(fixture.lookUp("pay", fixture.cut).examples()).isEmpty();
-    assertThat(getStore().findRecords(new RecordKey("pay", attempt.eventTime), 1000))
-        .containsExactly(attempt.encode());
     advanceAndExpire(ORIGIN + RETENTION + 21 * HOUR);
     assertThat(fixture.lookUp("pay", fixture.cut).records()).isEmpty();
   }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.join.Example;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
@@ -110,8 +109,7 @@ class JoinScenarioTest {
     fixture.applyCut(List.of(createRecord("p", ORIGIN)));
 
     assertThat(readChanges()).hasSize(5).allMatch(example -> example.cut() == 2);
-    assertThat(fixture.findOwner("p").findRecords(new RecordKey("p", ORIGIN), Integer.MAX_VALUE))
-        .hasSize(1);
+    assertThat(fixture.lookUp("p", fixture.cut).records()).hasSize(1);
   }
 
   @Test
@@ -138,10 +136,8 @@ class JoinScenarioTest {
     assertThat(example.record()).isEqualTo(fixture.createRecord("p", ORIGIN, 1, 3).encode());
     assertThat(example.eventTime()).isEqualTo(ORIGIN);
     assertThat(example.revision()).isEqualTo(2);
-    assertThat(fixture.findOwner("p").findRecords(new RecordKey("p", ORIGIN), Integer.MAX_VALUE))
-        .containsExactly(first.encode(), tied.encode());
-    assertThat(fixture.findOwner("p").findRecords(new RecordKey("p", ORIGIN), 1))
-        .containsExactly(first.encode());
+    assertThat(fixture.lookUp("p", fixture.cut).records())
+        .containsExactly(first.encode(), tied.encode(), higher.encode());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package labeljoin.join.cluster;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -48,8 +47,6 @@ public final class JoinClient implements JoinReader {
   private final OwnerRouter keyRouter;
   private final OwnerRouter scanRouter;
   private final IdHasher hasher;
-  private final RecordFinder recordFinder;
-  private final RecordFinder localRecordFinder;
   private final AtomicLong nextScanId;
 
   public JoinClient(NodeContext context, ClusterState state) {
@@ -60,9 +57,6 @@ public final class JoinClient implements JoinReader {
     hasher = new IdHasher(context.getCluster().idHashKey());
     keyRouter = new OwnerRouter(context, state, keyLoop);
     scanRouter = new OwnerRouter(context, state, scanLoop);
-    recordFinder = new RecordFinder(context, state, keyRouter, hasher, QueryProtocol.FIND_RECORDS);
-    localRecordFinder =
-        new RecordFinder(context, state, keyRouter, hasher, QueryProtocol.FIND_LOCAL_RECORDS);
     nextScanId = new AtomicLong(context.createRandom().nextLong());
   }
 
@@ -77,22 +71,6 @@ public final class JoinClient implements JoinReader {
             keyLoop
                 .submit(() -> sendLookUp(requestId, cut, maxBytes))
                 .thenCompose(history -> history));
-  }
-
-  @Override
-  public CompletableFuture<List<List<byte[]>>> findRecords(
-      List<RecordKey> keys, long timeoutMillis) {
-    return keyLoop
-        .submit(() -> recordFinder.findRecords(keys, timeoutMillis))
-        .thenCompose(records -> records);
-  }
-
-  @Override
-  public CompletableFuture<List<List<byte[]>>> findLocalRecords(
-      List<RecordKey> keys, long timeoutMillis) {
-    return keyLoop
-        .submit(() -> localRecordFinder.findRecords(keys, timeoutMillis))
-        .thenCompose(records -> records);
   }
 
   @Override

@@ -44,9 +44,6 @@ final class PartitionRunner implements CutFeed.Sink {
   private static final int MAX_HELD_COUNT_HISTORY = 32;
   private static final long BUCKET_RETRY_DELAY_MILLIS = 250;
 
-  /** Above the latency of a working bucket, and below the timeout of an old request. */
-  private static final long STALL_TIMEOUT_MILLIS = 2000;
-
   /** A queued change of the store. It is finished once {@code entries} has none remaining. */
   private record Update(ByteBuffer entries, Consumer<PartitionStore> action, Runnable onDone) {}
 
@@ -77,7 +74,6 @@ final class PartitionRunner implements CutFeed.Sink {
   private final AtomicLong finishedTaskCount = new AtomicLong();
   private volatile JoinerProtocol.@Nullable OwnerReport report;
   private volatile long committedCut;
-  private volatile long lastUpdateMillis = Long.MAX_VALUE;
   private volatile boolean retired;
   private volatile boolean closed;
   private volatile @Nullable PartitionStore store;
@@ -229,16 +225,6 @@ final class PartitionRunner implements CutFeed.Sink {
 
   boolean isWaitingForBucket() {
     return updates.isPaused();
-  }
-
-  /** Returns whether the store has applied nothing for {@link #STALL_TIMEOUT_MILLIS}. */
-  boolean isStalled() {
-    return lastUpdateMillis <= context.getClock().getMonotonicMillis() - STALL_TIMEOUT_MILLIS;
-  }
-
-  /** Unlike {@link #isWaitingForBucket}, returns false during a read from a working bucket. */
-  boolean isBlockedByBucket() {
-    return (isWaitingForBucket() || readProblem != null) && isStalled();
   }
 
   /** Returns why the store cannot read from the bucket or write to it, or null. */
@@ -400,9 +386,7 @@ final class PartitionRunner implements CutFeed.Sink {
     int startPosition = update.entries.position();
     runGuarded(() -> update.action.accept(Objects.requireNonNull(store)));
     finishedTaskCount.incrementAndGet();
-    if (!update.entries.hasRemaining() || update.entries.position() > startPosition) {
-      lastUpdateMillis = context.getClock().getMonotonicMillis();
-    }
+    if (!update.entries.hasRemaining() || update.entries.position() > startPosition) {}
     if (update.entries.hasRemaining() && !closed && !retired) {
       return false;
     }

@@ -26,16 +26,6 @@ final class QueryProtocol {
           LookUpRequest.class,
           JoinReader.History.class,
           Endpoint.TrafficClass.BULK);
-  static final Endpoint<FindRequest, FindReply> FIND_RECORDS =
-      new Endpoint<>(
-          "join.find-records", 2, FindRequest.class, FindReply.class, Endpoint.TrafficClass.BULK);
-  static final Endpoint<FindRequest, FindReply> FIND_LOCAL_RECORDS =
-      new Endpoint<>(
-          "join.find-local-records",
-          1,
-          FindRequest.class,
-          FindReply.class,
-          Endpoint.TrafficClass.BULK);
   static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>(
           "join.scan", 5, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
@@ -51,27 +41,11 @@ final class QueryProtocol {
 
   /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
   static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
-      List.of(
-          JoinReader.PROBE,
-          LOOK_UP,
-          FIND_RECORDS,
-          FIND_LOCAL_RECORDS,
-          SCAN,
-          RENEW_SCAN,
-          CLOSE_SCAN);
+      List.of(JoinReader.PROBE, LOOK_UP, SCAN, RENEW_SCAN, CLOSE_SCAN);
 
   record RelayRequest(String ownerId, byte[] encodedRequest, long timeoutMillis) {}
 
   record LookUpRequest(HashRange range, String requestId, long cut, int maxBytes) {}
-
-  /** For each range, its keys: {@code request id (i32 length, UTF-8) | event time (i64)} each. */
-  record FindRequest(long minCut, List<HashRange> ranges, List<byte[]> keysByRange) {}
-
-  /**
-   * For each range and each of its keys: {@code record count (i32) | (i32 length, record) each}.
-   * The keys that exceed the size limit are omitted from the end.
-   */
-  record FindReply(List<byte[]> recordsByRange) {}
 
   /** Selects a {@link ScanType}. */
   enum ScanKind {

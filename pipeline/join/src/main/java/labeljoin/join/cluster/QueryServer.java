@@ -1,6 +1,5 @@
 package labeljoin.join.cluster;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,9 +16,6 @@ import labeljoin.join.store.block.BlockReads;
  * Passes each {@link QueryProtocol} request to the stores of its ranges, which answer in parallel.
  */
 final class QueryServer {
-  /** Bounds a reply, since a small request can name many large records. */
-  private static final int MAX_FOUND_BYTES = 16 << 20;
-
   private final OwnedPartitions partitions;
 
   QueryServer(OwnedPartitions partitions) {
@@ -31,14 +27,6 @@ final class QueryServer {
     network.serve(JoinReader.PROBE, loop, (_, empty) -> CompletableFuture.completedFuture(empty));
     QueryProtocol.RELAYED_ENDPOINTS.forEach(endpoint -> serveRelay(network, loop, endpoint));
     network.serve(QueryProtocol.LOOK_UP, loop, (_, request) -> lookUp(request));
-    network.serve(
-        QueryProtocol.FIND_RECORDS,
-        loop,
-        (_, request) -> findRecords(request, /* localOnly= */ false));
-    network.serve(
-        QueryProtocol.FIND_LOCAL_RECORDS,
-        loop,
-        (_, request) -> findRecords(request, /* localOnly= */ true));
     network.serve(QueryProtocol.SCAN, loop, (_, request) -> readPages(request));
     network.serve(
         QueryProtocol.RENEW_SCAN,
@@ -100,22 +88,6 @@ final class QueryServer {
         .filter(runner -> runner.getStoreId() == position.storeId())
         .findFirst()
         .orElseThrow(() -> ScanCursors.createClosedError(position.range()));
-  }
-
-  private CompletableFuture<QueryProtocol.FindReply> findRecords(
-      QueryProtocol.FindRequest request, boolean localOnly) {
-    boolean blockedByBucket =
-        localOnly && partitions.listRunners().stream().anyMatch(PartitionRunner::isBlockedByBucket);
-    List<CompletableFuture<byte[]>> results = new ArrayList<>();
-    int maxRangeBytes = MAX_FOUND_BYTES / Math.max(1, request.ranges().size());
-    for (int index = 0; index < request.ranges().size(); index++) {
-      byte[] keys = request.keysByRange().get(index);
-      PartitionRunner runner = getRunner(request.ranges().get(index));
-      // A blocked replay does not reach minCut, and can stall the others through their shared feed.
-      long minCut = blockedByBucket && runner.isStalled() ? 0 : request.minCut();
-      results.add(runner.submitQuery(minCut, new RecordSearch(keys, maxRangeBytes, localOnly)));
-    }
-    return Futures.collectAll(results).thenApply(QueryProtocol.FindReply::new);
   }
 
   private PartitionRunner getRunner(HashRange range) {

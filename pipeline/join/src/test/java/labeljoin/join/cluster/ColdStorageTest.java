@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -95,44 +94,25 @@ class ColdStorageTest {
   }
 
   @Test
-  void aLocalLookUpMissesNoJoinedRecordWhileAReplayReadsTheBucket() {
-    List<JoinReader.RecordKey> keys = joinHotRecords();
-    bucket.setLatencyMillis(200);
-    simulator.getMachine("n1").kill();
-
-    assertThat(awaitLocalRecords(keys)).noneMatch(List::isEmpty);
-  }
-
-  @Test
-  void aLocalLookUpIsAnsweredWhileAReplayIsBlockedByTheBucket() {
-    List<JoinReader.RecordKey> keys = joinHotRecords();
-    bucket.setAvailable(false);
-    simulator.getMachine("n1").kill();
-
-    assertThat(awaitLocalRecords(keys)).anyMatch(records -> !records.isEmpty());
-  }
-
-  /** Stops the cuts, and returns the keys of the joined records within the hot period. */
-  private List<JoinReader.RecordKey> joinHotRecords() {
+  void aLookUpMissesNoJoinedRecordWhileAReplayReadsTheBucket() {
     startCluster(CONFIG, 30_000);
     cluster.makingCuts = false;
     simulator.waitUntil(
         "all cuts are joined", () -> cluster.getJoinedCut() == cluster.log.getNewestCut(), 10_000);
     long hotFromTime = simulator.getEventTime() - 6 * 3_600_000;
-    return cluster.log.keys.stream().filter(key -> key.eventTime() > hotFromTime).toList();
-  }
+    bucket.setLatencyMillis(200);
+    simulator.getMachine("n1").kill();
 
-  /** Returns the first successful reply to a look-up that is repeated every 50 ms. */
-  private List<List<byte[]>> awaitLocalRecords(List<JoinReader.RecordKey> keys) {
-    long deadlineMillis = simulator.getNowMillis() + JoinFixture.TIMEOUT_MILLIS;
-    while (simulator.getNowMillis() < deadlineMillis) {
-      var reply = cluster.client.findLocalRecords(keys, 500);
-      simulator.runForMillis(50);
-      if (reply.state() == Future.State.SUCCESS) {
-        return reply.resultNow();
-      }
-    }
-    throw new AssertionError("findLocalRecords failed for " + JoinFixture.TIMEOUT_MILLIS + " ms");
+    var lookUps =
+        cluster.log.keys.stream()
+            .filter(key -> key.eventTime() > hotFromTime)
+            .map(key -> cluster.client.lookUp(key.requestId(), cluster.getJoinedCut(), 1 << 20))
+            .toList();
+    simulator.runForMillis(JoinFixture.TIMEOUT_MILLIS);
+
+    assertThat(lookUps.stream().filter(lookUp -> !lookUp.isCompletedExceptionally()))
+        .isNotEmpty()
+        .noneMatch(lookUp -> lookUp.resultNow().records().isEmpty());
   }
 
   @Test

@@ -16,7 +16,6 @@ import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.Segment;
 import labeljoin.core.record.Alias;
@@ -37,8 +36,10 @@ import labeljoin.testkit.Simulator;
  * log, it deletes what the checkpoints cover.
  */
 final class FakeLog implements Cuts, LogReader {
+  record RecordKey(String requestId, long eventTime) {}
+
   final PartitionStore reference;
-  final List<JoinReader.RecordKey> keys = new ArrayList<>();
+  final List<RecordKey> keys = new ArrayList<>();
   final Map<Long, Long> heldLabelCounts = new HashMap<>(Map.of(0L, 0L));
   int predictionsPerSegment = 6;
   long deletedCut;
@@ -138,10 +139,10 @@ final class FakeLog implements Cuts, LogReader {
     ByteWriter writer = new ByteWriter(1024);
     for (int count = random.nextInt(2 * predictionsPerSegment + 1); count > 0; count--) {
       boolean retry = !keys.isEmpty() && random.nextInt(10) == 0;
-      JoinReader.RecordKey key =
+      RecordKey key =
           retry
               ? keys.get(random.nextInt(keys.size()))
-              : new JoinReader.RecordKey(
+              : new RecordKey(
                   "id-" + keys.size(),
                   time
                       - (maxAgeMillis > 0

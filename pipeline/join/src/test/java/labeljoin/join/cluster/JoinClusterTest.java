@@ -197,16 +197,6 @@ class JoinClusterTest {
   }
 
   @Test
-  void aLookUpBeyondTheSizeOfOneReplyFindsEveryRecord() {
-    List<JoinReader.RecordKey> keys =
-        new ArrayList<>(Collections.nCopies(120_000, cluster.log.keys.getFirst()));
-    keys.addAll(cluster.log.keys.subList(0, 200));
-    List<List<byte[]>> results = simulator.await(cluster.client.findRecords(keys, 5000), 20_000);
-    assertThat(results.stream().filter(records -> !records.isEmpty()).count())
-        .isEqualTo(keys.size());
-  }
-
-  @Test
   void theShardsOfTheChangeFeedPartitionIt() {
     cluster.log.predictionsPerSegment = 100;
     simulator.runForMillis(5000);
@@ -375,17 +365,6 @@ class JoinClusterTest {
                     process.getNetwork().call("extra", QueryProtocol.SCAN, request, 1000, loop),
                     2000))
         .hasMessageContaining("has not applied cut 0");
-  }
-
-  @Test
-  void findRecordsFailsAtOnceWhileTheOwnersAreDown() {
-    joinerIds.forEach(id -> simulator.getMachine(id).setPaused(true));
-    simulator.runForMillis(2000);
-    assertThatThrownBy(
-            () ->
-                simulator.await(
-                    cluster.client.findRecords(List.copyOf(cluster.log.keys), 5000), 10))
-        .isInstanceOf(ServiceException.class);
   }
 
   @Test

@@ -210,17 +210,19 @@ final class JoinFixture {
     if (log.hasAliases) {
       assertSameItems(client.readAliasConflicts(cut), log.reference.readAliasConflicts(cut));
     }
-    List<JoinReader.RecordKey> keys =
-        List.copyOf(log.keys.subList(0, Math.min(log.keys.size(), 20)));
     makingCuts = false;
     simulator.waitUntil(
         "all cuts are joined", () -> getJoinedCut() == log.getNewestCut(), TIMEOUT_MILLIS);
-    assertThat(encodeValue(simulator.await(client.findRecords(keys, 1000), TIMEOUT_MILLIS)))
-        .isEqualTo(
-            encodeValue(
-                keys.stream()
-                    .map(key -> log.reference.findRecords(key, Integer.MAX_VALUE))
-                    .toList()));
+    long joinedCut = getJoinedCut();
+    for (FakeLog.RecordKey key : log.keys.subList(0, Math.min(log.keys.size(), 20))) {
+      var history = client.lookUp(key.requestId(), joinedCut, JoinReader.MAX_HISTORY_BYTES);
+      assertThat(encodeValue(simulator.await(history, TIMEOUT_MILLIS).records()))
+          .isEqualTo(
+              encodeValue(
+                  log.reference
+                      .lookUp(key.requestId(), joinedCut, JoinReader.MAX_HISTORY_BYTES)
+                      .records()));
+    }
     makingCuts = true;
   }
 

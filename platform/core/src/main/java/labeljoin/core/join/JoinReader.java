@@ -2,7 +2,6 @@ package labeljoin.core.join;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.LabelEvent;
@@ -30,18 +29,6 @@ public interface JoinReader {
   /** Holds one record of the largest size with its examples, and fits in a peer message. */
   int MAX_HISTORY_BYTES = 40 << 20;
 
-  /** {@link #findRecords} ends the records of a key with the one that reaches this total size. */
-  int RECORD_PAGE_BYTES = 1 << 20;
-
-  /** Returns {@code records} with an empty last one, which says that their key may have more. */
-  static List<byte[]> markIncomplete(List<byte[]> records) {
-    return Stream.concat(records.stream(), Stream.of(new byte[0])).toList();
-  }
-
-  static boolean isIncomplete(List<byte[]> records) {
-    return !records.isEmpty() && records.getLast().length == 0;
-  }
-
   /** All that is known of one request id; {@code records} are encoded {@link PredictionRecord}s. */
   record History(List<byte[]> records, List<LabelEvent> labels, List<Example> examples) {}
 
@@ -56,37 +43,10 @@ public interface JoinReader {
   record TrainingQuery(long afterCut, long cut, long fromTime, long toTime, int sampleShift) {}
 
   /**
-   * Identifies the records of a request that may have been scored before, from {@code firstIndex}
-   * in log order.
-   */
-  record RecordKey(String requestId, long eventTime, int firstIndex) {
-    public RecordKey(String requestId, long eventTime) {
-      this(requestId, eventTime, 0);
-    }
-  }
-
-  /**
    * Fails with {@code TOO_LARGE} above {@code maxBytes}, which is at most {@link
    * #MAX_HISTORY_BYTES}.
    */
   CompletableFuture<History> lookUp(String requestId, long cut, int maxBytes);
-
-  /**
-   * Returns, for each key, the encoded records that its owner has applied, first logged first. A
-   * key may have more if they reach {@link #RECORD_PAGE_BYTES}. Fails fast if the join is down, and
-   * with {@code TOO_LARGE} if {@code keys} must be split.
-   */
-  CompletableFuture<List<List<byte[]>>> findRecords(List<RecordKey> keys, long timeoutMillis);
-
-  /**
-   * Like {@link #findRecords}, for use while cold storage fails. A key that needs the bucket is
-   * {@linkplain #isIncomplete incomplete}, and an owner that waits for the bucket may be behind the
-   * joined cut.
-   */
-  default CompletableFuture<List<List<byte[]>>> findLocalRecords(
-      List<RecordKey> keys, long timeoutMillis) {
-    return findRecords(keys, timeoutMillis);
-  }
 
   Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures);
 

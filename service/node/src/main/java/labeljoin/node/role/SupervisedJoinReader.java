@@ -1,6 +1,5 @@
 package labeljoin.node.role;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import labeljoin.core.cluster.ClusterState;
@@ -27,18 +26,6 @@ public final class SupervisedJoinReader implements JoinReader {
   @Override
   public CompletableFuture<History> lookUp(String requestId, long cut, int maxBytes) {
     return client.call(join -> join.lookUp(requestId, cut, maxBytes));
-  }
-
-  @Override
-  public CompletableFuture<List<List<byte[]>>> findRecords(
-      List<RecordKey> keys, long timeoutMillis) {
-    return client.call(join -> join.findRecords(keys, timeoutMillis));
-  }
-
-  @Override
-  public CompletableFuture<List<List<byte[]>>> findLocalRecords(
-      List<RecordKey> keys, long timeoutMillis) {
-    return client.call(join -> join.findLocalRecords(keys, timeoutMillis));
   }
 
   @Override

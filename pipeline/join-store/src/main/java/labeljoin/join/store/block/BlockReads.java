@@ -3,8 +3,6 @@ package labeljoin.join.store.block;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.concurrent.CompletableFuture;
-import labeljoin.core.ServiceException;
-import labeljoin.join.store.ReadPendingException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,25 +22,10 @@ public final class BlockReads {
 
   private final long maxBytes;
   private long byteCount;
-  private boolean localOnly;
 
   /** {@code maxBytes} limits reading ahead, never a read that an operation needs now. */
   public BlockReads(long maxBytes) {
     this.maxBytes = maxBytes;
-  }
-
-  /** Returns an instance with which an operation fails instead of starting a read. */
-  public static BlockReads createLocalOnly() {
-    BlockReads result = new BlockReads(0);
-    result.localOnly = true;
-    return result;
-  }
-
-  void checkReadAllowed() {
-    if (localOnly) {
-      throw new ReadPendingException(
-          CompletableFuture.failedFuture(ServiceException.unavailable("the block is not local")));
-    }
   }
 
   public boolean isFull() {

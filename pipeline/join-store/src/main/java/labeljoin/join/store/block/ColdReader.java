@@ -59,7 +59,6 @@ final class ColdReader {
     }
     read = findCachedRead(file, block, withPayload);
     if (read == null) {
-      reads.checkReadAllowed();
       read =
           startRead(
               file,
@@ -102,7 +101,6 @@ final class ColdReader {
         || reads.countMiniblockRead(blockId) >= MAX_MINIBLOCK_READ_COUNT) {
       return readBlock(file, block, false, reads);
     }
-    reads.checkReadAllowed();
     read = startRead(file, range[0], range[1], false);
     cache.putRead(key, read);
     cache.evictExcess();

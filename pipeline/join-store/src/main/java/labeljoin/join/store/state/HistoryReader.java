@@ -2,19 +2,16 @@ package labeljoin.join.store.state;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.JoinReader.History;
-import labeljoin.core.join.JoinReader.RecordKey;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.block.BlockReads;
 
@@ -25,11 +22,6 @@ public final class HistoryReader {
 
   private static final int EXAMPLE_OVERHEAD_BYTES = 128;
   private static final int RECORD_OVERHEAD_BYTES = 8;
-
-  /** A lower bound: the event time, the model version, the score and two ids. */
-  private static final int MIN_RECORD_BYTES = 20;
-
-  private record LoggedRecord(long cut, long eventTime, Supplier<byte[]> reader) {}
 
   /** Refuses a history as soon as it exceeds {@code maxBytes}. */
   private static final class SizeLimit {
@@ -72,14 +64,13 @@ public final class HistoryReader {
             size.addBytes(labelBytes);
           }
         };
-    for (Row row : findLiveRows(requestId, Long.MIN_VALUE, Long.MAX_VALUE)) {
+    for (Row row : findLiveRows(requestId)) {
       visitRecords(
           row,
           cut,
-          logged -> {
-            records.add(logged.reader.get());
-            size.addBytes(records.getLast().length + RECORD_OVERHEAD_BYTES);
-            return true;
+          record -> {
+            records.add(record);
+            size.addBytes(record.length + RECORD_OVERHEAD_BYTES);
           });
       if (row.eventTime() < state.getVisibleFromTime()) {
         continue;
@@ -100,36 +91,8 @@ public final class HistoryReader {
     return new History(records, List.copyOf(labels.values()), examples);
   }
 
-  /** Returns the key's records in log order, and stops once they have {@code maxBytes}. */
-  public List<byte[]> findRecords(RecordKey key, int maxBytes) {
-    long window = state.options.config().dedupeWindowMillis();
-    long cut = state.getAppliedCut();
-    List<LoggedRecord> matches = new ArrayList<>();
-    for (Row row :
-        findLiveRows(key.requestId(), key.eventTime() - window, key.eventTime() + window)) {
-      int maxCount = matches.size() + key.firstIndex() + 1 + maxBytes / MIN_RECORD_BYTES;
-      visitRecords(
-          row,
-          cut,
-          logged -> {
-            if (logged.eventTime == key.eventTime()) {
-              matches.add(logged);
-            }
-            return matches.size() < maxCount;
-          });
-    }
-    matches.sort(Comparator.comparingLong(LoggedRecord::cut));
-    matches.subList(0, Math.min(key.firstIndex(), matches.size())).clear();
-    List<byte[]> records = new ArrayList<>();
-    for (int byteCount = 0; byteCount < maxBytes && records.size() < matches.size(); ) {
-      records.add(matches.get(records.size()).reader.get());
-      byteCount += records.getLast().length;
-    }
-    return records;
-  }
-
   /** Returns the rows that are visible, or may have a visible attempt. */
-  private List<Row> findLiveRows(String requestId, long fromTime, long toTime) {
+  private List<Row> findLiveRows(String requestId) {
     long idHash = state.options.hasher().hash(requestId);
     if (!state.options.range().containsHash(idHash)) {
       throw new IllegalArgumentException("the request id is outside " + state.options.range());
@@ -137,30 +100,30 @@ public final class HistoryReader {
     byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
     long window = state.options.config().dedupeWindowMillis();
     long minTime = Math.max(state.getVisibleFromTime(), state.minRetainedTime + window) - window;
-    return finder.findRows(idHash, id, Math.max(fromTime, minTime), toTime);
+    return finder.findRows(idHash, id, minTime, Long.MAX_VALUE);
   }
 
   /**
-   * Visits the row's records as of {@code cut} in log order, until {@code visitor} returns false.
-   * Of an expired row it visits the attempts whose own time has not expired.
+   * Visits the row's records as of {@code cut} in log order. Of an expired row it visits the
+   * attempts whose own time has not expired.
    */
-  private void visitRecords(Row row, long cut, Predicate<LoggedRecord> visitor) {
-    var first =
-        new LoggedRecord(row.arrivalCut(), row.eventTime(), () -> finder.readFirstRecord(row));
+  private void visitRecords(Row row, long cut, Consumer<byte[]> visitor) {
+    if (row.arrivalCut() > cut) {
+      return;
+    }
     long visibleFromTime = state.getVisibleFromTime();
     boolean expired = row.eventTime() < visibleFromTime;
-    if (first.cut <= cut && (expired || visitor.test(first))) {
-      state.annotations.visitAttempts(
-          row,
-          attempt ->
-              attempt.cut() <= cut
-                  && ((expired && attempt.eventTime() < visibleFromTime)
-                      || visitor.test(
-                          new LoggedRecord(
-                              attempt.cut(),
-                              attempt.eventTime(),
-                              () -> state.attempts.readRecord(attempt)))));
+    if (!expired) {
+      visitor.accept(finder.readFirstRecord(row));
     }
+    state.annotations.visitAttempts(
+        row,
+        attempt -> {
+          if (attempt.cut() <= cut && !(expired && attempt.eventTime() < visibleFromTime)) {
+            visitor.accept(state.attempts.readRecord(attempt));
+          }
+          return attempt.cut() <= cut;
+        });
   }
 
   private List<Example> createExamples(Row row, long cut) {
