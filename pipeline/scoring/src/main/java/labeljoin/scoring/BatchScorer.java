@@ -1,9 +1,8 @@
 package labeljoin.scoring;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,7 +63,8 @@ public final class BatchScorer {
   private final ByteWriter deferredRecord = new ByteWriter(0);
 
   private final BatchEntryWriter entryWriter;
-  private final Map<CompletableFuture<Version>, List<Deferred>> awaitingVersion = new HashMap<>();
+  private final IdentityHashMap<CompletableFuture<Version>, List<Deferred>> awaitingVersion =
+      new IdentityHashMap<>();
   private FeatureIndex features;
   private UnscoredRows unscored;
   private ScoredRows scoredRows = new ScoredRows(8);
