@@ -64,9 +64,7 @@ record TrainingRound(
     List<Schema.Feature> features = new ArrayList<>();
     for (int index = 0; index < featureCount; index++) {
       Schema.Feature feature = current.features().get(index);
-      features.add(
-          new Schema.Feature(
-              feature.name(), feature.type(), retiredFeatures.contains(index), feature.logOnly()));
+      features.add(feature.withRetirement(retiredFeatures.contains(index), List.of()));
     }
     return new Schema(features);
   }

@@ -117,9 +117,7 @@ public final class SchemaRegistry {
       int addedCount = changed.features().get(result.size()).changeTimes().size() - times.size();
       times.addAll(
           Collections.nCopies(2 * addedCount, times.isEmpty() ? Times.NONE : times.getLast()));
-      result.add(
-          new Schema.Feature(
-              feature.name(), feature.type(), feature.retired(), feature.logOnly(), times));
+      result.add(feature.withRetirement(feature.retired(), times));
     }
     return result;
   }
@@ -291,13 +289,7 @@ public final class SchemaRegistry {
     features.set(index, previous);
     byte[] previousSchema = ENVELOPE.encode(new Schema(List.copyOf(features)));
     features.set(
-        index,
-        new Schema.Feature(
-            previous.name(),
-            previous.type(),
-            previous.retired() == (changeCount % 2 == 0),
-            previous.logOnly(),
-            changeTimes));
+        index, previous.withRetirement(previous.retired() == (changeCount % 2 == 0), changeTimes));
     Schema schema = new Schema(List.copyOf(features));
     return term.write(Map.of(KEY, ENVELOPE.encode(schema), PREVIOUS_KEY, previousSchema), Set.of())
         .thenCompose(

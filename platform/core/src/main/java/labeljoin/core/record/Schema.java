@@ -2,10 +2,11 @@ package labeljoin.core.record;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The caller's features. The list only grows and a type never changes, so a feature's index is
- * permanent and the newest schema decodes every record.
+ * The caller's features and the aggregates. The list only grows and a type never changes, so a
+ * feature's index is permanent and the newest schema decodes every record.
  */
 public record Schema(List<Feature> features) {
   public static final int MAX_FEATURE_COUNT = 2000;
@@ -18,11 +19,22 @@ public record Schema(List<Feature> features) {
    *
    * @param changeTimes the event times from which it was retired or restored, in ascending order.
    *     {@code retired} holds from the last. Releases up to 0.3.0 stored none
+   * @param aggregate null for a feature that the caller sends
    */
   public record Feature(
-      String name, FeatureType type, boolean retired, boolean logOnly, List<Long> changeTimes) {
+      String name,
+      FeatureType type,
+      boolean retired,
+      boolean logOnly,
+      List<Long> changeTimes,
+      @Nullable Aggregate aggregate) {
     public Feature {
       changeTimes = changeTimes == null ? List.of() : changeTimes;
+    }
+
+    public Feature(
+        String name, FeatureType type, boolean retired, boolean logOnly, List<Long> changeTimes) {
+      this(name, type, retired, logOnly, changeTimes, null);
     }
 
     public Feature(String name, FeatureType type, boolean retired, boolean logOnly) {
@@ -31,6 +43,14 @@ public record Schema(List<Feature> features) {
 
     public Feature(String name, FeatureType type, boolean retired) {
       this(name, type, retired, false);
+    }
+
+    public static Feature createAggregate(String name, FeatureType type, Aggregate aggregate) {
+      return new Feature(name, type, false, false, List.of(), aggregate);
+    }
+
+    public Feature withRetirement(boolean isRetired, List<Long> times) {
+      return new Feature(name, type, isRetired, logOnly, times, aggregate);
     }
 
     public boolean isRetiredAt(long eventTime) {
