@@ -52,6 +52,9 @@ def encode_label_batch(body: Json) -> Any:
             "label_time_ms": parse_time(label["label_time"]),
             "value": f"LABEL_VALUE_{label['label'].upper()}",
             "revision": label["revision"],
+            "label_id": label.get("label_id"),
+            "event_time_ms": parse_time(label["event_time"]) if "event_time" in label else None,
+            "date_only": label.get("date_only", False),
         }
         for label in body["labels"]
     ]

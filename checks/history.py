@@ -45,14 +45,21 @@ class Label:
     label_time: int
     value: str
     revision: int = 0
+    label_id: str | None = None
+    event_time: int | None = None
+    date_only: bool = False
 
     def to_json(self) -> Json:
         label_time = format_time(self.label_time)
-        return {"request_id": self.request_id, "label_time": label_time, "label": self.value, "revision": self.revision}
+        row = {"request_id": self.request_id, "label_time": label_time, "label": self.value, "revision": self.revision}
+        event_time = None if self.event_time is None else format_time(self.event_time)
+        optional = {"label_id": self.label_id, "event_time": event_time, "date_only": self.date_only}
+        return row | {name: value for name, value in optional.items() if value}
 
     @staticmethod
     def parse(row: Json) -> "Label":
-        return Label(row["request_id"], row["source"], parse_time(row["label_time"]), row["label"], row["revision"])
+        required = row["request_id"], row["source"], parse_time(row["label_time"]), row["label"], row["revision"]
+        return Label(*required, row.get("label_id"), parse_optional_time(row.get("event_time")), "date_only" in row)
 
 
 @dataclass(frozen=True)

@@ -581,6 +581,9 @@ components:
         label_time: {$ref: "#/components/schemas/Time"}
         label: {enum: [fraud, legit, declined, withdrawn]}
         revision: {$ref: "#/components/schemas/Count"}
+        label_id: {$ref: "#/components/schemas/Id", description: "Such as a dispute's id. An event without one applies to every id of its source."}
+        event_time: {$ref: "#/components/schemas/Time", description: "That of the prediction, which selects one use of a reused request id."}
+        date_only: {type: boolean, description: "label_time is the start of a day, and dates no label in a window shorter than a day."}
     LabelBatch:
       type: object
       required: [source]

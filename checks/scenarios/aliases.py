@@ -147,7 +147,8 @@ class AliasRun:
         # Few distinct times and revisions make ties frequent.
         label_time = self._time + self._random.choice([12 * HOUR, 4 * DAY, 9 * DAY])
         value = self._random.choice(["fraud", "legit", "declined", "withdrawn"])
-        return Label(alias, source, label_time, value, self._random.randrange(2))
+        label_id = self._random.choice([None, "dispute-1", "dispute-2"])
+        return Label(alias, source, label_time, value, self._random.randrange(2), label_id)
 
     def _send_payment(self, request_id: str) -> None:
         self._session.expect_equal("a score", self._client.score(Payment(request_id, self._time)).status, 200)

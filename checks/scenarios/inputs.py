@@ -134,6 +134,9 @@ def check_refused_labels(session: Session) -> None:
         "label_time": [*BAD_TIMES, ahead],
         "label": [ABSENT, None, "FRAUD", "maybe", 1],
         "revision": BAD_COUNTERS,
+        "label_id": ["", "x" * 129, 7],
+        "event_time": [*BAD_TIMES[2:], ahead],
+        "date_only": ["true", 1],
     }
     for name, values in batch_values.items():
         for value in values:

@@ -20,6 +20,8 @@ LABEL_CASES: dict[str, tuple[list[tuple[str, int, str, int]], str]] = {
     "at-end": ([("customer", HOUR, "fraud", 0)], "UUUUU"),
     "after-end": ([("customer", HOUR + 1, "fraud", 0)], "-UUUU"),
     "before-payment": ([("customer", -DAY, "fraud", 0)], "UUUUU"),
+    "max-lead": ([("customer", -2 * DAY, "fraud", 0)], "UUUUU"),
+    "beyond-max-lead": ([("customer", -2 * DAY - 1, "fraud", 0)], "-----"),
     "day-59": ([("chargeback", 59 * DAY, "fraud", 0)], "----B"),
     "day-61": ([("chargeback", 61 * DAY, "fraud", 0)], "-----"),
     "below-min-delay": ([("chargeback", MINUTE, "fraud", 0)], "BBBBB"),
@@ -127,6 +129,12 @@ def send_random_steps(session: Session, start: int) -> None:
                 feed = generator.choice(config.list_feeds())
                 value = generator.choice(["fraud", "legit", "declined", "withdrawn"])
                 label = Label(request_id, feed[0], event_time + generator.choice(delays), value, generator.randrange(3))
+                label = replace(
+                    label,
+                    label_id=generator.choice([None, "dispute-1", "dispute-2"]),
+                    event_time=generator.choice([None, None, event_time]),
+                    date_only=generator.random() < 0.1,
+                )
                 client.send_labels(feed, [label, label, replace(label, request_id=f"held-{index % 3}")])
         client.send_heartbeats(start + (25 + 6 * step) * DAY)
         client.read_examples(generator.choice(config.windows), client.flush().number)

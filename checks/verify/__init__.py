@@ -12,7 +12,7 @@ CHECKS: dict[str, Callable[[Evidence], Iterator[str]]] = {
     "labels-durable": writes.check_labels_durable,
     "labels-authentic": writes.check_labels_authentic,
     "batches-atomic": writes.check_batches_atomic,
-    "held-count": writes.check_held_count,
+    "held-count": examples.check_held_count,
     "lookups-current": writes.check_lookups_current,
     "cuts-immutable": cuts.check_cuts_immutable,
     "reads-monotonic": cuts.check_reads_monotonic,

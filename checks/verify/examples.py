@@ -53,6 +53,17 @@ def group_predictions(evidence: Evidence) -> dict[str, list[Prediction]]:
     return predictions
 
 
+def check_held_count(evidence: Evidence) -> Iterator[str]:
+    dedupe_window_ms = parse_duration(evidence.config.dedupe_window)
+    expected = 0
+    for request_id, predictions in group_predictions(evidence).items():
+        times = [prediction.event_time for prediction in predictions]
+        labels = evidence.snapshot.lookups[request_id].labels
+        expected += sum(find_label_owner(times, event, dedupe_window_ms) is None for event in labels)
+    if evidence.snapshot.held_label_count != expected:
+        yield f"held_label_count is {evidence.snapshot.held_label_count}, expected {expected}"
+
+
 def check_attempts(evidence: Evidence) -> Iterator[str]:
     """In each cut, an example carries the record with the highest attempt, and on a tie the first logged."""
     for prediction, revisions in _list_examples(evidence):
@@ -184,7 +195,8 @@ def _compute_owned_outcome(
     evidence: Evidence, example: Example, other_times: Sequence[int], events: Sequence[Label]
 ) -> Outcome:
     event_time = example.record.event_time
-    owned = [event for event in events if find_label_owner([event_time, *other_times], event.label_time) == event_time]
+    times, dedupe_window_ms = [event_time, *other_times], parse_duration(evidence.config.dedupe_window)
+    owned = [event for event in events if find_label_owner(times, event, dedupe_window_ms) == event_time]
     return compute_outcome(evidence.config, event_time, example.window, owned)
 
 

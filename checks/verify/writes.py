@@ -65,12 +65,6 @@ def check_batches_atomic(evidence: Evidence) -> Iterator[str]:
             yield f"{len(stored)} of the {len(call.labels)} labels of a batch of {call.feed} are stored"
 
 
-def check_held_count(evidence: Evidence) -> Iterator[str]:
-    expected = sum(len(lookup.labels) for lookup in evidence.snapshot.lookups.values() if not lookup.records)
-    if evidence.snapshot.held_label_count != expected:
-        yield f"held_label_count is {evidence.snapshot.held_label_count}, expected {expected}"
-
-
 def check_lookups_current(evidence: Evidence) -> Iterator[str]:
     """A look-up during the run holds every write of each cut that was seen before it began, and only lasting ones."""
     for read in evidence.history.lookup_reads:

@@ -1,7 +1,8 @@
 # Converts Adyen's webhooks to labels. Send each payment's PSP reference as an alias of its request id.
-# In the webhook's risk settings, enable originalReference for reversals.
+# In the webhook's risk settings, enable the dispute's pspReference and the originalReference for reversals.
 items: /notificationItems
 alias: /NotificationRequestItem/originalReference
+label_id: /NotificationRequestItem/pspReference
 label_time: /NotificationRequestItem/eventDate
 rules:
   - when:

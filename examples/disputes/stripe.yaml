@@ -1,5 +1,6 @@
 # Converts Stripe's webhook events to labels. Send each charge id as an alias of its request id.
 alias: /data/object/charge
+label_id: /data/object/id
 label_time: /created
 time_format: epoch_seconds
 rules:
@@ -9,13 +10,6 @@ rules:
       /data/object/reason: fraudulent
       /data/object/status: won
     label: withdrawn
-  # The revision keeps this label if the charge has another dispute that is won.
-  - when:
-      /type: charge.dispute.closed
-      /data/object/reason: fraudulent
-      /data/object/status: lost
-    label: fraud
-    revision: 1
   - when:
       /type: [charge.dispute.created, charge.dispute.closed]
       /data/object/reason: fraudulent

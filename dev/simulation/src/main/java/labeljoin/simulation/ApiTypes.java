@@ -144,7 +144,11 @@ record ApiTypes(PipelineConfig config) {
                         label.requestId(),
                         label.labelTime(),
                         LabelValue.valueOf(label.value().name()),
-                        label.revision()))
+                        label.revision(),
+                        false,
+                        label.labelId(),
+                        label.eventTime(),
+                        label.dateOnly()))
             .toList(),
         Objects.requireNonNullElse(batch.watermark(), Times.NONE));
   }
@@ -156,7 +160,10 @@ record ApiTypes(PipelineConfig config) {
             SimulatedAliases.getRequestId(event),
             event.labelTime(),
             Label.Value.valueOf(event.value().name()),
-            event.revision()));
+            event.revision(),
+            event.labelId(),
+            event.eventTime(),
+            event.dateOnly()));
   }
 
   CutInfo toCut(CutSummary cut) {

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends random traffic and records it. Beside plain payments there are batches, hedges, later
- * attempts, reused ids, old event times, early, repeated and corrected labels, flushes, and honest
- * watermarks that take another scorer than their labels. It needs the features amount (float32) and
- * country (string).
+ * attempts, reused ids, old event times, early, repeated and corrected labels with and without
+ * their optional fields, flushes, and honest watermarks that take another scorer than their labels.
+ * It needs the features amount (float32) and country (string).
  */
 public final class SimulatedClients {
   private static final long TIMEOUT_MILLIS = 400;
@@ -295,15 +295,29 @@ public final class SimulatedClients {
               + random.nextLong(
                   config.windows().get(random.nextInt(config.windows().size())).lengthMillis());
       Label.Value value = Label.Value.values()[random.nextInt(Label.Value.values().length)];
-      unsent.add(new Label(request.requestId(), request.eventTime() + delayMillis, value, 0));
+      unsent.add(createLabel(request, delayMillis, value, 0));
       if (random.nextInt(5) == 0) {
         unsent.add(
-            new Label(
-                request.requestId(),
-                request.eventTime() + 2 * delayMillis,
+            createLabel(
+                request,
+                2 * delayMillis,
                 value == Label.Value.FRAUD ? Label.Value.LEGIT : Label.Value.FRAUD,
                 1));
       }
+    }
+
+    /** The optional fields depend on the delay alone, so they take nothing from {@code random}. */
+    private static Label createLabel(
+        ScoreRequest request, long delayMillis, Label.Value value, int revision) {
+      SplittableRandom fields = new SplittableRandom(delayMillis);
+      return new Label(
+          request.requestId(),
+          request.eventTime() + delayMillis,
+          value,
+          revision,
+          fields.nextBoolean() ? "dispute-" + fields.nextInt(2) : null,
+          fields.nextInt(4) == 0 ? request.eventTime() : null,
+          fields.nextInt(8) == 0);
     }
 
     void poll() {

@@ -174,12 +174,14 @@ class DeliveryEstimatorTest {
               new Label("", event.labelTime(), event.value(), event.revision())));
       int windowMask = 0;
       for (int window = 0; window < CONFIG.windows().size(); window++) {
-        long windowEnd = eventTime + CONFIG.windows().get(window).lengthMillis();
+        long windowMillis = CONFIG.windows().get(window).lengthMillis();
         Outcome oldOutcome =
-            NaiveJoin.resolveOutcome(generator.getPipeline().sources(), before, windowEnd);
+            NaiveJoin.resolveOutcome(
+                generator.getPipeline().sources(), before, eventTime, windowMillis);
         Outcome newOutcome =
-            NaiveJoin.resolveOutcome(generator.getPipeline().sources(), labels, windowEnd);
-        if (event.labelTime() <= windowEnd
+            NaiveJoin.resolveOutcome(
+                generator.getPipeline().sources(), labels, eventTime, windowMillis);
+        if (event.labelTime() <= eventTime + windowMillis
             && (oldOutcome.label() != newOutcome.label()
                 || oldOutcome.weight() != newOutcome.weight())) {
           windowMask |= 1 << window;

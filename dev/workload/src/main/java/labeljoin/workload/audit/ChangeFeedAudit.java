@@ -3,6 +3,7 @@ package labeljoin.workload.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.Outcome;
@@ -129,8 +130,7 @@ final class ChangeFeedAudit {
     if (optional.size() > MAX_OPTIONAL_EVENT_COUNT) {
       return true;
     }
-    long windowEnd =
-        revision.eventTime() + pipeline.windows().get(revision.windowIndex()).lengthMillis();
+    long windowMillis = pipeline.windows().get(revision.windowIndex()).lengthMillis();
     for (int subset = 0; subset < 1 << optional.size(); subset++) {
       List<SourcedLabel> events = new ArrayList<>(due);
       for (int index = 0; index < optional.size(); index++) {
@@ -138,7 +138,14 @@ final class ChangeFeedAudit {
           events.add(optional.get(index));
         }
       }
-      Outcome outcome = NaiveJoin.resolveOutcome(pipeline.sources(), events, windowEnd);
+      List<SourcedLabel> owned =
+          NaiveJoin.selectLabels(
+              new TreeMap<>(Map.of(revision.eventTime(), revision)),
+              revision.eventTime(),
+              events,
+              pipeline.dedupeWindowMillis());
+      Outcome outcome =
+          NaiveJoin.resolveOutcome(pipeline.sources(), owned, revision.eventTime(), windowMillis);
       if (outcome.equals(revision.outcome())) {
         return true;
       }

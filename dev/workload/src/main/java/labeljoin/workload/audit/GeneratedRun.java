@@ -44,7 +44,8 @@ public record GeneratedRun(
     return NaiveJoin.resolveOutcome(
         generator.getPipeline().sources(),
         getDeliveredLabels(payment),
-        payment.eventTime() + window.lengthMillis());
+        payment.eventTime(),
+        window.lengthMillis());
   }
 
   /** Returns the number of sent payments with an event time of at most {@code time}. */

@@ -52,13 +52,19 @@ final class IdAudit {
     }
     List<NavigableMap<Long, LoggedRecord>> candidates = new ArrayList<>();
     addGroupings(new ArrayList<>(), records, candidates);
-    checkExamples(
+    NavigableMap<Long, LoggedRecord> chosen =
         candidates.stream()
             .filter(predictions -> candidates.size() > 1 && isConsistent(predictions))
             .findFirst()
-            .orElse(candidates.getFirst()),
-        report);
-    return records.isEmpty() ? labels.size() : 0;
+            .orElse(candidates.getFirst());
+    checkExamples(chosen, report);
+    return (int)
+        labels.stream()
+            .filter(
+                event ->
+                    NaiveJoin.findOwner(chosen, event.label(), pipeline.dedupeWindowMillis())
+                        == null)
+            .count();
   }
 
   /** Without a look-up, the logged records are the acknowledged ones. */
@@ -192,7 +198,8 @@ final class IdAudit {
     }
     predictions.forEach(
         (eventTime, record) -> {
-          List<SourcedLabel> events = NaiveJoin.selectLabels(predictions, eventTime, labels);
+          List<SourcedLabel> events =
+              NaiveJoin.selectLabels(predictions, eventTime, labels, pipeline.dedupeWindowMillis());
           for (int index = 0; index < pipeline.windows().size(); index++) {
             checkWindow(index, eventTime, record, events, report);
           }
@@ -213,9 +220,10 @@ final class IdAudit {
         Check.ONE_EXAMPLE_PER_WINDOW,
         examples.size() == expectedCount,
         () -> key.get() + " has " + examples.size() + " examples, expected " + expectedCount);
-    long windowEnd = eventTime + pipeline.windows().get(windowIndex).lengthMillis();
+    long windowMillis = pipeline.windows().get(windowIndex).lengthMillis();
     for (ExampleSummary example : examples) {
-      Outcome expected = NaiveJoin.resolveOutcome(pipeline.sources(), events, windowEnd);
+      Outcome expected =
+          NaiveJoin.resolveOutcome(pipeline.sources(), events, eventTime, windowMillis);
       report.expect(
           Check.LABELS,
           example.outcome().equals(expected),

@@ -15,6 +15,7 @@ import labeljoin.workload.api.Outcome;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.SourcedLabel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The API's rules for attempts, labels and examples, transcribed for one request id at a time with
@@ -64,19 +65,40 @@ public final class NaiveJoin {
 
   /** Returns those of an id's {@code labels} that belong to its prediction at {@code eventTime}. */
   public static List<SourcedLabel> selectLabels(
-      NavigableMap<Long, ?> predictions, long eventTime, Collection<SourcedLabel> labels) {
+      NavigableMap<Long, ?> predictions,
+      long eventTime,
+      Collection<SourcedLabel> labels,
+      long dedupeWindowMillis) {
     return labels.stream()
         .filter(
-            event -> {
-              Long latest = predictions.floorKey(event.label().labelTime());
-              return (latest == null ? predictions.firstKey() : latest) == eventTime;
-            })
+            event ->
+                Objects.equals(
+                    findOwner(predictions, event.label(), dedupeWindowMillis), eventTime))
         .toList();
   }
 
-  /** Returns the outcome of the window that ends at {@code windowEnd}, for one prediction. */
+  /** Returns the event time of the prediction that has {@code label}, or null if it is held. */
+  static @Nullable Long findOwner(
+      NavigableMap<Long, ?> predictions, Label label, long dedupeWindowMillis) {
+    if (label.eventTime() != null) {
+      return predictions.containsKey(label.eventTime()) ? label.eventTime() : null;
+    }
+    Long latest = predictions.floorKey(label.labelTime());
+    if (latest != null || predictions.isEmpty()) {
+      return latest;
+    }
+    long maxLeadMillis = Math.max(2 * Pipeline.DAY, dedupeWindowMillis);
+    return predictions.firstKey() - label.labelTime() <= maxLeadMillis
+        ? predictions.firstKey()
+        : null;
+  }
+
+  /** Returns the outcome of one window of the prediction that has {@code labels}. */
   public static Outcome resolveOutcome(
-      List<Pipeline.Source> sources, Collection<SourcedLabel> labels, long windowEnd) {
+      List<Pipeline.Source> sources,
+      Collection<SourcedLabel> labels,
+      long eventTime,
+      long windowMillis) {
     if (labels.isEmpty()) {
       return Outcome.UNLABELLED;
     }
@@ -86,24 +108,45 @@ public final class NaiveJoin {
               .filter(event -> event.source().equals(source.name()))
               .map(SourcedLabel::label)
               .toList();
-      if (events.isEmpty()) {
-        continue;
-      }
-      Label.Value value = Collections.max(events, VALUE_ORDER).value();
-      if (value == Label.Value.WITHDRAWN) {
-        continue;
-      }
-      boolean isFraud = value == Label.Value.FRAUD;
-      long attributionTime =
-          events.stream()
-              .filter(event -> !isFraud || event.value() == Label.Value.FRAUD)
-              .mapToLong(Label::labelTime)
-              .min()
-              .orElseThrow();
-      if (attributionTime <= windowEnd) {
-        return new Outcome(isFraud ? 1 : 0, source.name(), value == Label.Value.DECLINED ? 0 : 1);
+      Label.Value value =
+          groupByLabelId(events).stream()
+              .map(label -> resolveValue(label, eventTime, windowMillis))
+              .max(Comparator.naturalOrder())
+              .orElse(Label.Value.WITHDRAWN);
+      if (value != Label.Value.WITHDRAWN) {
+        return new Outcome(
+            value == Label.Value.FRAUD ? 1 : 0,
+            source.name(),
+            value == Label.Value.DECLINED ? 0 : 1);
       }
     }
     return Outcome.UNLABELLED;
+  }
+
+  /** Returns the events of each label of one source. An event without an id is in every one. */
+  private static List<List<Label>> groupByLabelId(List<Label> events) {
+    List<List<Label>> labels =
+        events.stream()
+            .map(Label::labelId)
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(
+                id ->
+                    events.stream()
+                        .filter(event -> event.labelId() == null || event.labelId().equals(id))
+                        .toList())
+            .toList();
+    return labels.isEmpty() && !events.isEmpty() ? List.of(events) : labels;
+  }
+
+  /** Returns the value of one label in a window, or {@code WITHDRAWN} if it has none there. */
+  private static Label.Value resolveValue(List<Label> events, long eventTime, long windowMillis) {
+    Label.Value value = Collections.max(events, VALUE_ORDER).value();
+    boolean isInWindow =
+        events.stream()
+            .filter(event -> value != Label.Value.FRAUD || event.value() == Label.Value.FRAUD)
+            .filter(event -> !event.dateOnly() || windowMillis >= Pipeline.DAY)
+            .anyMatch(event -> event.labelTime() <= eventTime + windowMillis);
+    return isInWindow ? value : Label.Value.WITHDRAWN;
   }
 }

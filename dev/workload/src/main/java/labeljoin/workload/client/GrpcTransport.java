@@ -74,12 +74,20 @@ final class GrpcTransport implements Transport {
             .setPartition(batch.partition());
     Optional.ofNullable(batch.watermark()).ifPresent(message::setWatermarkMs);
     for (Label label : batch.labels()) {
-      message
-          .addLabelsBuilder()
-          .setRequestId(label.requestId())
-          .setLabelTimeMs(label.labelTime())
-          .setValue(LabelValue.valueOf("LABEL_VALUE_" + label.value().name()))
-          .setRevision(label.revision());
+      var builder =
+          message
+              .addLabelsBuilder()
+              .setRequestId(label.requestId())
+              .setLabelTimeMs(label.labelTime())
+              .setValue(LabelValue.valueOf("LABEL_VALUE_" + label.value().name()))
+              .setRevision(label.revision())
+              .setDateOnly(label.dateOnly());
+      if (label.labelId() != null) {
+        builder.setLabelId(label.labelId());
+      }
+      if (label.eventTime() != null) {
+        builder.setEventTimeMs(label.eventTime());
+      }
     }
     History.LabelCall call = history.beginLabels(batch);
     callWithRetries(() -> client.sendLabels(message.build()));

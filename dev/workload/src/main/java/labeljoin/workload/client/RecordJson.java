@@ -126,7 +126,12 @@ final class RecordJson {
             scalars.getOrDefault("request_id", ""),
             StatusJson.parseTime(scalars.get("label_time")),
             Label.Value.valueOf(scalars.getOrDefault("label", "").toUpperCase(Locale.ROOT)),
-            getInteger(scalars, "revision")));
+            getInteger(scalars, "revision"),
+            scalars.get("label_id"),
+            scalars.containsKey("event_time")
+                ? StatusJson.parseTime(scalars.get("event_time"))
+                : null,
+            Boolean.parseBoolean(scalars.get("date_only"))));
   }
 
   private Map<String, Object> decodeFeatures(JsonParser json) throws IOException {

@@ -58,6 +58,15 @@ final class RequestJson {
             writeTime(json, "label_time", label.labelTime());
             json.writeStringField("label", label.value().getApiName());
             json.writeNumberField("revision", label.revision());
+            if (label.labelId() != null) {
+              json.writeStringField("label_id", label.labelId());
+            }
+            if (label.eventTime() != null) {
+              writeTime(json, "event_time", label.eventTime());
+            }
+            if (label.dateOnly()) {
+              json.writeBooleanField("date_only", true);
+            }
             json.writeEndObject();
           }
           json.writeEndArray();

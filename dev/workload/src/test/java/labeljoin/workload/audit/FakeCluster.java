@@ -120,7 +120,11 @@ class FakeCluster implements ClusterReader {
           predictions.forEach(
               (time, record) ->
                   emitExamples(
-                      cut, time, record, NaiveJoin.selectLabels(predictions, time, events)));
+                      cut,
+                      time,
+                      record,
+                      NaiveJoin.selectLabels(
+                          predictions, time, events, pipeline.dedupeWindowMillis())));
         });
     return cut.cut();
   }
@@ -145,7 +149,7 @@ class FakeCluster implements ClusterReader {
     for (int index = 0; index < pipeline.windows().size(); index++) {
       Pipeline.Window window = pipeline.windows().get(index);
       Outcome outcome =
-          NaiveJoin.resolveOutcome(pipeline.sources(), events, time + window.lengthMillis());
+          NaiveJoin.resolveOutcome(pipeline.sources(), events, time, window.lengthMillis());
       Key key = new Key(request.requestId(), time, window.name());
       Example old = examples.get(key);
       if (time <= cut.frontiers().get(index)

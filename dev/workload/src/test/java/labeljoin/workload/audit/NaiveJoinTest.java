@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.Outcome;
 import labeljoin.workload.api.Pipeline;
@@ -25,7 +26,7 @@ class NaiveJoinTest {
   }
 
   private static Outcome resolve(long windowEnd, SourcedLabel... events) {
-    return NaiveJoin.resolveOutcome(SOURCES, List.of(events), windowEnd);
+    return NaiveJoin.resolveOutcome(SOURCES, List.of(events), 0, windowEnd);
   }
 
   private static ScoreRequest createRequest(long time, int attempt) {
@@ -54,6 +55,34 @@ class NaiveJoinTest {
   }
 
   @Test
+  void eachLabelIdIsResolvedAloneAndAnEventWithoutOneAppliesToAll() {
+    SourcedLabel first = new SourcedLabel("low", new Label("id", 1, FRAUD, 0, "a", null, false));
+    SourcedLabel second = new SourcedLabel("low", new Label("id", 2, LEGIT, 0, "b", null, false));
+    assertThat(resolve(9, first, second).label()).isOne();
+    assertThat(resolve(9, first, second, createEvent("low", 3, LEGIT, 0)).label()).isZero();
+  }
+
+  @Test
+  void aDateEntersNoWindowBelowADay() {
+    SourcedLabel event = new SourcedLabel("low", new Label("id", 0, FRAUD, 0, null, null, true));
+    assertThat(resolve(Pipeline.DAY - 1, event)).isEqualTo(Outcome.UNLABELLED);
+    assertThat(resolve(Pipeline.DAY, event).label()).isOne();
+  }
+
+  @Test
+  void aLabelIsHeldIfItIsTooEarlyOrNamesAnotherEventTime() {
+    NavigableMap<Long, String> predictions = new TreeMap<>(Map.of(0L, "", 20L, ""));
+    long maxLead = 2 * Pipeline.DAY;
+    assertThat(NaiveJoin.findOwner(predictions, new Label("id", -maxLead, FRAUD, 0), 10)).isZero();
+    assertThat(NaiveJoin.findOwner(predictions, new Label("id", -maxLead - 1, FRAUD, 0), 10))
+        .isNull();
+    assertThat(NaiveJoin.findOwner(predictions, new Label("id", 30, FRAUD, 0, null, 0L, false), 10))
+        .isZero();
+    assertThat(NaiveJoin.findOwner(predictions, new Label("id", 30, FRAUD, 0, null, 1L, false), 10))
+        .isNull();
+  }
+
+  @Test
   void tiesPreferFraudThenLegit() {
     assertThat(resolve(9, createEvent("low", 5, FRAUD, 0), createEvent("low", 5, LEGIT, 0)).label())
         .isOne();
@@ -70,7 +99,7 @@ class NaiveJoinTest {
     assertThat(predictions).isEqualTo(Map.of(0L, records.get(2), 20L, records.get(0)));
     List<SourcedLabel> events =
         List.of(createEvent("low", -5, FRAUD, 0), createEvent("low", 20, FRAUD, 0));
-    assertThat(NaiveJoin.selectLabels(predictions, 0, events)).containsExactly(events.get(0));
-    assertThat(NaiveJoin.selectLabels(predictions, 20, events)).containsExactly(events.get(1));
+    assertThat(NaiveJoin.selectLabels(predictions, 0, events, 10)).containsExactly(events.get(0));
+    assertThat(NaiveJoin.selectLabels(predictions, 20, events, 10)).containsExactly(events.get(1));
   }
 }

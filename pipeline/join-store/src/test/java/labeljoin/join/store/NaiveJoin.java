@@ -372,6 +372,7 @@ final class NaiveJoin {
     for (Arrival arrival : List.copyOf(held)) {
       if (!arrival.event.aliased()
           && arrival.event.requestId().equals(payment.requestId)
+          && (arrival.event.eventTime() == null || arrival.event.eventTime() == payment.getTime())
           && !belongsToEarlierUse(arrival.event, payment)
           && (isLive(payment.getTime())
               || paymentsById.get(payment.requestId).stream()
@@ -385,7 +386,8 @@ final class NaiveJoin {
   }
 
   private boolean belongsToEarlierUse(LabelEvent event, Payment payment) {
-    return event.labelTime() < payment.getTime()
+    return event.eventTime() == null
+        && event.labelTime() < payment.getTime()
         && paymentsById.get(payment.requestId).stream()
             .filter(other -> other.wasLabeled && other.getTime() < payment.getTime())
             .anyMatch(
@@ -450,7 +452,8 @@ final class NaiveJoin {
             .mapToObj(window -> resolve(payment, window))
             .toList();
     payment.labels.add(arrival);
-    if (arrival.event.labelTime() > payment.getTime() + config.dedupeWindowMillis()) {
+    if (arrival.event.eventTime() == null
+        && arrival.event.labelTime() > payment.getTime() + config.dedupeWindowMillis()) {
       matchedEvents.add(arrival);
     }
     LabelEvent event = arrival.event;
@@ -481,6 +484,12 @@ final class NaiveJoin {
 
   private Payment findOwner(LabelEvent event) {
     List<Payment> live = getMutablePayments(event.requestId());
+    if (event.eventTime() != null) {
+      return live.stream()
+          .filter(payment -> payment.getTime() == event.eventTime())
+          .findFirst()
+          .orElse(null);
+    }
     return live.reversed().stream()
         .filter(payment -> payment.getTime() <= event.labelTime())
         .findFirst()

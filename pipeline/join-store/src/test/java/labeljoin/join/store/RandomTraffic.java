@@ -1,7 +1,9 @@
 package labeljoin.join.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import labeljoin.core.record.Alias;
@@ -22,6 +24,7 @@ final class RandomTraffic {
   private final int reusePercent;
   private final int labelIdPercent;
   private final int labelIdCount;
+  private final Map<String, Long> lastEventTimes = new HashMap<>();
   private final List<Object> sent = new ArrayList<>();
   private final List<String> ids = new ArrayList<>(List.of("first"));
 
@@ -82,6 +85,7 @@ final class RandomTraffic {
     String requestId = random.nextInt(100) < reusePercent ? pickId() : createId();
     PredictionRecord record =
         fixture.createRecord(requestId, pickTime(), random.nextInt(3), random.nextInt(3));
+    lastEventTimes.put(requestId, record.eventTime);
     if (random.nextBoolean()) {
       record.setString(1, "country" + random.nextInt(2));
     }
@@ -90,8 +94,13 @@ final class RandomTraffic {
 
   private LabelEvent createLabel() {
     int source = random.nextInt(fixture.config.labelSources().size());
+    String requestId = random.nextInt(8) == 0 ? createId() : pickId();
+    Long eventTime = null;
+    if (random.nextInt(4) == 0) {
+      eventTime = random.nextBoolean() ? Long.valueOf(pickTime()) : lastEventTimes.get(requestId);
+    }
     return new LabelEvent(
-        random.nextInt(8) == 0 ? createId() : pickId(),
+        requestId,
         pickTime(),
         random.nextInt(2),
         LabelValue.values()[random.nextInt(LabelValue.values().length)],
@@ -100,7 +109,7 @@ final class RandomTraffic {
         false,
         random.nextBoolean(),
         random.nextInt(100) < labelIdPercent ? "dispute-" + random.nextInt(labelIdCount) : null,
-        null,
+        eventTime,
         random.nextInt(8) == 0);
   }
 

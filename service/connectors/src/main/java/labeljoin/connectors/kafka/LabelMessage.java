@@ -28,7 +28,17 @@ import org.jspecify.annotations.Nullable;
  */
 record LabelMessage(List<Label> labels, @Nullable Long watermark) {
   private static final FieldNames FIELDS =
-      new FieldNames(2, "label_time", "label", "request_id", "revision", "watermark", "alias");
+      new FieldNames(
+          2,
+          "label_time",
+          "label",
+          "request_id",
+          "revision",
+          "watermark",
+          "alias",
+          "label_id",
+          "event_time",
+          "date_only");
   private static final int WATERMARK_MASK = 1 << 4;
 
   /** A zero byte and a schema id. */
@@ -115,7 +125,20 @@ record LabelMessage(List<Label> labels, @Nullable Long watermark) {
     String keyName = aliased ? "alias" : "request_id";
     String key = getText(value, keyName);
     RequestRules.checkId(keyName, key);
-    return (aliased ? Label.newBuilder().setAlias(key) : Label.newBuilder().setRequestId(key))
+    Label.Builder label =
+        aliased ? Label.newBuilder().setAlias(key) : Label.newBuilder().setRequestId(key);
+    if (value.hasNonNull("label_id")) {
+      RequestRules.checkId("label_id", getText(value, "label_id"));
+      label.setLabelId(getText(value, "label_id"));
+    }
+    if (value.hasNonNull("event_time")) {
+      label.setEventTimeMs(parseTime(value, "event_time"));
+    }
+    if (value.hasNonNull("date_only") && !value.get("date_only").isBoolean()) {
+      throw ServiceException.invalid("date_only must be true or false");
+    }
+    return label
+        .setDateOnly(value.path("date_only").booleanValue())
         .setLabelTimeMs(parseTime(value, "label_time"))
         .setValue(LabelValues.parseValue(getText(value, "label")))
         .setRevision(

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Times;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LabelMapping {
   private static final int MAX_LIST_SIZE = 10_000;
   private static final String ANY_VALUE = "*";
+  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}");
 
   /** The years 1973 to 9999. Seconds that are read as milliseconds, or the reverse, are outside. */
   private static final long MIN_EPOCH_MILLIS = 100_000_000_000L;
@@ -69,17 +71,29 @@ public final class LabelMapping {
   private final JsonPointer keyPointer;
   private final JsonPointer timePointer;
   private final TimeFormat timeFormat;
+  private final @Nullable JsonPointer labelIdPointer;
+  private final @Nullable JsonPointer eventTimePointer;
   private final @Nullable JsonPointer revisionPointer;
   private final List<Rule> rules;
 
   private LabelMapping(YamlField root) {
     root.checkKeys(
-        "items", "request_id", "alias", "label_time", "time_format", "revision", "rules");
+        "items",
+        "request_id",
+        "alias",
+        "label_id",
+        "event_time",
+        "label_time",
+        "time_format",
+        "revision",
+        "rules");
     aliased = root.get("alias").isPresent();
     RequestRules.checkLabelKey(root.get("request_id").isPresent(), aliased);
     itemsPointer = parseOptionalPointer(root.get("items"));
     keyPointer = parsePointer(root.get(getKeyName()));
     timePointer = parsePointer(root.get("label_time"));
+    labelIdPointer = parseOptionalPointer(root.get("label_id"));
+    eventTimePointer = parseOptionalPointer(root.get("event_time"));
     YamlField format = root.get("time_format");
     timeFormat = format.isPresent() ? format.getEnum(TimeFormat.class) : TimeFormat.RFC3339;
     revisionPointer = parseOptionalPointer(root.get("revision"));
@@ -145,13 +159,20 @@ public final class LabelMapping {
   }
 
   private JsonNode createLabel(JsonNode item, Rule rule) {
-    JsonNode key = item.at(keyPointer);
-    if (!key.isTextual() && !key.isIntegralNumber()) {
-      throw new ConnectorException("has no string or integer at " + keyPointer);
-    }
     ObjectNode label = JsonNodeFactory.instance.objectNode();
-    label.put(getKeyName(), key.asText());
-    label.put("label_time", readTime(item.at(timePointer)));
+    label.put(getKeyName(), readId(item, keyPointer));
+    if (labelIdPointer != null) {
+      label.put("label_id", readId(item, labelIdPointer));
+    }
+    if (eventTimePointer != null) {
+      label.put("event_time", readTime(item.at(eventTimePointer).asText(), eventTimePointer));
+    }
+    String time = item.at(timePointer).asText();
+    if (DATE.matcher(time).matches()) {
+      label.put("date_only", true);
+      time += "T00:00:00Z";
+    }
+    label.put("label_time", readTime(time, timePointer));
     label.put("label", rule.action.name().toLowerCase(Locale.ROOT));
     if (rule.revision != null) {
       label.put("revision", rule.revision);
@@ -161,20 +182,25 @@ public final class LabelMapping {
     return label;
   }
 
-  private String readTime(JsonNode value) {
-    String field = "the time at " + timePointer;
+  private static String readId(JsonNode item, JsonPointer pointer) {
+    JsonNode id = item.at(pointer);
+    if (!id.isTextual() && !id.isIntegralNumber()) {
+      throw new ConnectorException("has no string or integer at " + pointer);
+    }
+    return id.asText();
+  }
+
+  private String readTime(String text, JsonPointer pointer) {
+    String field = "the time at " + pointer;
     try {
       if (timeFormat == TimeFormat.RFC3339) {
-        return Times.formatTime(Times.parseTime(field, value.asText()));
+        return Times.formatTime(Times.parseTime(field, text));
       }
       long unitMillis = timeFormat == TimeFormat.EPOCH_SECONDS ? 1000 : 1;
       return Times.formatTime(
           unitMillis
               * RequestRules.parseInteger(
-                  field,
-                  value.asText(),
-                  MIN_EPOCH_MILLIS / unitMillis,
-                  MAX_EPOCH_MILLIS / unitMillis));
+                  field, text, MIN_EPOCH_MILLIS / unitMillis, MAX_EPOCH_MILLIS / unitMillis));
     } catch (ServiceException invalid) {
       throw new ConnectorException(
           "does not fit time_format "

@@ -74,6 +74,25 @@ class LabelMessageTest {
   }
 
   @Test
+  void readsTheOptionalFieldsOfALabel() {
+    String message =
+        "{\"label_id\": \"du_1\", \"event_time\": \"1970-01-01T00:00:01Z\", \"date_only\": true, "
+            + LABEL.substring(1);
+
+    assertThat(parseMessage(message).labels())
+        .containsExactly(
+            parseMessage(LABEL).labels().getFirst().toBuilder()
+                .setLabelId("du_1")
+                .setEventTimeMs(1000)
+                .setDateOnly(true)
+                .build());
+    assertThatThrownBy(() -> parseMessage(message.replace("du_1", "")))
+        .hasMessageContaining("label_id must have");
+    assertThatThrownBy(() -> parseMessage(message.replace("true", "1")))
+        .hasMessageContaining("date_only must be");
+  }
+
+  @Test
   void readsAnAliasInsteadOfARequestId() {
     assertThat(parseMessage(LABEL.replace("request_id", "alias")).labels())
         .extracting(Label::getAlias, Label::getRequestId)

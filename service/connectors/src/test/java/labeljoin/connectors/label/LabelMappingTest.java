@@ -10,12 +10,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import labeljoin.connectors.ConnectorException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LabelMappingTest {
   private static final Path EXAMPLES = Path.of("../../examples/disputes");
@@ -136,61 +137,64 @@ class LabelMappingTest {
         .toList();
   }
 
-  @Test
-  void aWonDisputeDoesNotWithdrawALostOneOfTheSameCharge() throws IOException {
-    LabelMapping stripe = LabelMapping.readFile(EXAMPLES.resolve("stripe.yaml"));
-    String won = Files.readAllLines(EXAMPLES.resolve("stripe.ndjson")).get(3);
-    JsonNode lostLabel =
-        stripe.convertEvent(JsonObjects.parse(won.replace("won", "lost"))).getFirst();
-    JsonNode wonLabel = stripe.convertEvent(JsonObjects.parse(won)).getFirst();
+  @ParameterizedTest
+  @CsvSource({"stripe, ch_2, ch_1, du_1, du_2", "adyen, PSP2, PSP1, DSP1, DSP2"})
+  void aWonDisputeWithdrawsNoOtherOfTheSamePayment(
+      String example, String alias, String otherAlias, String openId, String wonId)
+      throws IOException {
+    List<String> events =
+        readEvents(example).stream().map(event -> event.replace(alias, otherAlias)).toList();
 
-    assertThat(lostLabel.get("label").asText()).isEqualTo("fraud");
-    assertThat(lostLabel.path("revision").asInt()).isGreaterThan(wonLabel.path("revision").asInt());
+    assertThat(findValuesByLabelId(example, events))
+        .isEqualTo(Map.of(openId, "fraud", wonId, "withdrawn"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-14: a lost dispute stays fraud when it is overturned",
-      withExceptions = AssertionError.class)
-  void aLateWinWithdrawsItsOwnDispute() throws IOException {
-    LabelMapping stripe = LabelMapping.readFile(EXAMPLES.resolve("stripe.yaml"));
-    String won = Files.readAllLines(EXAMPLES.resolve("stripe.ndjson")).get(3);
-    JsonNode lostLabel =
-        stripe.convertEvent(JsonObjects.parse(won.replace("won", "lost"))).getFirst();
-    JsonNode wonLabel = stripe.convertEvent(JsonObjects.parse(won)).getFirst();
-    assertThat(wonLabel.path("revision").asInt())
-        .isGreaterThanOrEqualTo(lostLabel.path("revision").asInt());
+  void aWinWithdrawsItsOwnLostDisputeAlone() throws IOException {
+    String won = readEvents("stripe").get(3);
+    String lost = won.replace("won", "lost").replace("1767226800", "1767226000");
+
+    assertThat(findValuesByLabelId("stripe", List.of(won, lost, lost.replace("du_2", "du_9"))))
+        .isEqualTo(Map.of("du_2", "withdrawn", "du_9", "fraud"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "connectors-11: a won dispute withdraws the label of the charge's open one",
-      withExceptions = AssertionError.class)
-  void aWonDisputeDoesNotWithdrawAnOpenOneOfTheSameCharge() throws IOException {
-    assertThat(findAppliedLabel("stripe", "ch_2", "ch_1")).isEqualTo("fraud");
+  void convertsALabelIdAnEventTimeAndADate() throws IOException {
+    LabelMapping mapping =
+        parseMapping(
+            "{request_id: /a, label_id: /d, event_time: /e, label_time: /t, rules: [{label: fraud}]}");
+    String event =
+        "{\"a\": \"p\", \"d\": 7, \"e\": \"2026-01-01T10:00:00Z\", \"t\": \"2026-01-02\"}";
+
+    assertThat(mapping.convertEvent(JsonObjects.parse(event)))
+        .containsExactly(
+            JsonObjects.parse(
+                """
+                {"request_id": "p", "label_id": "7", "event_time": "2026-01-01T10:00:00Z",
+                 "label_time": "2026-01-02T00:00:00Z", "date_only": true, "label": "fraud"}
+                """));
+    assertRejected(mapping, event.replace("7", "null"), "has no string or integer at /d");
+    assertRejected(mapping, event.replace("T10:00:00Z", ""), "the time at /e");
+    assertRejected(mapping, event.replace("01-02", "02-30"), "the time at /t");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "connectors-11: a reversed chargeback withdraws the label of the payment's other one",
-      withExceptions = AssertionError.class)
-  void aReversalDoesNotWithdrawAnotherChargebackOfTheSamePayment() throws IOException {
-    assertThat(findAppliedLabel("adyen", "PSP2", "PSP1")).isEqualTo("fraud");
+  private static List<String> readEvents(String example) throws IOException {
+    return Files.readAllLines(EXAMPLES.resolve(example + ".ndjson"));
   }
 
-  /** Returns the label that the join would apply if the example's two payments were one. */
-  private static String findAppliedLabel(String example, String alias, String otherAlias)
+  /** Returns the values that the join would give the labels of one payment. */
+  private static Map<String, String> findValuesByLabelId(String example, List<String> events)
       throws IOException {
     LabelMapping mapping = LabelMapping.readFile(EXAMPLES.resolve(example + ".yaml"));
-    return Files.readAllLines(EXAMPLES.resolve(example + ".ndjson")).stream()
-        .flatMap(
-            event ->
-                mapping.convertEvent(JsonObjects.parse(event.replace(alias, otherAlias))).stream())
-        .max(
+    return events.stream()
+        .flatMap(event -> mapping.convertEvent(JsonObjects.parse(event)).stream())
+        .sorted(
             Comparator.<JsonNode>comparingInt(label -> label.path("revision").asInt())
                 .thenComparing(label -> label.get("label_time").asText()))
-        .orElseThrow()
-        .get("label")
-        .asText();
+        .collect(
+            Collectors.toMap(
+                label -> label.get("label_id").asText(),
+                label -> label.get("label").asText(),
+                (_, later) -> later));
   }
 }

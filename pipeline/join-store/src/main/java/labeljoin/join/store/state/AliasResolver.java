@@ -27,6 +27,7 @@ final class AliasResolver {
           aliasHash,
           alias.name(),
           Long.MIN_VALUE,
+          Times.NONE,
           cut,
           held -> {
             annotator.recordForwardedEvent(aliasHash, held.event());

@@ -118,7 +118,9 @@ final class Annotator {
     Outcome[] outcomesBefore = prediction.resolveOutcomes(state.windowLengths);
     Predicate<Annotation.Label> moveIfPreferred =
         label -> {
-          boolean preferred = RowFinder.isPreferredOwner(targetRow, row, label.event().labelTime());
+          boolean preferred =
+              label.event().eventTime() == null
+                  && RowFinder.isPreferredOwner(targetRow, row, label.event().labelTime());
           if (preferred) {
             addLabel(targetRow, target, label.event(), label.arrivalCut(), false);
           }
@@ -139,6 +141,9 @@ final class Annotator {
 
   /** Notes the event times at which another use of the id would be the event's owner. */
   private void indexIfMovable(Row row, LabelEvent event, long arrivalCut) {
+    if (event.eventTime() != null) {
+      return;
+    }
     long labelTime = event.labelTime();
     long eventTime = row.eventTime();
     long dedupeWindowMillis = config.dedupeWindowMillis();

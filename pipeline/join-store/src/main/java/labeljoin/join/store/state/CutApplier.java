@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -16,6 +17,7 @@ import labeljoin.join.store.HashRange;
 import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.ReadPendingException;
 import labeljoin.join.store.block.RecordFields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one cut's entries to the state. Every decision depends only on the entries, the cuts and
@@ -152,9 +154,10 @@ public final class CutApplier {
     int bodyOffset = position + LogEntries.HEADER_BYTES;
     try {
       if (LogEntries.getKind(entries, position) == LogEntries.LABEL) {
-        long labelTime = LabelEvent.decode(LogEntries.readBody(entries, position)).labelTime();
-        state.uses.findOwner(
-            idHash, RecordFields.copyId(entries, bodyOffset), labelTime, mutableFromTime);
+        findCandidate(
+            LabelEvent.decode(LogEntries.readBody(entries, position)),
+            RecordFields.copyId(entries, bodyOffset),
+            idHash);
       } else {
         findAttemptedRows(entries, bodyOffset, idHash);
         findOtherUses(entries, bodyOffset, idHash, RecordFields.getEventTime(entries, bodyOffset));
@@ -288,9 +291,12 @@ public final class CutApplier {
   }
 
   private void applyLabel(LabelEvent event, byte[] requestId, long idHash) {
-    Row owner = state.uses.findOwner(idHash, requestId, event.labelTime(), mutableFromTime);
+    Row owner = findCandidate(event, requestId, idHash);
     boolean early = owner == null || event.labelTime() < owner.eventTime();
-    if (owner != null && early && event.labelTime() < findMinLabelTime(owner)) {
+    if (owner != null
+        && (event.eventTime() != null
+            ? event.eventTime() != owner.eventTime()
+            : early && event.labelTime() < findMinLabelTime(owner))) {
       owner = null;
     }
     // The API shows no expired prediction, so it lists an event of one as held.
@@ -305,6 +311,12 @@ public final class CutApplier {
     if (owner != null) {
       annotator.addLabel(owner, state.annotations.loadPrediction(owner, cut), event, cut, !held);
     }
+  }
+
+  /** Returns the only prediction to which the event may belong. */
+  private @Nullable Row findCandidate(LabelEvent event, byte[] requestId, long idHash) {
+    long time = Objects.requireNonNullElse(event.eventTime(), event.labelTime());
+    return state.uses.findOwner(idHash, requestId, time, mutableFromTime);
   }
 
   private long findMinLabelTime(Row row) {
@@ -323,6 +335,7 @@ public final class CutApplier {
         row.idHash(),
         id,
         findMinLabelTime(row),
+        row.eventTime(),
         cut,
         held -> {
           annotator.recordClaimedEvent(row.idHash(), held.event());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -14,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
@@ -52,8 +54,17 @@ public final class HeldLabels {
         new State(SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0, null);
   }
 
-  /** After a claim, the id has no claimable event with a label time from {@code endTime}. */
-  private record Claim(String requestId, long endTime) {}
+  /**
+   * After a claim, the id's claimable events name one of {@code eventTimes}, or name none and have
+   * a label time before {@code endTime}.
+   */
+  private record Claim(String requestId, long endTime, LongSummaryStatistics eventTimes) {
+    boolean mayFindEvent(String otherId, long minLabelTime, long eventTime) {
+      return !requestId.equals(otherId)
+          || minLabelTime < endTime
+          || (eventTime >= eventTimes.getMin() && eventTime <= eventTimes.getMax());
+    }
+  }
 
   /** Larger values stay decoded, so that each further event does not decode them again. */
   private static final int MIN_CACHED_SIZE = 32;
@@ -224,23 +235,35 @@ public final class HeldLabels {
   }
 
   /**
-   * Removes and passes on the id's events from {@code minLabelTime} that had not become unmatched
-   * by {@code deletionTime} in an earlier cut.
+   * Removes and passes on the id's events that had not become unmatched by {@code deletionTime} in
+   * an earlier cut: those that name {@code eventTime}, and those from {@code minLabelTime} that
+   * name none. An alias, whose {@code eventTime} is {@link Times#NONE}, takes all.
    */
   void claimEvents(
-      long idHash, String requestId, long minLabelTime, long cut, Consumer<HeldEvent> claimant) {
+      long idHash,
+      String requestId,
+      long minLabelTime,
+      long eventTime,
+      long cut,
+      Consumer<HeldEvent> claimant) {
     Claim last = lastClaims.getAndMoveToLast(idHash);
-    if (last != null && last.requestId.equals(requestId) && last.endTime <= minLabelTime) {
+    if (last != null && !last.mayFindEvent(requestId, minLabelTime, eventTime)) {
       return;
     }
+    LongSummaryStatistics otherEventTimes = new LongSummaryStatistics();
     long overflowCount =
         scanEvents(
             idHash,
             requestId,
             deletionTime,
             (held, overflowKey) -> {
+              Long namedTime = held.event().eventTime();
               if ((!isHeld(held, deletionTime) && held.arrivalCut() != cut)
-                  || held.event().labelTime() < minLabelTime) {
+                  || (namedTime == null && held.event().labelTime() < minLabelTime)) {
+                return;
+              }
+              if (namedTime != null && namedTime != eventTime && eventTime != Times.NONE) {
+                otherEventTimes.accept(namedTime);
                 return;
               }
               removeEvent(idHash, held, overflowKey);
@@ -248,7 +271,7 @@ public final class HeldLabels {
             });
     largeSets.remove(idHash);
     if (overflowCount > 0) {
-      lastClaims.put(idHash, new Claim(requestId, minLabelTime));
+      lastClaims.put(idHash, new Claim(requestId, minLabelTime, otherEventTimes));
       if (lastClaims.size() > MAX_CLAIM_COUNT) {
         lastClaims.removeFirst();
       }

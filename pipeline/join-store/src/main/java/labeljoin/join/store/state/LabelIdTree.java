@@ -64,7 +64,7 @@ final class LabelIdTree {
   private final ByteWriter value = new ByteWriter(256);
 
   LabelIdTree(StoreDirectory directory, StoreOptions options, SortedTable.State state) {
-    table = new SortedTable(directory, options, "labelids", 4096, LabelIdTree::compactParts, state);
+    table = new SortedTable(directory, options, "labelids", 1024, LabelIdTree::compactParts, state);
     idHasher = options.hasher();
     maxLeafEventCount = Math.max(5, options.getMaxInlineCount() / 4);
   }
