@@ -245,8 +245,6 @@ class History:
     rollback_versions: set[int] = field(default_factory=set)
     min_wrong_time: float = math.inf
     """The earliest time that the clocks read while every zone was far ahead. Cuts made then have such a time."""
-    join_may_be_down: bool = False
-    """Whether faults were injected, so that an old retry may get the newest version."""
     cut_off_periods: list[tuple[float, float]] = field(default_factory=list)
     """When scorers could reach no news of a version, and so could go on with an earlier one."""
     controller_outages: list[tuple[float, float]] = field(default_factory=list)

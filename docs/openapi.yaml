@@ -539,6 +539,11 @@ components:
         merchant_id: {$ref: "#/components/schemas/Id"}
         features: {$ref: "#/components/schemas/Features"}
         attempt: {$ref: "#/components/schemas/Count"}
+        model_version:
+          description: >-
+            Scores an old request by this version, instead of the one that is effective at its event_time.
+            400 for a request that is not old, 404 for an unknown version, and 410 for an expired one.
+          $ref: "#/components/schemas/Count"
       examples:
         - {request_id: pay-1, event_time: "2026-01-01T00:00:00Z", merchant_id: m-1, features: {amount: 12.5, country: DE}}
     ScoreReply:

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from checks.bucket import NAME, Bucket
 from checks.client import get_lookup_path, require_success, wait_until
 from checks.config import Config, Source
-from checks.history import Label, Payment
+from checks.history import Label, Payment, ScoreCall
 from checks.scenarios import bulk, faults
 from checks.session import Session
 from checks.values import DAY, HOUR
@@ -91,16 +91,22 @@ class ColdFaults:
         faults.expect_progress(session, [])
 
     def _check_old_payments(self, session: Session, generator: random.Random) -> None:
-        """A retry is scored, and a look-up fails or finds the payment."""
+        """A retry gets its first answer, and a look-up fails or finds the payment."""
         client = self._client
         payments = generator.sample(self.list_old_payments(), 12)
 
         def check_payment(payment: Payment) -> int:
+            calls = list(client.history.scores)
+            first = next(call for call in calls if call.status == 200 and call.payment == payment)
             start = time.monotonic()
             reply = client.score(payment, client.choose_url())
             seconds = time.monotonic() - start
             is_prompt = reply.status == 200 and seconds < faults.PROBE_LIMIT_SECONDS
             session.expect("a cold payment's retry is scored", is_prompt, f"took {seconds:.2f} s for {reply}")
+            if reply.status == 200:
+                retry = ScoreCall.parse("", start, start, payment, reply)
+                answers = [(call.model_version, call.score) for call in (retry, first)]
+                session.expect_equal("a cold payment's retry keeps its answer", *answers)
             reply = client.call("GET", get_lookup_path(payment.request_id), url=client.choose_url())
             is_found = reply.status == 200 and reply.parse_json()["records"]
             session.expect("a cold payment is never absent", is_found or reply.status == 503, reply)

@@ -32,7 +32,6 @@ def create_fault_run(steps: Sequence[Step]) -> Callable[[Session], None]:
 
 def run_steps(session: Session, steps: Sequence[Step]) -> None:
     generator = random.Random(session.seed)
-    session.client.history.join_may_be_down = True
     with Traffic(session.client, RATE, session.seed):
         wait_for_new_model(session)
         for step in steps:

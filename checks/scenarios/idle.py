@@ -8,7 +8,6 @@ from checks.values import DAY, HOUR
 
 def run_idle_faults(session: Session) -> None:
     cluster, client = session.cluster, session.client
-    client.history.join_may_be_down = True
     start = client.get_now() - 10 * DAY
     # The first wipe hits a node that has stored nothing.
     for index, node in enumerate(cluster.nodes):

@@ -181,8 +181,10 @@ def import_history(session: Session, rows: list[tuple[Payment, Label | None]], e
 
 
 def score_payments(session: Session, payments: list[Payment]) -> dict[str, float]:
-    """Returns the ratio of each segment."""
+    """Returns the ratio of each segment. Old payments name the newest version."""
     client, countries = session.client, [payment.features["country"] for payment in payments]
+    newest_version = client.fetch("/v1/status").parse_json()["model_version"]
+    old_until = client.get_now() - session.config.retry_horizon_ms - HORIZON_MARGIN_MS // 2
     batch = messages.PaymentBatch(
         request_ids=encode_strings([payment.request_id for payment in payments]),
         event_times_ms=[payment.event_time for payment in payments],
@@ -192,6 +194,7 @@ def score_payments(session: Session, payments: list[Payment]) -> dict[str, float
             {"name": "country", "string_values": encode_strings(countries)},
         ],
         wait_on_overload=True,
+        model_versions=[newest_version if payment.event_time < old_until else -1 for payment in payments],
     )
     for url in client.grpc_urls * 3:
         (answer,) = client.transport.grpc.get_stub(url).ScoreBatches(iter([batch]), timeout=30)
@@ -222,7 +225,7 @@ def create_feed_run(misbehavior: Misbehavior) -> Callable[[Session], None]:
         history = draw_payments(generator, start - HISTORY_DAYS * DAY, HISTORY_DAYS * DAY)
         import_history(session, history, start)
         wait_until_serving(session, client.flush())
-        # Within the retry horizon, the first step would get the version of its event times, which is version 0.
+        # Until it is old, the first step cannot name a version, and would get version 0.
         wait_until(
             "the first step is older than the retry horizon",
             30,

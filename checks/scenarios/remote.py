@@ -12,7 +12,6 @@ from checks.transport import Transport
 
 def run_remote(session: Session, seconds: int, rate: int, partition_file: Path | None) -> None:
     history = session.client.history
-    history.join_may_be_down = True
     with Traffic(session.client, rate, session.seed):
         deadline = time.monotonic() + seconds
         while (remaining := deadline - time.monotonic()) > 0:

@@ -8,7 +8,7 @@ from checks.history import NEWS_DELAY_SECONDS, ScoreCall, encode_features
 from checks.values import Json, parse_optional_time, parse_time
 from checks.verify.evidence import Evidence, StepFunction
 
-# A scorer applies rule 2 this much longer, so that it holds despite the skew between scorers.
+# A scorer treats a request as current for this much longer, to allow for the skew between scorers.
 HORIZON_SLACK_SECONDS = 0.25
 
 
@@ -63,26 +63,20 @@ def check_version_choice(evidence: Evidence) -> Iterator[str]:
     for call in history.scores:
         if call.model_version is None:
             continue
-        scheduled = get_version(call.payment.event_time)
-        lowest = get_version(history.clock.get_earliest(call.start))
-        highest = get_version(history.clock.get_latest(call.end))
-        if _is_within_horizon(evidence, call):
-            lowest = highest = scheduled
-        elif _may_repeat_logged_answer(evidence, call) or not _is_beyond_horizon(evidence, call):
-            lowest, highest = 0, max(scheduled, highest)
-        else:
-            # A version is the newest from its commit, which precedes its effective_from.
-            highest += 1
-        if any(map(call.overlaps, history.controller_outages)):
-            lowest = min(lowest, int(served.get_maximum(call.start - NEWS_DELAY_SECONDS)))
-        if any(map(call.overlaps, history.cut_off_periods)):
-            lowest = 0
+        highest = get_version(call.payment.event_time)
+        # A request that is ahead of the clock may precede the announcement of its version.
+        lowest = get_version(min(call.payment.event_time, history.clock.get_earliest(call.start)))
+        if not _is_old(evidence, call):
+            if any(map(call.overlaps, history.controller_outages)):
+                lowest = min(lowest, int(served.get_maximum(call.start - NEWS_DELAY_SECONDS)))
+            if any(map(call.overlaps, history.cut_off_periods)):
+                lowest = 0
         if not lowest <= call.model_version <= highest:
             yield f"expected a version from {lowest} to {highest}: {call}"
 
 
 def check_retries(evidence: Evidence) -> Iterator[str]:
-    """A retry gets the same answer within the horizon, and beyond it while the join is up."""
+    """A retry gets the same answer at any age. Only a current request to a scorer that is cut off may differ."""
     history = evidence.history
     for calls in evidence.score_calls.values():
         groups: dict[object, list[ScoreCall]] = defaultdict(list)
@@ -92,12 +86,9 @@ def check_retries(evidence: Evidence) -> Iterator[str]:
         for first, retry in itertools.chain.from_iterable(
             itertools.combinations(group, 2) for group in groups.values()
         ):
-            if first.model_version == retry.model_version:
-                must_match = True
-            elif _is_within_horizon(evidence, first) and _is_within_horizon(evidence, retry):
-                must_match = not (history.was_cut_off(first) or history.was_cut_off(retry))
-            else:
-                must_match = not history.join_may_be_down and first.end < retry.start
+            must_match = first.model_version == retry.model_version or not any(
+                history.was_cut_off(call) and not _is_old(evidence, call) for call in (first, retry)
+            )
             if must_match and (first.score, first.model_version) != (retry.score, retry.model_version):
                 yield f"{retry} differs from {first}"
 
@@ -121,22 +112,9 @@ def _create_schedule(evidence: Evidence) -> Callable[[int], int]:
     return lambda event_time: int(schedule.get_maximum(event_time))
 
 
-def _is_within_horizon(evidence: Evidence, call: ScoreCall) -> bool:
-    clock = evidence.history.clock
-    oldest = clock.get_latest(call.end) - evidence.config.retry_horizon_ms
-    return oldest <= call.payment.event_time <= clock.get_earliest(call.start)
-
-
-def _is_beyond_horizon(evidence: Evidence, call: ScoreCall) -> bool:
+def _is_old(evidence: Evidence, call: ScoreCall) -> bool:
     earliest = evidence.history.clock.get_earliest(call.start - HORIZON_SLACK_SECONDS)
     return call.payment.event_time < earliest - evidence.config.retry_horizon_ms
-
-
-def _may_repeat_logged_answer(evidence: Evidence, call: ScoreCall) -> bool:
-    return any(
-        other is not call and other.start < call.end and _get_retry_key(other) == _get_retry_key(call)
-        for other in evidence.score_calls[call.payment.request_id]
-    )
 
 
 def _get_retry_key(call: ScoreCall) -> object:

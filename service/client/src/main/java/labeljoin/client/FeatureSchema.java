@@ -1,33 +1,87 @@
 package labeljoin.client;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
+import org.jspecify.annotations.Nullable;
 
-/** The cluster's features. The index of a feature never changes. Immutable. */
+/**
+ * The cluster's features. Within one client the index of a feature never changes, and is never
+ * given to another. So a feature that a restore has lost keeps its index, cannot be set, and is
+ * listed as retired if others follow it. Immutable.
+ */
 public final class FeatureSchema {
-  /** Schemas of one generation give a feature the same index. A restore may begin another. */
+  /**
+   * Each schema of one generation has all features of the previous. A restore may begin another.
+   */
   final int generation;
 
+  /** As the cluster lists them. */
+  private final List<FeatureInfo> clusterFeatures;
+
+  /** By index, every feature that the client has seen. */
+  private final List<FeatureInfo> seenFeatures;
+
   private final List<FeatureInfo> features;
-  private final FeatureKind[] kinds;
+
+  /** By index, or null for a lost feature. */
+  private final @Nullable FeatureKind[] kinds;
+
   private final Map<String, Integer> indexByName = new HashMap<>();
 
-  FeatureSchema(List<FeatureInfo> features) {
-    this(features, 0);
+  FeatureSchema(List<FeatureInfo> clusterFeatures) {
+    this(clusterFeatures, List.of(), 0);
   }
 
-  FeatureSchema(List<FeatureInfo> features, int generation) {
+  private FeatureSchema(
+      List<FeatureInfo> clusterFeatures, List<FeatureInfo> previous, int generation) {
     this.generation = generation;
-    this.features = List.copyOf(features);
-    kinds = features.stream().map(FeatureInfo::getKind).toArray(FeatureKind[]::new);
-    for (int index = 0; index < kinds.length; index++) {
-      indexByName.put(features.get(index).getName(), index);
+    this.clusterFeatures = List.copyOf(clusterFeatures);
+    seenFeatures = new ArrayList<>();
+    Map<FeatureInfo, Integer> previousIndexes = new HashMap<>();
+    for (FeatureInfo feature : previous) {
+      previousIndexes.put(toRetired(feature), seenFeatures.size());
+      seenFeatures.add(toRetired(feature));
     }
+    kinds = new FeatureKind[previous.size() + clusterFeatures.size()];
+    int listedCount = 0;
+    for (FeatureInfo feature : clusterFeatures) {
+      int index = previousIndexes.getOrDefault(toRetired(feature), seenFeatures.size());
+      if (index == seenFeatures.size()) {
+        seenFeatures.add(feature);
+      } else {
+        seenFeatures.set(index, feature);
+      }
+      kinds[index] = feature.getKind();
+      indexByName.put(feature.getName(), index);
+      listedCount = Math.max(listedCount, index + 1);
+    }
+    features = List.copyOf(seenFeatures.subList(0, listedCount));
   }
 
+  /** Returns a value that is equal for features of one name and kind. */
+  private static FeatureInfo toRetired(FeatureInfo feature) {
+    return FeatureInfo.newBuilder()
+        .setName(feature.getName())
+        .setKind(feature.getKind())
+        .setRetired(true)
+        .build();
+  }
+
+  /** Returns the schema that follows this one when the cluster lists {@code newFeatures}. */
+  FeatureSchema createSuccessor(List<FeatureInfo> newFeatures) {
+    return new FeatureSchema(
+        newFeatures, seenFeatures, generation + (isExtendedBy(newFeatures) ? 0 : 1));
+  }
+
+  boolean isExtendedBy(List<FeatureInfo> others) {
+    return countCommonFeatures(others) == clusterFeatures.size();
+  }
+
+  /** Returns the features by index. */
   public List<FeatureInfo> getFeatures() {
     return features;
   }
@@ -48,9 +102,9 @@ public final class FeatureSchema {
    */
   int countCommonFeatures(List<FeatureInfo> others) {
     int count = 0;
-    while (count < Math.min(kinds.length, others.size())
-        && kinds[count] == others.get(count).getKind()
-        && features.get(count).getName().equals(others.get(count).getName())) {
+    while (count < Math.min(clusterFeatures.size(), others.size())
+        && clusterFeatures.get(count).getKind() == others.get(count).getKind()
+        && clusterFeatures.get(count).getName().equals(others.get(count).getName())) {
       count++;
     }
     return count;
@@ -59,7 +113,11 @@ public final class FeatureSchema {
   void checkKind(int index, FeatureKind kind) {
     if (kinds[index] != kind) {
       throw new IllegalArgumentException(
-          "feature " + features.get(index).getName() + " is " + kinds[index] + ", not " + kind);
+          "feature "
+              + seenFeatures.get(index).getName()
+              + (kinds[index] == null
+                  ? " is no longer in the cluster"
+                  : " is " + kinds[index] + ", not " + kind));
     }
   }
 }

@@ -336,14 +336,14 @@ public final class LabeljoinClient implements AutoCloseable {
   private void updateSchema(Discovery discovery) {
     List<FeatureInfo> features = discovery.getFeaturesList();
     int commonCount = schema.countCommonFeatures(features);
-    boolean isExtension = commonCount == schema.getFeatures().size();
+    boolean isExtension = schema.isExtendedBy(features);
     if (discovery.getStateUnconfirmed() && !(isExtension && commonCount < features.size())) {
       return;
     }
     if (isExtension
         || commonCount < features.size()
         || ++shorterSchemaCount == SHORTER_SCHEMA_REPLY_COUNT) {
-      schema = new FeatureSchema(features, schema.generation + (isExtension ? 0 : 1));
+      schema = schema.createSuccessor(features);
       shorterSchemaCount = 0;
     }
   }

@@ -153,15 +153,20 @@ final class PendingBatch {
     ScoreRequest[] requests = rows.stream().map(Row::request).toArray(ScoreRequest[]::new);
     ScoreRequest widest = requests[0];
     boolean hasAttempts = false;
+    boolean namesVersion = false;
     for (ScoreRequest request : requests) {
       requestIds.add(request.requestId, 0, request.requestId.length);
       merchantIds.add(request.merchantId, 0, request.merchantId.length);
       batch.addEventTimesMs(request.eventTimeMillis).addAttempts(request.attempt);
       hasAttempts |= request.attempt != 0;
+      namesVersion |= request.modelVersion != ScoreRequest.NO_VERSION;
       widest = request.bits.length > widest.bits.length ? request : widest;
     }
     if (!hasAttempts) {
       batch.clearAttempts();
+    }
+    for (int row = 0; namesVersion && row < requests.length; row++) {
+      batch.addModelVersions(requests[row].modelVersion);
     }
     for (int index = 0; index < widest.bits.length; index++) {
       FeatureColumnWriter column =

@@ -9,8 +9,8 @@ import labeljoin.api.v1.Discovery;
 /**
  * Chooses the {@link ScorePipeline} of each request. Thread-safe.
  *
- * <p>A request beyond the retry horizon may wait for the join. Such requests get pipelines of their
- * own, so that they share no batch, window or latency estimate with current ones.
+ * <p>An old request may wait for its model version to be loaded. Such requests get pipelines of
+ * their own, so that they share no batch, window or latency estimate with current ones.
  */
 final class ScorePipelines {
   /** Consecutive requests go to one thread for about a millisecond, which keeps batches large. */

@@ -9,6 +9,8 @@ import labeljoin.api.v1.FeatureKind;
  * it is submitted.
  */
 public final class ScoreRequest {
+  static final int NO_VERSION = -1;
+
   private static final int MAX_ID_BYTES = 128;
   private static final int MAX_STRING_BYTES = 1024;
 
@@ -25,6 +27,7 @@ public final class ScoreRequest {
   final byte[][] values;
 
   int attempt;
+  int modelVersion = NO_VERSION;
   int stringByteCount;
 
   ScoreRequest(FeatureSchema schema, String requestId, long eventTimeMillis, String merchantId) {
@@ -39,6 +42,19 @@ public final class ScoreRequest {
   /** Raise it when a retry of the payment changes its features. */
   public ScoreRequest setAttempt(int attempt) {
     this.attempt = attempt;
+    return this;
+  }
+
+  /**
+   * Names the version that scores an old payment, as a backtest does. The request fails with {@code
+   * INVALID_ARGUMENT} if it is not old, and with {@code NOT_FOUND} for an unknown version.
+   */
+  public ScoreRequest setModelVersion(int modelVersion) {
+    if (modelVersion < 0) {
+      throw new IllegalArgumentException(
+          "modelVersion must not be negative, but is " + modelVersion);
+    }
+    this.modelVersion = modelVersion;
     return this;
   }
 
@@ -99,7 +115,7 @@ public final class ScoreRequest {
 
   /** Returns an upper bound on the request's share of a batch. */
   int getMaxEncodedBytes() {
-    return 2 * MAX_ID_BYTES + 32 + bits.length * 11 + stringByteCount;
+    return 2 * MAX_ID_BYTES + 42 + bits.length * 11 + stringByteCount;
   }
 
   private static byte[] encodeUtf8(String field, String text) {

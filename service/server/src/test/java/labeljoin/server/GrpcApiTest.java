@@ -87,6 +87,31 @@ class GrpcApiTest {
   }
 
   @Test
+  void anOldPaymentMayNameItsVersion() throws Exception {
+    scorer.models.oldVersion = 1;
+    scorer.models.newestVersion = 3;
+    long oldTime = now - 7_200_000;
+    Payment.Builder old = createPayment().setEventTimeMs(oldTime);
+    assertThat(stub.score(old.build()).getModelVersion()).isEqualTo(1);
+    assertThat(stub.score(old.setModelVersion(0).build()).getModelVersion()).isZero();
+    assertRefused(
+        () -> stub.score(old.setModelVersion(4).build()), Status.Code.NOT_FOUND, "version");
+    assertPaymentRefused(old.setModelVersion(-1), "model_version");
+    assertPaymentRefused(createPayment().setModelVersion(3), "model_version");
+
+    var reply =
+        scoreBatch(
+            createBatch("a", "b", "c", "d", "e", "f")
+                .clearEventTimesMs()
+                .addAllEventTimesMs(List.of(oldTime, oldTime, oldTime, oldTime, now, now))
+                .addAllModelVersions(List.of(2, -1, 4, -2, 2, -1))
+                .build());
+
+    assertThat(reply.getModelVersionsList()).containsExactly(2, 1, -1, -1, -1, 3);
+    assertThat(scorer.log.records).hasSize(5);
+  }
+
+  @Test
   void refusesAnInvalidPayment() {
     assertPaymentRefused(createPayment().clearEventTimeMs(), "event_time_ms");
     assertPaymentRefused(createPayment().setEventTimeMs(Long.MAX_VALUE), "event_time");
@@ -135,6 +160,7 @@ class GrpcApiTest {
             createBatch("a", "b").addFeatures(amounts), "amount",
             createBatch("a").addFeatures(amounts).addFeatures(amounts), "twice",
             createBatch("a", "b").addAttempts(1), "attempts",
+            createBatch("a", "b").addModelVersions(1), "model_versions",
             createBatch("a").setMerchantIds(StringColumn.newBuilder().addLengths(-1)),
                 "merchant_id",
             createBatch("a").addAllEventTimesMs(Collections.nCopies(10_000, now)), "10000 rows");

@@ -14,14 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelValue;
+import labeljoin.client.FeatureSchema;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.ScoreRequest;
 import labeljoin.client.ScoreResult;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.server.security.Authorizer;
 import org.junit.jupiter.api.AfterEach;
@@ -249,6 +253,59 @@ class JavaClientTest {
             results.stream()
                 .filter(result -> result.handle((_, failure) -> failure != null).join()))
         .containsExactly(results.get(100));
+  }
+
+  @Test
+  void aCachedIndexNamesTheSameFeatureAfterARestore() {
+    Schema.Feature first = new Schema.Feature("first", FeatureType.FLOAT32, false);
+    Schema.Feature second = new Schema.Feature("second", FeatureType.FLOAT32, false);
+    Schema.Feature third = new Schema.Feature("third", FeatureType.FLOAT32, false);
+    setAddedFeatures(first, second);
+    connect(createBuilder());
+    int firstIndex = client.getSchema().getIndex("first");
+    int secondIndex = client.getSchema().getIndex("second");
+
+    Schema restored = setAddedFeatures(second, third);
+    FeatureSchema schema = client.fetchSchema().join();
+
+    assertThat(schema.getIndex("second")).isEqualTo(secondIndex);
+    assertThat(schema.getFeatures().get(schema.getIndex("third")).getName()).isEqualTo("third");
+    assertThatThrownBy(() -> createRequest("a", 1).setFloat32(firstIndex, 1))
+        .hasMessageContaining("first is no longer");
+    client.score(createRequest("a", 1).setFloat32(secondIndex, 2)).join();
+    PredictionRecord record =
+        new PredictionRecord(restored)
+            .decode(
+                scorers.stream()
+                    .flatMap(scorer -> scorer.log.records.stream())
+                    .findAny()
+                    .orElseThrow());
+    int addedFrom = FakeScorer.SCHEMA.features().size();
+    assertThat(record.getNumber(addedFrom)).isEqualTo(2);
+    assertThat(record.isPresent(addedFrom + 1)).isFalse();
+  }
+
+  private Schema setAddedFeatures(Schema.Feature... added) {
+    Schema schema =
+        new Schema(Stream.concat(FakeScorer.SCHEMA.features().stream(), Stream.of(added)).toList());
+    scorers.forEach(scorer -> scorer.state.setValue(StateKeys.SCHEMA, schema));
+    return schema;
+  }
+
+  @Test
+  void onlyAnOldRequestMayNameAVersion() {
+    connect(createBuilder());
+    scorers.forEach(scorer -> scorer.models.newestVersion = 3);
+    long oldTime = System.currentTimeMillis() - 7_200_000;
+    var named = client.score(client.createRequest("named", oldTime, "m").setModelVersion(2));
+    var unnamed = client.score(client.createRequest("unnamed", oldTime, "m"));
+    var unknown = client.score(client.createRequest("unknown", oldTime, "m").setModelVersion(4));
+    var current = client.score(createRequest("current", 1).setModelVersion(2));
+
+    assertThat(named.join().modelVersion()).isEqualTo(2);
+    assertThat(unnamed.join().modelVersion()).isZero();
+    assertThatThrownBy(unknown::join).hasMessageContaining("NOT_FOUND");
+    assertThatThrownBy(current::join).hasMessageContaining("INVALID_ARGUMENT: model_version");
   }
 
   @Test

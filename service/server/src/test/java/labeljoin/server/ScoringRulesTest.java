@@ -69,6 +69,38 @@ class ScoringRulesTest {
   }
 
   @Test
+  void anOldRequestMayNameItsVersion() {
+    scorer.models.oldVersion = 1;
+    scorer.models.newestVersion = 3;
+    for (int version : new int[] {0, 3}) {
+      assertThat(scoreNamed(oldTime, version).getJson().get("model_version").asInt())
+          .isEqualTo(version);
+      assertThat(scorer.getLastRecord().derivedFeatures[0]).isEqualTo(version);
+    }
+    assertThat(scoreNamed(oldTime, null).getJson().get("model_version").asInt()).isEqualTo(1);
+
+    scorer.models.trainedUntil = Instant.parse(oldTime).toEpochMilli() + 1;
+    assertThat(scoreNamed(oldTime, 3).status()).isEqualTo(200);
+    assertThat(scorer.getLastRecord().derivedFeatures[0]).isNaN();
+  }
+
+  @Test
+  void refusesABadVersionAndLogsNothing() {
+    scorer.models.newestVersion = 3;
+    scoreNamed(Instant.now().minusSeconds(3540).toString(), 3).assertError(400, "model_version");
+    scoreNamed(oldTime, 4).assertError(404, "version");
+    for (Object invalid : List.of(-1, 1.5, "\"1\"", 1L << 31)) {
+      scoreNamed(oldTime, invalid).assertError(400, "model_version");
+    }
+    assertThat(scorer.log.records).isEmpty();
+  }
+
+  private FakeScorer.Response scoreNamed(String eventTime, Object version) {
+    String body = FakeScorer.createBody("a", eventTime, "");
+    return scorer.post("/v1/score", "{\"model_version\":" + version + "," + body.substring(1));
+  }
+
+  @Test
   void refreshesAStaleScheduleBeforeScoring() {
     CompletableFuture<Boolean> refresh = new CompletableFuture<>();
     scorer.models.refresh = refresh;

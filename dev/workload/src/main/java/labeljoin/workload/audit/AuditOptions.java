@@ -6,7 +6,8 @@ package labeljoin.workload.audit;
  * @param clockSpeed the cluster clock's speed
  * @param clockToleranceMillis the largest difference, in wall time, between the history's clock and
  *     any node's
- * @param allowsStaleVersions scorers may have been cut off from the announcement of a version
+ * @param allowsStaleVersions scorers may have been cut off from the announcement of a version,
+ *     which excuses only current requests
  * @param allowsOtherClients the cluster may hold data that is not in the history
  * @param checksCompleteness watermarks were honest, and label volumes and delays were steady
  */

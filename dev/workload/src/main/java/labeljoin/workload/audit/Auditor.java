@@ -15,7 +15,6 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.Prediction;
-import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.api.SourcedLabel;
 import labeljoin.workload.audit.IdHistory.ExampleSummary;
@@ -242,17 +241,7 @@ public final class Auditor {
 
   private void checkModels(ModelAudit models) {
     models.checkManifests(history.getObservedManifests());
-    for (History.ScoreCall call : history.getScoreCalls()) {
-      ScoreReply reply = call.reply;
-      if (reply != null) {
-        models.checkVersion(
-            call.request.requestId(),
-            call.request.eventTime(),
-            reply.modelVersion(),
-            call.sendTime,
-            call.replyTime);
-      }
-    }
+    models.checkReplies(history.getScoreCalls());
     models.checkRescoring(rescoringSample);
   }
 

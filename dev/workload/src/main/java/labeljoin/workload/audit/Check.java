@@ -32,6 +32,8 @@ public enum Check {
   MANIFEST_COUNTS,
   /** A request is scored by the highest version that is effective at its event time. */
   VERSION_RULE,
+  /** Each retry that one version answers gets the same score, at any age. */
+  RETRIES,
   /** Scoring a record again with its version gives the same bits. */
   RESCORING
 }

@@ -23,7 +23,7 @@ public record GeneratedRun(
     long completeCut,
     List<SampledReply> replySample) {
   /** A reply, with the cluster times at which its request was first sent and answered. */
-  public record SampledReply(long sequence, ScoreReply reply, long sendTime, long replyTime) {}
+  public record SampledReply(long sequence, ScoreReply reply, long sendTime) {}
 
   /** Returns the distinct label events of {@code payment} that were delivered. */
   List<SourcedLabel> getDeliveredLabels(Payment payment) {

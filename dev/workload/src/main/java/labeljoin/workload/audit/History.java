@@ -59,11 +59,13 @@ public final class History {
   /** One transmission of {@code POST /v1/score}. */
   public final class ScoreCall extends Call {
     final ScoreRequest request;
+    final @Nullable Integer namedVersion;
     volatile @Nullable ScoreReply reply;
     volatile long replyTime;
 
-    private ScoreCall(ScoreRequest request) {
+    private ScoreCall(ScoreRequest request, @Nullable Integer namedVersion) {
       this.request = request;
+      this.namedVersion = namedVersion;
     }
 
     public void acknowledge(ScoreReply reply) {
@@ -99,7 +101,11 @@ public final class History {
   }
 
   public ScoreCall beginScore(ScoreRequest request) {
-    return append(scoreCalls, new ScoreCall(request));
+    return beginScore(request, null);
+  }
+
+  public ScoreCall beginScore(ScoreRequest request, @Nullable Integer namedVersion) {
+    return append(scoreCalls, new ScoreCall(request, namedVersion));
   }
 
   public LabelCall beginLabels(LabelBatch batch) {

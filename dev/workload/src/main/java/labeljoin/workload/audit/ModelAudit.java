@@ -6,6 +6,7 @@ import static labeljoin.workload.api.CutInfo.formatTime;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,12 +21,17 @@ import labeljoin.workload.api.ClusterReader;
 import labeljoin.workload.api.CutInfo;
 import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.Pipeline;
+import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.ServedRecord;
 
 /** Checks manifests, artifacts, the choice of version and the reproducibility of scores. */
 final class ModelAudit {
   private static final int MAX_ARTIFACT_COUNT = 5;
   private static final int MAX_CUT_COUNT = 500;
+
+  /** A scorer treats a request as current for this much longer, in wall time. */
+  private static final long HORIZON_SLACK_MILLIS = 250;
 
   /** Versions expire while an audit runs, so the oldest fifth of the retention is not read. */
   private static final double READABLE_SHARE_OF_RETENTION = 0.8;
@@ -82,21 +88,51 @@ final class ModelAudit {
     sampleEvenly(readable, MAX_ARTIFACT_COUNT).forEach(this::checkArtifact);
   }
 
-  /** Checks a reply to a request that was sent and answered at the given cluster times. */
-  void checkVersion(String requestId, long eventTime, int version, long sendTime, long replyTime) {
+  /** Checks the version of each reply, and compares the replies to each request. */
+  void checkReplies(List<History.ScoreCall> calls) {
+    record Input(ScoreRequest request, int version) {}
+    Map<Input, ScoreReply> firstReplies = new HashMap<>();
+    for (History.ScoreCall call : calls) {
+      ScoreReply reply = call.reply;
+      if (reply == null) {
+        continue;
+      }
+      ScoreRequest request = call.request;
+      if (call.namedVersion == null) {
+        checkVersion(request.requestId(), request.eventTime(), reply.modelVersion(), call.sendTime);
+      } else {
+        report.expect(
+            Check.VERSION_RULE,
+            call.namedVersion == reply.modelVersion(),
+            () ->
+                request.requestId() + " named version " + call.namedVersion + ", and got " + reply);
+      }
+      ScoreReply first = firstReplies.putIfAbsent(new Input(request, reply.modelVersion()), reply);
+      if (first != null) {
+        report.expect(
+            Check.RETRIES,
+            Float.compare(first.score(), reply.score()) == 0,
+            () -> request.requestId() + " got " + first + ", and its retry " + reply);
+      }
+    }
+  }
+
+  /** Checks a reply to a request that was sent at the cluster time {@code sendTime}. */
+  void checkVersion(String requestId, long eventTime, int version, long sendTime) {
     long tolerance = options.getEventTimeTolerance();
-    long maxLag = Math.max(Pipeline.HOUR, (long) (10_000 * options.clockSpeed()));
+    long maxCurrentAge =
+        Math.max(Pipeline.HOUR, (long) (10_000 * options.clockSpeed()))
+            + (long) (HORIZON_SLACK_MILLIS * options.clockSpeed());
+    boolean mayBeCurrent = sendTime - eventTime <= maxCurrentAge + tolerance;
     Map.Entry<Long, Integer> effective = versionsByEffectiveTime.floorEntry(eventTime);
     // A request that is less than the tolerance ahead precedes every later manifest's lead time.
-    boolean isCovered =
-        eventTime <= sendTime + tolerance && replyTime - eventTime <= maxLag - tolerance;
-    if (effective == null || !isCovered) {
+    if (effective == null || eventTime > sendTime + tolerance) {
       int newestVersion = manifests.isEmpty() ? 0 : manifests.getLast().version();
       report.expect(
           Check.VERSION_RULE,
           version <= newestVersion,
           () -> requestId + " was scored by version " + version + ", which has no manifest");
-    } else if (version < effective.getValue() && options.allowsStaleVersions()) {
+    } else if (version < effective.getValue() && options.allowsStaleVersions() && mayBeCurrent) {
       staleReplyCount.increment();
     } else {
       report.expect(

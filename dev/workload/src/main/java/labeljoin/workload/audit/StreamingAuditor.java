@@ -210,8 +210,7 @@ public final class StreamingAuditor {
           payment.getRequestId(),
           payment.eventTime(),
           sample.reply().modelVersion(),
-          sample.sendTime(),
-          sample.replyTime());
+          sample.sendTime());
     }
     models.checkRescoring(
         ModelAudit.sampleEvenly(run.replySample(), LOOKUP_SAMPLE_SIZE).parallelStream()

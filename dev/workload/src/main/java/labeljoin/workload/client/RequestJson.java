@@ -12,6 +12,7 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.ServedRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes request bodies. */
 final class RequestJson {
@@ -24,7 +25,7 @@ final class RequestJson {
 
   private RequestJson() {}
 
-  static byte[] encodeScore(ScoreRequest request) {
+  static byte[] encodeScore(ScoreRequest request, @Nullable Integer modelVersion) {
     return encodeObject(
         json -> {
           json.writeStringField("request_id", request.requestId());
@@ -32,6 +33,9 @@ final class RequestJson {
           json.writeStringField("merchant_id", request.merchantId());
           if (request.attempt() != 0) {
             json.writeNumberField("attempt", request.attempt());
+          }
+          if (modelVersion != null) {
+            json.writeNumberField("model_version", modelVersion);
           }
           writeFeatures(json, "features", request.features());
         });

@@ -31,6 +31,7 @@ final class ScoreDispatcher {
   /** A request, until its first reply. */
   private static final class Pending {
     final ScoreRequest request;
+    final @Nullable Integer modelVersion;
     final CompletableFuture<ScoreReply> result = new CompletableFuture<>();
     final long startNanos = System.nanoTime();
     byte @Nullable [] body;
@@ -39,7 +40,8 @@ final class ScoreDispatcher {
     int failureCount;
     String lastFailure = "no scorer was available";
 
-    Pending(ScoreRequest request) {
+    Pending(ScoreRequest request, @Nullable Integer modelVersion) {
+      this.modelVersion = modelVersion;
       this.request = request;
     }
   }
@@ -93,8 +95,8 @@ final class ScoreDispatcher {
         TimeUnit.MILLISECONDS);
   }
 
-  CompletableFuture<ScoreReply> submit(ScoreRequest request) {
-    Pending pending = new Pending(request);
+  CompletableFuture<ScoreReply> submit(ScoreRequest request, @Nullable Integer modelVersion) {
+    Pending pending = new Pending(request, modelVersion);
     requestCount.increment();
     loop.execute(
         () -> {
@@ -165,11 +167,12 @@ final class ScoreDispatcher {
 
   private void transmit(Pending pending, ScorerPool scorer) {
     if (pending.body == null) {
-      pending.body = settings.protocol().encodeRequest(pending.request);
+      pending.body = settings.protocol().encodeRequest(pending.request, pending.modelVersion);
     }
     pending.lastScorer = scorer;
     pending.outstandingCount++;
-    History.ScoreCall call = history == null ? null : history.beginScore(pending.request);
+    History.ScoreCall call =
+        history == null ? null : history.beginScore(pending.request, pending.modelVersion);
     scorer.send(
         pending.body,
         (status, reply, failure) -> handleResponse(pending, call, status, reply, failure));

@@ -109,7 +109,14 @@ public final class SingleCallClient implements ScoreClient {
 
   @Override
   public CompletableFuture<ScoreReply> score(ScoreRequest request) {
-    return dispatchers.get(ThreadLocalRandom.current().nextInt(dispatchers.size())).submit(request);
+    return score(request, null);
+  }
+
+  /** Names {@code modelVersion} in the request, unless it is null. */
+  public CompletableFuture<ScoreReply> score(ScoreRequest request, @Nullable Integer modelVersion) {
+    return dispatchers
+        .get(ThreadLocalRandom.current().nextInt(dispatchers.size()))
+        .submit(request, modelVersion);
   }
 
   @Override

@@ -29,8 +29,7 @@ final class ReplySample {
     int level = Long.numberOfTrailingZeros(payment.key()) + (payment.isFraud() ? FRAUD_SHIFT : 0);
     if (level >= minLevel) {
       long sendTime = clock.toTime(sendNanos);
-      var sample =
-          new GeneratedRun.SampledReply(payment.sequence(), reply, sendTime, clock.getTime());
+      var sample = new GeneratedRun.SampledReply(payment.sequence(), reply, sendTime);
       add(new Entry(level, sample));
     }
   }

@@ -29,7 +29,6 @@ import labeljoin.workload.audit.Auditor;
 import labeljoin.workload.audit.History;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.HttpCluster;
-import labeljoin.workload.client.ScoreClient;
 import labeljoin.workload.client.SingleCallClient;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +37,9 @@ import org.jspecify.annotations.Nullable;
  * labels that would have arrived by the batch's end, raises every watermark to that time, and waits
  * until a model has learned from them. No payment is scored with a label from its future.
  *
- * <p>All times lie far enough behind the cluster clock that each request is scored by the newest
- * version. So the replay's pace depends on the cluster's speed of learning, not on its clock.
+ * <p>All times lie far enough behind the cluster clock that each request is old, and names the
+ * newest version. So the replay's pace depends on the cluster's speed of learning, not on its
+ * clock.
  */
 public final class Replay {
   /** At this speed, the default training interval is shorter than a round of training. */
@@ -54,9 +54,6 @@ public final class Replay {
 
   /** A round's model is published within this time, unless it is refused. */
   private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(4);
-
-  /** How far scorers may be behind the clock of the one that answers a status call. */
-  private static final double CLOCK_MARGIN_SECONDS = 0.05;
 
   /**
    * The replay's parameters; durations are milliseconds of event time.
@@ -81,6 +78,7 @@ public final class Replay {
   private int scoredCount;
   private final ArrayDeque<Label> unsentLabels;
   private int maturingCount;
+  private int modelVersion;
 
   /** {@code payments} must be in event-time order, and not empty. */
   public Replay(
@@ -155,7 +153,7 @@ public final class Replay {
 
   public Result run() throws InterruptedException {
     var clientSettings = SingleCallClient.Settings.forThroughput(2);
-    try (ScoreClient client =
+    try (SingleCallClient client =
         new SingleCallClient(cluster.getEndpoints(), clientSettings, history)) {
       while (scoredCount < payments.size()) {
         long nextTime = payments.get(scoredCount).getEventTime();
@@ -163,6 +161,7 @@ public final class Replay {
         if (sendLabels(batchStart - 1) && waitsForModels()) {
           waitForModel();
         }
+        modelVersion = Math.max(modelVersion, cluster.getStatus().modelVersion());
         scoreBatch(client, batchStart + settings.batchMillis());
         progress.accept(
             String.format(
@@ -171,7 +170,7 @@ public final class Replay {
                 Instant.ofEpochMilli(batchStart),
                 scoredCount,
                 payments.size(),
-                replies[scoredCount - 1].modelVersion()));
+                modelVersion));
       }
     }
     sendLabels(getEndTime());
@@ -209,7 +208,7 @@ public final class Replay {
     return shift;
   }
 
-  private void scoreBatch(ScoreClient client, long endTime) throws InterruptedException {
+  private void scoreBatch(SingleCallClient client, long endTime) throws InterruptedException {
     Semaphore permits = new Semaphore(MAX_OUTSTANDING_COUNT);
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     while (scoredCount < payments.size()
@@ -225,7 +224,8 @@ public final class Replay {
                   row.eventTime() + timeShift,
                   row.merchantId(),
                   row.features(),
-                  0))
+                  0),
+              modelVersion)
           .whenComplete(
               (reply, failure) -> {
                 replies[index] = reply;
@@ -271,9 +271,12 @@ public final class Replay {
     return maturingCount > previousCount || !labels.isEmpty();
   }
 
-  /** Waits until a model that is trained up to the current frontiers serves, or none is coming. */
+  /**
+   * Waits until a model that is trained up to the current frontiers is published, or none is
+   * coming.
+   */
   private void waitForModel() throws InterruptedException {
-    int afterVersion = Math.max(0, replies[scoredCount - 1].modelVersion() - 1);
+    int afterVersion = Math.max(0, modelVersion - 1);
     History.FlushCall flush = history.beginFlush();
     long cut = cluster.flush();
     flush.acknowledge(cut);
@@ -283,7 +286,7 @@ public final class Replay {
       for (ModelManifest manifest : cluster.getManifests(afterVersion)) {
         history.observeManifest(manifest);
         if (manifest.windows().getFirst().frontier() >= frontier) {
-          clock.sleepUntil(manifest.effectiveFrom() + clock.toEventMillis(CLOCK_MARGIN_SECONDS));
+          modelVersion = manifest.version();
           return;
         }
       }

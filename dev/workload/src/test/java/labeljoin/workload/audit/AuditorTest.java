@@ -52,7 +52,7 @@ class AuditorTest {
       while (replies.size() < PAYMENT_COUNT
           && GENERATOR.getSchedule().getEventTime(replies.size()) <= cluster.now) {
         ScoreReply reply = score(getRequest(replies.size()));
-        replies.add(new GeneratedRun.SampledReply(replies.size(), reply, cluster.now, cluster.now));
+        replies.add(new GeneratedRun.SampledReply(replies.size(), reply, cluster.now));
       }
       feeds.poll(cluster.now).forEach(delivery -> sendLabels(GENERATOR.toLabelBatch(delivery)));
       flush();
@@ -111,6 +111,7 @@ class AuditorTest {
     AuditReport sampled = auditStreaming(500);
     assertThat(sampled.isPassed()).as(sampled.toString()).isTrue();
     assertThat(sampled.getCheckedCount(Check.LABELS)).isBetween(400L, 520L);
+    history.beginScore(getRequest(5)).acknowledge(replies.get(5).reply());
     AuditReport report = audit();
     assertThat(report.isPassed()).as(report.toString()).isTrue();
     assertThat(Check.values()).allMatch(check -> report.getCheckedCount(check) > 0);
@@ -186,10 +187,25 @@ class AuditorTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"REVISIONS", "CUTS", "WATERMARKS", "FRONTIERS", "COMPLETENESS"})
+      names = {"REVISIONS", "CUTS", "WATERMARKS", "FRONTIERS", "COMPLETENESS", "RETRIES"})
   void plantedFaultFailsItsStreamingCheck(Check check) {
     runWithFault(check);
     assertThat(auditStreaming(Long.MAX_VALUE).getFailedChecks()).contains(check);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1,", "1,", "0, 1"})
+  void anOldRequestWithAnotherVersionFailsEvenIfStaleOnesAreAllowed(
+      int offset, Integer namedVersion) {
+    runTraffic();
+    ScoreRequest request = createRequest("old", START + 30 * DAY, 1, 0);
+    int version = cluster.chooseVersion(request.eventTime()) + offset;
+    history.beginScore(request, namedVersion).acknowledge(new ScoreReply(0.5f, version));
+
+    assertThat(
+            Auditor.audit(PIPELINE, history, cluster, OPTIONS.withStaleVersions(true))
+                .getFailedChecks())
+        .contains(Check.VERSION_RULE);
   }
 
   @Test
@@ -231,6 +247,12 @@ class AuditorTest {
       case MANIFEST_COUNTS -> {
         ModelManifest last = cluster.manifests.getLast();
         last.windows().replaceAll(w -> new ModelManifest.WindowSummary(w.frontier(), 1, 1, 0));
+      }
+      case RETRIES -> {
+        ScoreReply first = replies.get(5).reply();
+        history
+            .beginScore(getRequest(5))
+            .acknowledge(new ScoreReply(Math.nextUp(first.score()), first.modelVersion()));
       }
       case ONE_EXAMPLE_PER_WINDOW, COMPLETENESS, MANIFESTS, VERSION_RULE, RESCORING -> {}
     }

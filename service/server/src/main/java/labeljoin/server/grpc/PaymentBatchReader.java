@@ -57,6 +57,7 @@ final class PaymentBatchReader {
   private final BatchColumn merchantIds = new BatchColumn();
   private final BatchColumn eventTimes = new BatchColumn();
   private final BatchColumn attempts = new BatchColumn();
+  private final BatchColumn modelVersions = new BatchColumn();
   private final BitSet seenIndexes = new BitSet();
 
   /** The first {@code featureCount} belong to this batch. */
@@ -119,6 +120,7 @@ final class PaymentBatchReader {
     merchantIds.clear();
     eventTimes.clear();
     attempts.clear();
+    modelVersions.clear();
     seenIndexes.clear();
     featureCount = 0;
     input.selectRange(messageStart, messageEnd);
@@ -138,6 +140,9 @@ final class PaymentBatchReader {
     record.merchantIdLength = copyId("merchant_id", merchantIds, row, record.merchantId);
     record.eventTime = eventTimes.getValue(row);
     record.attempt = attempts.valueCount == 0 ? 0 : (int) attempts.getValue(row);
+    if (modelVersions.valueCount > 0) {
+      record.modelVersion = (int) modelVersions.getValue(row);
+    }
     for (int position = 0; position < featureCount; position++) {
       Feature feature = features[position];
       try {
@@ -173,6 +178,8 @@ final class PaymentBatchReader {
       eventTimes.readValues(input, tag, WIRETYPE_FIXED64);
     } else if (WireFormat.getTagFieldNumber(tag) == PaymentBatch.ATTEMPTS_FIELD_NUMBER) {
       attempts.readValues(input, tag, WIRETYPE_VARINT);
+    } else if (WireFormat.getTagFieldNumber(tag) == PaymentBatch.MODEL_VERSIONS_FIELD_NUMBER) {
+      modelVersions.readValues(input, tag, WIRETYPE_VARINT);
     } else {
       input.skipField(tag);
     }
@@ -250,6 +257,9 @@ final class PaymentBatchReader {
     merchantIds.locateStrings("merchant_id", input);
     if (attempts.valueCount > 0) {
       checkValueCount("attempts", attempts);
+    }
+    if (modelVersions.valueCount > 0) {
+      checkValueCount("model_versions", modelVersions);
     }
     for (int position = 0; position < featureCount; position++) {
       Feature feature = features[position];

@@ -24,6 +24,8 @@ final class PaymentReader {
       Payment.MERCHANT_ID_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int FEATURE = Payment.FEATURES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int ATTEMPT = Payment.ATTEMPT_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+  private static final int MODEL_VERSION =
+      Payment.MODEL_VERSION_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int MAP_KEY = 1 << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int MAP_VALUE = 2 << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int FLOAT32 =
@@ -88,6 +90,10 @@ final class PaymentReader {
           hasEventTime = true;
         }
         case ATTEMPT -> record.attempt = (int) input.readVarint();
+        case MODEL_VERSION -> {
+          record.modelVersion = (int) input.readVarint();
+          RequestRules.checkNotNegative("model_version", record.modelVersion);
+        }
         default -> input.skipField(tag);
       }
     }

@@ -177,6 +177,7 @@ class PaymentBatchFuzzTest {
     record.setMerchantId(readString(batch.getMerchantIds(), row));
     record.eventTime = batch.getEventTimesMs(row);
     record.attempt = batch.getAttemptsList().isEmpty() ? 0 : batch.getAttempts(row);
+    record.modelVersion = batch.getModelVersionsList().isEmpty() ? 0 : batch.getModelVersions(row);
     for (FeatureColumn column : batch.getFeaturesList()) {
       if (BitSet.valueOf(column.getMissing().toByteArray()).get(row)) {
         continue;

@@ -78,6 +78,7 @@ class PaymentFuzzTest {
     expected.setMerchantId(payment.getMerchantId());
     expected.eventTime = payment.getEventTimeMs();
     expected.attempt = payment.getAttempt();
+    expected.modelVersion = payment.getModelVersion();
     payment
         .getFeaturesMap()
         .forEach((name, value) -> setValue(expected, features.getIndex(name), value));

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the bodies of the two scoring calls into a {@link PredictionRecord}. Not thread-safe. */
 public final class RecordParser {
   private static final FieldNames SCORE_FIELDS =
-      new FieldNames(3, "request_id", "event_time", "merchant_id", "features", "attempt");
+      new FieldNames(
+          3, "request_id", "event_time", "merchant_id", "features", "attempt", "model_version");
   private static final FieldNames MODEL_SCORE_FIELDS =
       new FieldNames(1, "merchant_id", "features", "derived_features");
 
@@ -53,6 +54,11 @@ public final class RecordParser {
         case "merchant_id" -> record.merchantIdLength = readId(input, name, record.merchantId);
         case "event_time" -> record.eventTime = input.readTime(name);
         case "attempt" -> record.attempt = input.readOptionalCount(name);
+        case "model_version" -> {
+          if (!input.isNull()) {
+            record.modelVersion = input.readOptionalCount(name);
+          }
+        }
         case "features" -> readFeatures(input, features, record);
         default -> input.skipValue();
       }
