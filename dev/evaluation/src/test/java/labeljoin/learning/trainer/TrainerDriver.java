@@ -10,6 +10,7 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.gate.Verdict;
+import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,10 @@ public final class TrainerDriver {
   public TrainerDriver(PipelineConfig config) {
     state = TrainingState.createInitial(config);
     monitor = new FeedMonitor(config, new FeedMonitor.State());
+  }
+
+  public RecentPayments getRecentPayments() {
+    return state.collectRecentPayments();
   }
 
   /** Runs the round up to {@code cut}. {@code readChanges} takes the sample shift. */

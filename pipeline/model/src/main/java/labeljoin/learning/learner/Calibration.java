@@ -142,9 +142,13 @@ final class Calibration {
 
   /**
    * Returns the rates of about the newest day. Its labels alone are too few, so the fraud rate is
-   * the one that the fit gives those rows, each at its own event time.
+   * the one that the fit gives those rows, each at its own event time. Like the served scores, it
+   * covers the declined payments.
+   *
+   * @param rows all of {@code sample}, with their {@code margins}
    */
-  Rates computeRecentRates(double[] margins, double shift) {
+  static Rates computeRecentRates(
+      TrainingSample sample, List<SampledRow> rows, double[] margins, double shift) {
     long newestTime = rows.getLast().eventTime();
     long startTime =
         Math.min(
@@ -156,9 +160,10 @@ final class Calibration {
     for (int index = rows.size() - 1;
         index >= 0 && rows.get(index).eventTime() >= startTime;
         index--) {
-      predictionCount += weights[index];
-      scoreSum += weights[index] * rows.get(index).servedScore();
-      fraudCount += weights[index] * Observations.computeSigmoid(margins[index] + shift);
+      double weight = sample.getWeight(rows.get(index));
+      predictionCount += weight;
+      scoreSum += weight * rows.get(index).servedScore();
+      fraudCount += weight * Observations.computeSigmoid(margins[index] + shift);
     }
     return new Rates(scoreSum / predictionCount, fraudCount / predictionCount);
   }

@@ -45,13 +45,9 @@ final class ForestFit {
   private final double blendWeight;
   private final long workCount;
 
-  /** A retired feature has selected the earlier rows, so they favour a level that is too low. */
-  private final int firstComparableRow;
-
   /**
-   * @param rows those of {@code sample}; at least one is labeled
+   * @param sampledRows those of {@code sample}; at least one is labeled
    * @param steps see {@link FraudCounts#summarizeSteps}
-   * @param formerFits see {@link RetirementShift#updateFormerFits}
    * @param blends whether to try a {@link Blend}
    */
   ForestFit(
@@ -59,15 +55,13 @@ final class ForestFit {
       Schema schema,
       TrainingSample sample,
       ValueWatch watch,
-      List<SampledRow> rows,
+      List<SampledRow> sampledRows,
       List<DevelopmentFactors.StepEvidence> steps,
       List<BlockedPatterns.StoredPattern> previousPatterns,
-      List<RetirementShift.FormerFit> formerFits,
       boolean blends) {
     this.schema = schema;
     this.sample = sample;
-    this.rows = rows;
-    holdout = Holdout.choose(rows);
+    rows = new ArrayList<>(sampledRows);
     ColumnBuilder.Result binned = ColumnBuilder.buildColumns(schema, rows);
     List<Column> columns = new ArrayList<>(binned.orderedColumns());
     for (StringValues strings : binned.strings()) {
@@ -96,6 +90,8 @@ final class ForestFit {
             factors::getExposure,
             stage -> getFactors().computePriorExposure(config, stage));
     sourceMix.correctExposures(columns, exposures);
+    DeclinedOutcomes.imputeLabels(schema, sample, rows, exposures);
+    holdout = Holdout.choose(rows);
 
     int[] labeledRows = selectRows(0, sample::isLabeled);
     Calibration calibration =
@@ -148,36 +144,12 @@ final class ForestFit {
     trees.addAll(Calibration.fitMerchantOffsets(trainingColumns, observations));
     double[] margins = new double[rows.size()];
     Arrays.fill(margins, intercept);
-    trees.forEach(tree -> tree.addValues(columns, labeledRows.clone(), margins));
+    trees.forEach(
+        tree -> tree.addValues(columns, IntStream.range(0, margins.length).toArray(), margins));
     double[] labeledMargins = Arrays.stream(labeledRows).mapToDouble(row -> margins[row]).toArray();
     double shift = calibration.solveShift(labeledMargins);
-    int lastShiftedRow = 0;
-    // Each retirement adds only what the shifts of the earlier ones have not restored.
-    for (RetirementShift.FormerFit formerFit : formerFits) {
-      int retirementRow =
-          RetirementShift.findFirstRowAfterRetirement(schema, formerFit.retiredIndexes(), rows);
-      double retirementShift =
-          RetirementShift.computeShift(
-              retirementRow,
-              formerFit,
-              schema,
-              sample,
-              rows,
-              exposures,
-              columns,
-              trees,
-              intercept + shift);
-      lastShiftedRow = retirementShift > 0 ? retirementRow : lastShiftedRow;
-      shift += retirementShift;
-    }
-    firstComparableRow = lastShiftedRow;
-    recentRates = calibration.computeRecentRates(labeledMargins, shift);
+    recentRates = Calibration.computeRecentRates(sample, rows, margins, shift);
     trees.add(new TreeNode.Leaf((float) shift));
-    for (int index = 0; index < patterns.size(); index++) {
-      trees.set(
-          model.baseTrees().size() + index,
-          blocked.createTree(model.patterns().get(index), columns));
-    }
     forest = ForestBuilder.buildForest(intercept, trees, columns);
     workCount =
         maturity.getWorkCount()
@@ -217,9 +189,7 @@ final class ForestFit {
     int firstRow =
         fraudRows.length == 0 ? 0 : fraudRows[(int) (fraudRows.length * (1 - GATE_SHARE))];
     int[] holdoutRows =
-        selectRows(
-            Math.max(firstRow, firstComparableRow),
-            row -> holdout.containsRow(row) && sample.isLabeled(row));
+        selectRows(firstRow, row -> holdout.containsRow(row) && sample.isLabeled(row));
     Observations observations = createObservations(holdoutRows);
     PredictionRecord record = new PredictionRecord(schema);
     long[] keys = new long[model.inputs().size()];

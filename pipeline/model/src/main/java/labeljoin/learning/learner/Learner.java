@@ -18,6 +18,7 @@ import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
+import labeljoin.learning.model.RetiredFeatures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,8 +98,7 @@ public final class Learner {
       boolean fitOutdated,
       @Nullable List<BlockedPatterns.StoredPattern> patterns,
       int blendPauseCount,
-      ValueWatch.@Nullable State watch,
-      @Nullable List<RetirementShift.FormerFit> formerFits) {}
+      ValueWatch.@Nullable State watch) {}
 
   private final PipelineConfig config;
   private final TrainingSample sample;
@@ -106,7 +106,6 @@ public final class Learner {
   private final FraudCounts fraudCounts;
   private final ValueWatch watch;
   private FitState fitState;
-  private List<RetirementShift.FormerFit> formerFits;
   private List<BlockedPatterns.StoredPattern> patterns;
   private long cutTime;
   private double recentPredictionCount;
@@ -139,7 +138,6 @@ public final class Learner {
             false,
             List.of(),
             0,
-            null,
             null));
   }
 
@@ -150,7 +148,6 @@ public final class Learner {
     fraudCounts = new FraudCounts(config, state.fraudCounts());
     watch = new ValueWatch(Objects.requireNonNullElseGet(state.watch(), ValueWatch::createState));
     fitState = state.fit();
-    formerFits = Objects.requireNonNullElse(state.formerFits(), List.of());
     patterns = Objects.requireNonNullElse(state.patterns(), List.of());
     blendPauseCount = state.blendPauseCount();
     cutTime = state.cutTime();
@@ -181,8 +178,7 @@ public final class Learner {
             fitOutdated,
             patterns,
             blendPauseCount,
-            watch.getState(),
-            formerFits));
+            watch.getState()));
   }
 
   /**
@@ -284,8 +280,8 @@ public final class Learner {
             + MIN_EXAMPLE_COUNT;
     boolean refitted =
         hasMinimumData
-            && fitOutdated
-            && (workCredit >= 0 || idle || fraudCounts.hasGrownSinceFit())
+            && (RetiredFeatures.isAnyRead(fitState.servingForest().inputs(), schema)
+                || (fitOutdated && (workCredit >= 0 || idle || fraudCounts.hasGrownSinceFit())))
             && fitForest();
     List<RoundResult.Table> tables = merchants.updateTables(cutTime);
     String refusalReason = hasMinimumData ? fitState.refusalReason() : shortage;
@@ -306,6 +302,11 @@ public final class Learner {
         refitted);
   }
 
+  /** Call it between rounds. It changes no state. */
+  public RecentPayments collectRecentPayments() {
+    return RecentPayments.collectPayments(sample);
+  }
+
   /** Returns whether a new forest passed the gate. */
   private boolean fitForest() {
     fitOutdated = false;
@@ -316,8 +317,6 @@ public final class Learner {
     }
     boolean blends =
         blendPauseCount == 0 || idle || getIntervalWallMillis() >= LONG_INTERVAL_WALL_MILLIS;
-    formerFits =
-        RetirementShift.updateFormerFits(formerFits, schema, fitState.servingForest(), rows);
     ForestFit fit =
         new ForestFit(
             config,
@@ -327,7 +326,6 @@ public final class Learner {
             rows,
             fraudCounts.summarizeSteps(sample, rows, cutTime),
             patterns,
-            formerFits,
             blends);
     // Fits that growth forces are few, and must not postpone the later ones.
     workCredit = Math.max(workCredit, 0) - fit.getWorkCount();

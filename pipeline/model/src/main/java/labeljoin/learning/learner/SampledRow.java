@@ -1,5 +1,8 @@
 package labeljoin.learning.learner;
 
+import labeljoin.core.record.Decisions;
+import labeljoin.core.record.PredictionRecord;
+
 /**
  * One prediction with its current examples. Bit k of a mask is window k.
  *
@@ -41,6 +44,39 @@ record SampledRow(
         (float) flagged,
         (float) negative,
         firstSourceNumber);
+  }
+
+  /** Returns this row with {@code fraud} as the label of every emitted window. */
+  SampledRow withLabel(boolean fraud) {
+    return new SampledRow(
+        eventTime,
+        idHash,
+        record,
+        servedScore,
+        emittedMask,
+        fraud ? emittedMask : 0,
+        0,
+        0,
+        firstWatchedStage,
+        flaggedImportance,
+        negativeImportance,
+        firstSourceNumber);
+  }
+
+  /** Returns the record's decision, packed by {@link Decisions}. */
+  float getDecision() {
+    return PredictionRecord.readDecision(record);
+  }
+
+  /** Returns the number of payments that this one stands for, if a policy explored it; else 1. */
+  double getInversePropensity() {
+    float decision = getDecision();
+    return Decisions.isApproval(decision) ? 1 / Decisions.getApproveProbability(decision) : 1;
+  }
+
+  /** Returns whether the row was declined, and no explored payment stands for it (rule 15). */
+  boolean isUnmeasured() {
+    return isDeclined() && !Decisions.isRandomDecline(getDecision());
   }
 
   /** Returns the index of the longest emitted window, whose example supersedes the others. */

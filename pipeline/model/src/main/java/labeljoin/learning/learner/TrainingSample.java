@@ -180,11 +180,14 @@ final class TrainingSample {
   /**
    * The odds of the two importances are inverse to the served score, so the sample prefers the rows
    * that the model got wrong. A floor becomes an importance too, and so cannot exceed the capacity.
+   * An explored row's importances are multiplied by the inverse of its approve probability, so that
+   * the labeled rows are those that the sample would have without declines, as far as they exist.
    */
   private SampledRow assignImportances(SampledRow row, ValueWatch.Floors floors) {
-    double negativeImportance = computeScoreImportance(row.isDeclined() ? 0 : row.servedScore());
+    double inversePropensity = row.getInversePropensity();
+    double negativeImportance = inversePropensity * computeScoreImportance(row.servedScore());
     double flaggedImportance =
-        Math.sqrt(Math.sqrt(SCORE_FLOOR / (row.servedScore() + SCORE_FLOOR)));
+        inversePropensity * Math.sqrt(Math.sqrt(SCORE_FLOOR / (row.servedScore() + SCORE_FLOOR)));
     if (floors.flagged() == 0 || computeAgeImportance(row) == 0) {
       return row.withImportances(flaggedImportance, negativeImportance);
     }
@@ -215,6 +218,21 @@ final class TrainingSample {
   /** Returns the rows that are in the sample now, ordered by event time. */
   List<SampledRow> collectRows() {
     return rows.retainRows(row -> isSampledAsFlagged(row) || isSampledAsNegative(row));
+  }
+
+  /** Returns the same rows as {@link #collectRows}, and changes no state. */
+  List<SampledRow> listRows() {
+    return rows.listSortedRows().stream()
+        .filter(row -> isSampledAsFlagged(row) || isSampledAsNegative(row))
+        .toList();
+  }
+
+  /** Returns a declined row with an imputed label, on which its inclusion has not depended. */
+  SampledRow assignLabel(SampledRow row, boolean fraud) {
+    double flaggedImportance =
+        getNegativeProbability(row)
+            / (flagged.getRate(row.eventTime()) * computeAgeImportance(row));
+    return row.withLabel(fraud).withImportances(flaggedImportance, row.negativeImportance());
   }
 
   /** Returns the probability with which the row is kept if it is flagged. */

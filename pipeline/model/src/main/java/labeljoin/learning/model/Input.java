@@ -25,7 +25,10 @@ public record Input(Kind kind, int index, @Nullable RiskTable riskTable) {
     DERIVED_FEATURE,
     MERCHANT,
     EVENT_TIME,
-    /** A uniform non-negative hash of the merchant id and of every feature of the caller. */
+    /**
+     * A uniform non-negative hash of the merchant id and of every feature of the caller. Only
+     * versions of releases before 0.4 read it.
+     */
     PAYMENT_HASH,
     /** As {@link #FEATURE}, but the key of a string is all 64 bits of its hash. */
     IMPORTED_FEATURE

@@ -17,6 +17,20 @@ public final class RetiredFeatures {
         .toList();
   }
 
+  /** Returns whether one of {@code inputs} is a feature that is retired in {@code schema}. */
+  public static boolean isAnyRead(List<Input> inputs, Schema schema) {
+    return listIndexes(schema).stream().anyMatch(index -> isRead(inputs, index));
+  }
+
+  public static boolean isRead(List<Input> inputs, int featureIndex) {
+    return inputs.stream()
+        .anyMatch(
+            input ->
+                input.index() == featureIndex
+                    && (input.kind() == Input.Kind.FEATURE
+                        || input.kind() == Input.Kind.IMPORTED_FEATURE));
+  }
+
   /** Decodes {@code encoded} into {@code record}, without the features that are retired. */
   public static PredictionRecord decodeWithoutRetired(
       PredictionRecord record, byte[] encoded, Schema schema) {

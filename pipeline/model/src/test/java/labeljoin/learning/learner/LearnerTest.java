@@ -21,7 +21,6 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LearnerTest {
   private final LearnerDriver driver = new LearnerDriver();
@@ -182,22 +181,8 @@ class LearnerTest {
   }
 
   @Test
-  void aRepeatedProbeIsDeclinedByLaterFits() {
-    List<PredictionRecord> probes = blockAttackAndListProbes();
-    assertThat(probes).hasSizeGreaterThan(10);
-    for (int round = 0; round < 2; round++) {
-      trainOnDeclinedAttack();
-      probes.removeIf(this::isDeclined);
-    }
-    assertThat(probes).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K23: a share of a blocked attack is scored without its pattern",
-      withExceptions = AssertionError.class)
   void scoresAllOfABlockedAttackHigh() {
-    assertThat(blockAttackAndListProbes()).isEmpty();
+    assertThat(blockAttackAndListApprovedPayments()).isEmpty();
   }
 
   @Test
@@ -250,7 +235,7 @@ class LearnerTest {
         .isNull();
   }
 
-  private List<PredictionRecord> blockAttackAndListProbes() {
+  private List<PredictionRecord> blockAttackAndListApprovedPayments() {
     driver.trainRound(driver.createChanges(5000, _ -> 0.01));
     IntStream.range(0, 6).forEach(_ -> trainOnDeclinedAttack());
     return new ArrayList<>(

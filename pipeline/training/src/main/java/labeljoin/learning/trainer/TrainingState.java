@@ -15,6 +15,7 @@ import labeljoin.core.record.Schema;
 import labeljoin.learning.gate.PublicationGate;
 import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.Learner;
+import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,10 @@ final class TrainingState {
   /** Returns the totals after the last finished round. */
   Totals getTotals() {
     return totals;
+  }
+
+  RecentPayments collectRecentPayments() {
+    return learner.collectRecentPayments();
   }
 
   byte[] saveLearner() {

@@ -28,6 +28,14 @@ public final class Decisions {
     return Math.abs(decision);
   }
 
+  /**
+   * Returns whether explored payments can stand for a payment with {@code decision} that was
+   * declined: it was declined by a draw that could have approved it.
+   */
+  public static boolean isRandomDecline(float decision) {
+    return decision < 0;
+  }
+
   /** Returns the API's name of a decision that is present. */
   public static String getPublicName(float decision) {
     return isApproval(decision) ? "approve" : "decline";

@@ -248,6 +248,15 @@ public final class PredictionRecord {
     return this;
   }
 
+  /** Returns the {@link #decision} of {@code encoded}, without decoding the rest. */
+  public static float readDecision(byte[] encoded) {
+    int countOffset = 1 + (encoded[0] & 0xFF) + Long.BYTES + 2 * Integer.BYTES + Float.BYTES;
+    return encoded[countOffset] > DECISION_INDEX
+        ? Float.intBitsToFloat(
+            ByteReader.getInt(encoded, countOffset + 1 + DECISION_INDEX * Float.BYTES))
+        : Decisions.NONE;
+  }
+
   private void readHeader(ByteReader reader) {
     requestIdLength = readId(reader, requestId);
     eventTime = reader.readLong();

@@ -36,6 +36,8 @@ class PredictionRecordTest {
       assertThat(getValue(actual, index)).isEqualTo(getValue(expected, index));
     }
     assertThat(Float.valueOf(actual.decision)).isEqualTo(Float.valueOf(expected.decision));
+    assertThat(Float.valueOf(PredictionRecord.readDecision(encoded)))
+        .isEqualTo(Float.valueOf(expected.decision));
     assertThat(actual.encode()).isEqualTo(encoded);
     for (int length = 0; length < encoded.length; length++) {
       byte[] prefix = Arrays.copyOf(encoded, length);

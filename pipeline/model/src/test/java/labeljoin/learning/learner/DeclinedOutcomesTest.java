@@ -3,21 +3,24 @@ package labeljoin.learning.learner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.RetiredFeatures;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-class RetirementShiftTest {
+class DeclinedOutcomesTest {
   private static final double FRAUD_RATE = 0.02;
 
   @Test
@@ -25,7 +28,7 @@ class RetirementShiftTest {
     LearnerDriver driver = new LearnerDriver();
     List<TrainingChange> changes =
         driver.createChanges(20_000, _ -> FRAUD_RATE).stream()
-            .map(RetirementShiftTest::applyPinnedModel)
+            .map(DeclinedOutcomesTest::applyPinnedModel)
             .toList();
     driver.schema =
         new Schema(
@@ -89,26 +92,50 @@ class RetirementShiftTest {
 
   @Test
   void anEarlierIrrelevantRetirementDoesNotRestoreTheLevelOfAnEndedAttack() {
-    assertThat(retireBothAndScore(0, 0)).isCloseTo(0.01, withinPercentage(25));
+    assertThat(retireBothAndScore(0, 0, 1500)).isCloseTo(0.01, withinPercentage(25));
   }
 
   @Test
   void keepsTheFirstFeaturesShareIfOnlyTheAttackOnTheSecondEnds() {
-    assertThat(retireBothAndScore(4, 4)).isCloseTo(0.04 * 0.5 + 0.96 * 0.01, withinPercentage(25));
+    assertThat(retireBothAndScore(4, 4, 1500))
+        .isCloseTo(0.04 * 0.5 + 0.96 * 0.01, withinPercentage(25));
   }
 
+  /** An attack that ends after its feature's retirement is a fall that only labels can show. */
   @Test
-  @ExpectedToFail(
-      value = "learning-111b: the first retirement's prior outlasts the attack on its feature",
-      withExceptions = AssertionError.class)
   void followsTheEndOfAttacksOnBothRetiredFeatures() {
-    assertThat(retireBothAndScore(4, 0)).isCloseTo(0.01, withinPercentage(25));
+    assertThat(retireBothAndScore(4, 0, 15_000)).isCloseTo(0.01, withinPercentage(25));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-121: no former fit is credited with an interaction of two retired features",
-      withExceptions = AssertionError.class)
+  void exploredPaymentsCorrectInflatedScoresOfDeclinedOnes() {
+    LearnerDriver driver = new LearnerDriver();
+    Policy policy = new Policy(0.15f, 0, Policy.DEFAULT_EXPLORE_SHARE, null);
+    IdHasher drawHasher = Policy.createDrawHasher(1);
+    List<TrainingChange> changes = new ArrayList<>();
+    for (TrainingChange change : driver.createChanges(30_000, _ -> FRAUD_RATE)) {
+      PredictionRecord record = new PredictionRecord(driver.schema).decode(change.record());
+      record.setRequestId(Long.toString(change.idHash()));
+      record.score = record.getString(1).equals("text0") ? 0.7f : (float) FRAUD_RATE;
+      record.decision = policy.decidePayment(record, drawHasher);
+      changes.add(
+          new TrainingChange(
+              change.idHash(),
+              change.eventTime(),
+              1,
+              record.encode(),
+              null,
+              change.before(),
+              Decisions.isApproval(record.decision)
+                  ? change.after()
+                  : new Outcome[] {new Outcome(0, 0, 0)}));
+    }
+
+    // The logged scores alone would give 0.156.
+    assertThat(retireTextAndScore(driver, changes)).isBetween(0.015, 0.05);
+  }
+
+  @Test
   void keepsTheLevelAfterTwoInteractingFeaturesAreRetired() {
     LearnerDriver driver = new LearnerDriver();
     Predicate<PredictionRecord> drawRisk =
@@ -130,9 +157,6 @@ class RetirementShiftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-112: restoring a feature drops the former fit that has its level",
-      withExceptions = AssertionError.class)
   void keepsTheLevelIfAFeatureIsBrieflyRestored() {
     LearnerDriver driver = new LearnerDriver();
     driver.trainRound(createDeclinedChanges(driver, 5000));
@@ -158,8 +182,10 @@ class RetirementShiftTest {
    *
    * @param numberPercent the share of risky numbers until the attack on {@code text} ends
    * @param laterNumberPercent their share after that
+   * @param laterCount the number of payments from then until the second retirement
    */
-  private static double retireBothAndScore(int numberPercent, int laterNumberPercent) {
+  private static double retireBothAndScore(
+      int numberPercent, int laterNumberPercent, int laterCount) {
     LearnerDriver driver = new LearnerDriver();
     Predicate<PredictionRecord> drawRisk =
         record -> drawRiskyText(driver, record) || record.getBits(0) < numberPercent;
@@ -170,7 +196,7 @@ class RetirementShiftTest {
     driver.schema = createSchema(true, false);
     driver.trainRound(createDeclinedChanges(driver, 100, drawRisk));
     driver.advanceTime(48 * LearnerDriver.HOUR);
-    driver.trainRound(createDeclinedChanges(driver, 1500, drawLaterRisk));
+    driver.trainRound(createDeclinedChanges(driver, laterCount, drawLaterRisk));
     driver.schema = createSchema(true, true);
     assertThat(driver.trainRound(createDeclinedChanges(driver, 100, drawLaterRisk)).refitted())
         .isTrue();

@@ -1,0 +1,121 @@
+package labeljoin.learning.learner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import labeljoin.core.join.DailyCount;
+import labeljoin.core.model.Model;
+import labeljoin.core.record.Decisions;
+import labeljoin.core.record.Policy;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import labeljoin.learning.model.RetiredFeatures;
+import org.jspecify.annotations.Nullable;
+
+/** A weighted sample of the payments of the newest week, declined ones included. Immutable. */
+public final class RecentPayments {
+  public static final RecentPayments EMPTY = new RecentPayments(List.of());
+
+  private static final int MAX_DAY_COUNT = 7;
+
+  /** A threshold with this many rows at or above it gives the rate a standard error of about 3%. */
+  private static final int MIN_DECLINED_ROW_COUNT = 1000;
+
+  /**
+   * A row that stands for {@code weight} payments.
+   *
+   * @param dayIndex the number of whole days between it and the newest row
+   */
+  private record Payment(SampledRow row, double weight, long dayIndex) {}
+
+  private record ScoredPayment(float score, double weight, double declineProbability) {}
+
+  /** Newest first. */
+  private final List<Payment> payments;
+
+  private RecentPayments(List<Payment> payments) {
+    this.payments = payments;
+  }
+
+  static RecentPayments collectPayments(TrainingSample sample) {
+    List<SampledRow> rows = sample.listRows();
+    List<Payment> payments = new ArrayList<>();
+    for (SampledRow row : rows.reversed()) {
+      long dayIndex = (rows.getLast().eventTime() - row.eventTime()) / DailyCount.DAY_MILLIS;
+      if (dayIndex >= MAX_DAY_COUNT) {
+        break;
+      }
+      payments.add(new Payment(row, sample.getWeight(row), dayIndex));
+    }
+    return new RecentPayments(payments);
+  }
+
+  /**
+   * Returns the threshold at which {@code policy} would have declined the share of these payments
+   * that is closest to its rate, had {@code model} scored them. It uses whole days, since traffic
+   * varies by the hour, and as few as give a stable result.
+   *
+   * @param schema decodes every record, and has the features as they are served now
+   */
+  public float findThreshold(Policy policy, Model model, Schema schema) {
+    PredictionRecord record = new PredictionRecord(schema);
+    List<ScoredPayment> scored = new ArrayList<>();
+    float threshold = Policy.NO_THRESHOLD;
+    for (int day = 0; day < MAX_DAY_COUNT; day++) {
+      while (scored.size() < payments.size() && payments.get(scored.size()).dayIndex() == day) {
+        Payment payment = payments.get(scored.size());
+        RetiredFeatures.decodeWithoutRetired(record, payment.row().record(), schema);
+        scored.add(
+            new ScoredPayment(
+                model.score(record), payment.weight(), 1 - policy.getExploreProbability(record)));
+      }
+      scored.sort(Comparator.comparingDouble(ScoredPayment::score).reversed());
+      int declinedRowCount = countDeclinedRows(scored, policy.declineRate());
+      threshold =
+          declinedRowCount == 0 ? Policy.NO_THRESHOLD : scored.get(declinedRowCount - 1).score();
+      if (declinedRowCount >= MIN_DECLINED_ROW_COUNT) {
+        break;
+      }
+    }
+    return threshold;
+  }
+
+  /** {@code scored} is in descending order. Payments with equal scores share a decision. */
+  private static int countDeclinedRows(List<ScoredPayment> scored, double declineRate) {
+    double excess = -declineRate * scored.stream().mapToDouble(ScoredPayment::weight).sum();
+    double bestError = -excess;
+    int bestCount = 0;
+    for (int count = 1; count <= scored.size(); count++) {
+      ScoredPayment payment = scored.get(count - 1);
+      excess += payment.weight() * payment.declineProbability();
+      boolean endsTie = count == scored.size() || scored.get(count).score() < payment.score();
+      if (endsTie && Math.abs(excess) < bestError) {
+        bestError = Math.abs(excess);
+        bestCount = count;
+      }
+    }
+    return bestCount;
+  }
+
+  /** Returns a warning if payments of the newest day were declined without a decision, or null. */
+  public @Nullable String findUndecidedDeclinesWarning() {
+    double scoreSum = 0;
+    double unmeasuredScoreSum = 0;
+    for (Payment payment : payments) {
+      SampledRow row = payment.row();
+      if (payment.dayIndex() == 0) {
+        double expectedCount = payment.weight() * row.servedScore();
+        scoreSum += expectedCount;
+        unmeasuredScoreSum +=
+            row.isDeclined() && !Decisions.isPresent(row.getDecision()) ? expectedCount : 0;
+      }
+    }
+    return unmeasuredScoreSum == 0
+        ? null
+        : String.format(
+            Locale.ROOT,
+            "declines_without_policy: %.1f%% of the predicted fraud is in declined payments, which no label can confirm, so a blocked attack stays blocked after its end; run `labeljoin policy set`, and follow each reply's `decision`",
+            100 * unmeasuredScoreSum / scoreSum);
+  }
+}
