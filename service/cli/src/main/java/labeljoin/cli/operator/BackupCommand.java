@@ -10,10 +10,12 @@ import labeljoin.cli.ConnectionOptions;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.config.Times;
 import labeljoin.server.backup.BackupLocation;
+import labeljoin.server.backup.BackupPruner;
 import labeljoin.server.backup.BackupWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
 
 /** Backs up a running cluster. */
 @Command(
@@ -32,12 +34,14 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(
       names = "--to",
       required = true,
+      scope = ScopeType.INHERIT,
       paramLabel = "LOCATION",
       description = "s3://BUCKET/PREFIX or a directory, for this cluster's backups alone.")
   private String location;
 
   @Option(
       names = "--keep",
+      scope = ScopeType.INHERIT,
       defaultValue = "7d",
       paramLabel = "DURATION",
       description = "Delete the backups that are older than this, or than the cluster's retention.")
@@ -60,6 +64,23 @@ public final class BackupCommand implements Callable<Integer> {
                   result.deletedBackupCount()));
     }
     return 0;
+  }
+
+  @Command(
+      name = "prune",
+      description =
+          "Deletes the expired backups by this machine's clock, and needs no cluster. The newest intact backup stays.")
+  void pruneBackups(
+      @Option(
+              names = "--include-newest",
+              description =
+                  "Delete that one too if it has expired. Use it only once backups have stopped.")
+          boolean includesNewest) {
+    BackupLocation target = locationOptions.parseLocation(location);
+    int count =
+        BackupPruner.pruneLocation(
+            target, Times.parseDuration("--keep", keepDuration), includesNewest);
+    System.out.println("Deleted " + count + " expired backups from " + target + ".");
   }
 
   /**

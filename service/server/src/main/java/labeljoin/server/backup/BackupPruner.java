@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes expired backups, and the objects that no other backup names. */
-final class BackupPruner {
+public final class BackupPruner {
   private static final Logger LOG = LoggerFactory.getLogger(BackupPruner.class);
 
   private final BlockingBlobStore store;
@@ -42,6 +42,49 @@ final class BackupPruner {
                         + "; give each cluster its own location");
               }
             });
+  }
+
+  /**
+   * Deletes, without a cluster, the backups that this machine's clock shows to be older than {@code
+   * keepMillis} or the retention, and returns their number.
+   *
+   * @param includesNewest whether the newest intact backup may go too. While it stays, a wrong
+   *     clock cannot delete the only copy of a cluster, and a running backup loses no file that it
+   *     reuses
+   */
+  public static int pruneLocation(
+      BackupLocation location, long keepMillis, boolean includesNewest) {
+    try (BlockingBlobStore store = new BlockingBlobStore(location)) {
+      return pruneLocation(store, keepMillis, includesNewest);
+    }
+  }
+
+  static int pruneLocation(BlockingBlobStore store, long keepMillis, boolean includesNewest) {
+    List<BackupManifest> manifests =
+        BackupManifest.listManifests(store).stream()
+            .flatMap(entry -> Stream.ofNullable(BackupManifest.readIfIntact(store, entry)))
+            .toList();
+    if (manifests.isEmpty()) {
+      throw ServiceException.invalid(store.getLocation() + " holds no readable backup");
+    }
+    BackupProtocol.Constants constants = manifests.getLast().constants();
+    long nowMillis = System.currentTimeMillis();
+    long expiryMillis =
+        nowMillis - Math.min(keepMillis, BackupManifest.getRetentionWallMillis(constants));
+    if (BackupManifest.prepareIndex(store, nowMillis) > expiryMillis) {
+      LOG.warn("no backup is deleted until manifest-index is as old as --keep");
+      return 0;
+    }
+    BackupPruner pruner = new BackupPruner(store, constants);
+    Set<String> unusedKeys = new HashSet<>();
+    manifests.forEach(manifest -> streamKeys(manifest).forEach(unusedKeys::add));
+    if (includesNewest) {
+      unusedKeys.addAll(store.listSizes(StoredFile.getKeyPrefix(constants.clusterId())).keySet());
+    }
+    return pruner.deleteBackupsBefore(
+        includesNewest ? expiryMillis : Math.min(expiryMillis, pruner.findNewestIntactWallMillis()),
+        unusedKeys,
+        () -> {});
   }
 
   /**

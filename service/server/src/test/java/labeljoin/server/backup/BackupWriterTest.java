@@ -90,6 +90,30 @@ class BackupWriterTest {
   }
 
   @Test
+  void aPruneWithoutAClusterKeepsTheNewestIntactBackupUnlessToldOtherwise() {
+    backUp(1, -12 * DAY);
+    backUp(2, -11 * DAY);
+    backUp(3, -10 * DAY);
+    objects.replaceAll(
+        (key, content) -> key.contains("file-3") ? new byte[content.length] : content);
+    assertThat(BackupPruner.pruneLocation(openLocation(), 20 * DAY, true)).isZero();
+    assertThat(BackupPruner.pruneLocation(openLocation(), KEEP_MILLIS, false)).isOne();
+    assertThat(listIntactCuts()).containsExactly(2L);
+    assertThat(objects.keySet()).noneMatch(key -> key.contains("file-1"));
+
+    assertThat(BackupPruner.pruneLocation(openLocation(), KEEP_MILLIS, true)).isEqualTo(2);
+    assertThat(objects.keySet()).containsExactly("manifest-index");
+  }
+
+  @Test
+  void aPruneDeletesNoFileOfABackupThatHasNotExpired() {
+    backUp(1, -8 * DAY);
+    backUp(1, -2 * DAY);
+    assertThat(BackupPruner.pruneLocation(openLocation(), KEEP_MILLIS, true)).isOne();
+    assertThat(listIntactCuts()).containsExactly(1L);
+  }
+
+  @Test
   void aClusterClockThatIsAheadDeletesNoBackup() {
     backUp(1, -8 * DAY);
     backUp(2, -2 * DAY);
