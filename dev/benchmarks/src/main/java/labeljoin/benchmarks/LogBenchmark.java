@@ -34,6 +34,7 @@ import labeljoin.log.protocol.StreamIds;
 import labeljoin.server.peer.PeerNetwork;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.PrometheusMetrics;
+import labeljoin.server.runtime.RuntimeDirectory;
 import labeljoin.testkit.FakeClusterState;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -151,6 +152,7 @@ public final class LogBenchmark implements Callable<Integer> {
               directory,
               directory,
               null,
+              RuntimeDirectory.open(directory, spec.id()),
               new PeerNetwork(
                   cluster, spec, null, 2, new PrometheusMetrics(new PrometheusRegistry())),
               new PrometheusMetrics(new PrometheusRegistry()),

@@ -37,8 +37,11 @@ public enum Fault {
   WIPE,
   /** Only one component's directory is emptied. */
   PARTIAL_WIPE,
+  /** The data directory goes back, and the process restarts. */
   ROLLBACK,
   CORRUPTION,
   ADD_NODE,
-  REMOVE_NODE
+  REMOVE_NODE,
+  /** The data and identity directories go back, and the machine reboots. */
+  SNAPSHOT_RESTORE
 }

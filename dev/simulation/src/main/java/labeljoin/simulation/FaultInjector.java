@@ -37,7 +37,7 @@ final class FaultInjector {
   private final Consumer<String> trace;
   private final SimulatedMachine skewedMachine;
   private final MembershipChanges membership;
-  private final Map<String, Map<String, byte[]>> snapshots = new TreeMap<>();
+  private final Map<String, SimulatedMachine.Snapshot> snapshots = new TreeMap<>();
   private @Nullable String damagedZone;
 
   /**
@@ -236,7 +236,11 @@ final class FaultInjector {
                       machine.getSpec().zone(), random.nextBoolean() ? Role.SCORER : Role.JOINER),
               () -> {});
       case REMOVE_NODE -> run(() -> membership.removeNode(machine.getSpec()), () -> {});
-      case ROLLBACK -> run(() -> rollBack(machine), restart);
+      case ROLLBACK ->
+          run(
+              () -> rollBack(machine, snapshot -> disk.restoreSnapshot(snapshot.dataFiles())),
+              restart);
+      case SNAPSHOT_RESTORE -> run(() -> rollBack(machine, machine::restoreSnapshot), restart);
       case CORRUPTION -> run(() -> damage(machine, () -> corrupt(disk)), restart);
     };
   }
@@ -323,14 +327,12 @@ final class FaultInjector {
   }
 
   /** Restores the machine's last snapshot; without one, takes one of every machine. */
-  private void rollBack(SimulatedMachine machine) {
-    Map<String, byte[]> snapshot = snapshots.remove(machine.getId());
+  private void rollBack(SimulatedMachine machine, Consumer<SimulatedMachine.Snapshot> restore) {
+    SimulatedMachine.Snapshot snapshot = snapshots.remove(machine.getId());
     if (snapshot == null) {
-      simulator
-          .getMachines()
-          .forEach(other -> snapshots.put(other.getId(), other.getDisk().takeSnapshot()));
+      simulator.getMachines().forEach(other -> snapshots.put(other.getId(), other.takeSnapshot()));
     } else {
-      damage(machine, () -> machine.getDisk().restoreSnapshot(snapshot));
+      damage(machine, () -> restore.accept(snapshot));
     }
   }
 

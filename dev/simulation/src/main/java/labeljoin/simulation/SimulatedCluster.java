@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import labeljoin.control.AdminClient;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
@@ -71,6 +72,11 @@ public final class SimulatedCluster {
     Node node = Node.start(process, state -> process.createMetadataStore());
     nodes.put(nodeId, node);
     checkMonotonicProgress(node, process.createLoop("invariants"));
+    node.state()
+        .subscribe(
+            StateKeys.DISK_CONFIRMED,
+            process.createLoop("confirmation"),
+            _ -> simulator.getMetadata().markVerified(machine));
     NodeServices services = node.scorer();
     if (services != null) {
       scorers.put(nodeId, SimulatedScorer.start(services));
@@ -225,6 +231,17 @@ public final class SimulatedCluster {
         simulator.runForMillis(RETRY_DELAY_MILLIS);
       }
     }
+  }
+
+  /** Runs {@code nodes confirm}, unless the node's machine is discarded meanwhile. */
+  public void confirmDisk(String nodeId) {
+    callUntilAvailable(
+        scorer ->
+            simulator.getMachines().stream().noneMatch(machine -> machine.getId().equals(nodeId))
+                ? CompletableFuture.completedFuture(true)
+                : new AdminClient(scorer.services().context(), scorer.services().state())
+                    .confirmDisk(nodeId)
+                    .thenApply(_ -> true));
   }
 
   public CutSummary flush() {

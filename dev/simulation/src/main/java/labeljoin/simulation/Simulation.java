@@ -12,6 +12,7 @@ import labeljoin.core.runtime.ClusterClock;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
 import labeljoin.testkit.SimulatedBucket;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import labeljoin.workload.api.ScoreRequest;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>PROGRESS: after healing every scorer scores, every copy is restored, and training passes
  *       the faults' last cut;
  *   <li>PROGRESS_UNDER_FAULT: while a permanent fault lasts, the other scorers score, training
- *       passes a flush, and from then on a cut is joined at least every 15 s;
+ *       passes a flush, and from then on a cut is joined at least every 15 s. Machines that have
+ *       rebooted get {@code nodes confirm} first, here alone;
  *   <li>VALID_INPUT: no valid payment, label or watermark is refused for good;
  *   <li>ALIAS_CONFLICTS: exactly the aliases that were sent later with another id are reported;
  *   <li>REPRODUCIBLE_MODEL: training the newest version again gives the same bytes.
@@ -188,6 +190,9 @@ public final class Simulation {
     String invariant = "PROGRESS_UNDER_FAULT " + fault;
     long endMillis = simulator.getNowMillis() + PERMANENT_FAULT_MILLIS;
     cluster.setAvoidedMachines(fault.machines());
+    if (fault.kind() != PermanentFault.Kind.CLOCK_ERROR) {
+      confirmRebootedDisks(cluster, fault.machines().getFirst().getSpec().zone());
+    }
     long cut;
     try {
       cut = cluster.flush().number();
@@ -214,6 +219,18 @@ public final class Simulation {
       }
     }
     cluster.setAvoidedMachines(List.of());
+  }
+
+  /**
+   * Acts as the operator who knows that only the disks of {@code failedZone} may have gone back.
+   */
+  private void confirmRebootedDisks(SimulatedCluster cluster, String failedZone) {
+    for (SimulatedMachine machine : List.copyOf(simulator.getMachines())) {
+      if (machine.hasRebooted() && !machine.getSpec().zone().equals(failedZone)) {
+        trace.accept("confirming the disks of " + machine.getId());
+        cluster.confirmDisk(machine.getId());
+      }
+    }
   }
 
   private void checkProgress(SimulatedCluster cluster, SimulatedClients clients) {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public class FakeClusterState implements ClusterState {
   private volatile boolean metadataServerFaulty;
-  private final AtomicLong loggedPosition = new AtomicLong();
-  private volatile Runnable onPositionSave = () -> {};
   private final Map<String, Object> values = new ConcurrentHashMap<>();
   private final Map<String, List<Runnable>> listeners = new ConcurrentHashMap<>();
   private volatile boolean current = true;
@@ -108,23 +105,6 @@ public class FakeClusterState implements ClusterState {
   @Override
   public final void setMetadataServerFaulty(boolean faulty) {
     metadataServerFaulty = faulty;
-  }
-
-  @Override
-  public final long getLoggedPosition() {
-    return loggedPosition.get();
-  }
-
-  @Override
-  public final void saveLoggedPosition(long position) {
-    if (loggedPosition.getAndAccumulate(position, Math::max) < position) {
-      onPositionSave.run();
-    }
-  }
-
-  /** Sets what runs in each {@link #saveLoggedPosition} that raises the position. */
-  public final void setPositionSaveListener(Runnable listener) {
-    onPositionSave = listener;
   }
 
   public final boolean isMetadataServerFaulty() {

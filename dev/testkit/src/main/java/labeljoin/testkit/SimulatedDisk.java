@@ -54,7 +54,6 @@ public final class SimulatedDisk {
   private final List<Link> unsyncedLinks = new ArrayList<>();
   private long syncMicros = 500;
   private boolean full;
-  private boolean openFailing;
   private long usableBytes = 1L << 40;
   private long readMicros;
   private long readCount;
@@ -113,11 +112,6 @@ public final class SimulatedDisk {
   /** Sets the mean time for which a sync blocks its loop. */
   public void setSyncMicros(long micros) {
     syncMicros = micros;
-  }
-
-  /** While set, opening an existing file fails. Handles that are already open still work. */
-  public void setOpenFailing(boolean newValue) {
-    openFailing = newValue;
   }
 
   /** While full, creating or extending a file fails. */
@@ -229,9 +223,6 @@ public final class SimulatedDisk {
     @Override
     public DiskFile open(String path) {
       beginCall();
-      if (openFailing) {
-        throw InjectedFailure.create("Permission denied");
-      }
       return new Handle(this, path, getFile(path));
     }
 

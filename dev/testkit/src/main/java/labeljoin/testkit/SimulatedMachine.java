@@ -1,14 +1,25 @@
 package labeljoin.testkit;
 
+import java.util.Map;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.runtime.RuntimeStore;
 import org.jspecify.annotations.Nullable;
 
-/** What outlives a node's process: its disk and its clocks. Process faults are injected here. */
+/**
+ * What outlives a node's process: its disks, its runtime store and its clocks. Process faults are
+ * injected here. After {@link #kill} the next start is a process restart, and after {@link
+ * #losePower} or {@link #restoreSnapshot} a reboot.
+ */
 public final class SimulatedMachine {
+  /** The files of the data directory and of the identity directory. */
+  public record Snapshot(Map<String, byte[]> dataFiles, Map<String, byte[]> identityFiles) {}
+
   private final Simulator simulator;
   private final NodeSpec spec;
   private final SimulatedDisk disk;
   private final SimulatedDisk identityDisk;
+  private RuntimeStore runtimeStore = RuntimeStore.createInMemory();
+  private boolean rebooted;
   private @Nullable SimulatedProcess process;
   private boolean firstStart = true;
   private long wallOffsetMillis;
@@ -38,6 +49,28 @@ public final class SimulatedMachine {
 
   public SimulatedDisk getIdentityDisk() {
     return identityDisk;
+  }
+
+  RuntimeStore getRuntimeStore() {
+    return runtimeStore;
+  }
+
+  /** Returns whether the machine has lost power since its first start. */
+  public boolean hasRebooted() {
+    return rebooted;
+  }
+
+  public Snapshot takeSnapshot() {
+    return new Snapshot(disk.takeSnapshot(), identityDisk.takeSnapshot());
+  }
+
+  /**
+   * Stops the machine and takes both directories back, as the restore of a virtual machine does.
+   */
+  public void restoreSnapshot(Snapshot snapshot) {
+    losePower();
+    disk.restoreSnapshot(snapshot.dataFiles());
+    identityDisk.restoreSnapshot(snapshot.identityFiles());
   }
 
   /**
@@ -79,10 +112,15 @@ public final class SimulatedMachine {
     }
   }
 
-  /** Ends the process, drops or tears unsynced writes, and resets the monotonic clock. */
+  /**
+   * Ends the process, drops or tears unsynced writes, and resets the monotonic clock and the
+   * runtime store.
+   */
   public void losePower() {
     kill();
     monotonicOriginNanos = null;
+    runtimeStore = RuntimeStore.createInMemory();
+    rebooted = !firstStart;
     disk.dropUnsyncedWrites();
     identityDisk.dropUnsyncedWrites();
   }

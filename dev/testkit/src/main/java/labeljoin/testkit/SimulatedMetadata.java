@@ -20,12 +20,15 @@ import labeljoin.core.runtime.MetadataStore;
 
 /**
  * Stands in for ZooKeeper: a linearizable store that answers a node only while it reaches a
- * majority of the coordinators. As in production, a server stops while its disk is stalled.
+ * majority of the coordinators. As in production, a server stops while its disk is stalled, and
+ * after a reboot it counts only once it has joined a quorum, reached every coordinator, or been
+ * confirmed.
  */
 public final class SimulatedMetadata {
   private static final long TIMEOUT_MILLIS = 1000;
   private static final int MAX_COMMIT_BYTES = 1_000_000;
   private static final long OVERHEAD_BYTES_PER_KEY = 128;
+  private static final String VERIFIED_NAME = "metadata-verified";
   private static final Pattern KEY = Pattern.compile("[a-z0-9.-]+");
 
   private final Simulator simulator;
@@ -50,20 +53,34 @@ public final class SimulatedMetadata {
     return new Session(nodeId, loop);
   }
 
+  /** Lets the server of {@code machine} vote until its next reboot. */
+  public void markVerified(SimulatedMachine machine) {
+    machine.getRuntimeStore().writeValue(VERIFIED_NAME, true);
+  }
+
+  private boolean isVerified(SimulatedMachine machine) {
+    return !machine.hasRebooted()
+        || machine.getRuntimeStore().readValue(VERIFIED_NAME, Boolean.class) != null;
+  }
+
   private boolean hasQuorum(String nodeId) {
     List<NodeSpec> coordinators = simulator.getCluster().getInitialNodes(Role.COORDINATOR);
     SimulatedNetwork network = simulator.getNetwork();
-    long reachableCount =
+    List<SimulatedMachine> reachable =
         coordinators.stream()
             .map(NodeSpec::id)
-            .filter(
-                id ->
-                    simulator.getMachine(id).runsMetadataServer()
-                        && !network.isBlocked(nodeId, id)
-                        && !network.isBlocked(id, nodeId))
-            .count();
-    return simulator.getMachine(nodeId).runsMetadataServer()
-        && 2 * reachableCount > coordinators.size();
+            .filter(id -> !network.isBlocked(nodeId, id) && !network.isBlocked(id, nodeId))
+            .map(simulator::getMachine)
+            .filter(SimulatedMachine::runsMetadataServer)
+            .toList();
+    boolean hasQuorum =
+        simulator.getMachine(nodeId).runsMetadataServer()
+            && (reachable.size() == coordinators.size()
+                || 2 * reachable.stream().filter(this::isVerified).count() > coordinators.size());
+    if (hasQuorum) {
+      reachable.forEach(this::markVerified);
+    }
+    return hasQuorum;
   }
 
   private Long applyCommit(

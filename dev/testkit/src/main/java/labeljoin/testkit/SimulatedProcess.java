@@ -15,6 +15,7 @@ import labeljoin.core.runtime.IsolatedLoop;
 import labeljoin.core.runtime.MetadataStore;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.core.storage.BlobStore;
 import labeljoin.core.storage.BucketLocation;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class SimulatedProcess implements NodeContext {
   private final boolean firstStart;
   private final Disk disk;
   private final Disk identityDisk;
+  private final RuntimeStore runtimeStore;
   private final SimulatedNetwork.Host host;
   private final Clock clock;
   private final ClusterClock clusterClock;
@@ -61,6 +63,7 @@ public final class SimulatedProcess implements NodeContext {
     clusterClock = new ClusterClock(clock, simulator.getCluster());
     disk = machine.getDisk().mount(this::isAlive);
     identityDisk = machine.getIdentityDisk().mount(this::isAlive);
+    runtimeStore = machine.getRuntimeStore();
     host = simulator.getNetwork().connect(machine.getId(), this::isAlive);
   }
 
@@ -104,6 +107,11 @@ public final class SimulatedProcess implements NodeContext {
   @Override
   public Disk getIdentityDisk() {
     return identityDisk;
+  }
+
+  @Override
+  public RuntimeStore getRuntimeStore() {
+    return runtimeStore;
   }
 
   @Override

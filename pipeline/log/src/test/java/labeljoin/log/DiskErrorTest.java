@@ -28,6 +28,7 @@ class DiskErrorTest {
     cluster.getMachine("a1").kill();
     cluster.startScorer("b1");
     cluster.startScorer("c1");
+    cluster.confirmDisk("b1");
 
     cluster.joinPaused = false;
     cluster.flush();

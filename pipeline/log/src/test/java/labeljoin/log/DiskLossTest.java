@@ -16,12 +16,12 @@ import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.StreamIds;
 import labeljoin.log.protocol.StreamKind;
 import labeljoin.testkit.SimulatedDisk;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Empty, older and damaged disks. */
 class DiskLossTest {
@@ -121,8 +121,9 @@ class DiskLossTest {
     cluster.waitUntilHealthy();
   }
 
-  @Test
-  void isUpToDateAfterPowerLossEverywhereWithOneZoneGone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterPowerLossEverywhereWaitsForTheThirdZoneOrForConfirmation(boolean confirms) {
     LogCluster cluster = LogCluster.startHealthy(2, "a1", "b1", "c1");
     cluster.runLoad(1000, 5, "a1", "b1", "c1");
     cluster
@@ -130,9 +131,54 @@ class DiskLossTest {
         .forEach(nodeId -> cluster.history.appendPredictions(cluster.getWriter(nodeId), 30));
     cluster.simulator.runForMillis(1);
     cluster.getScorerIds().forEach(nodeId -> cluster.getMachine(nodeId).losePower());
-    cluster.startScorer("a1");
-    cluster.startScorer("b1");
+    List<String> nodeIds = List.of("a1", "b1");
+    // The second start is a restart of the process, which verifies nothing.
+    for (int round = 0; round < 2; round++) {
+      nodeIds.forEach(cluster::startScorer);
+      assertThat(cluster.tryFlush(10_000)).isFalse();
+      cluster.commitPredictions("a1", 1);
+    }
+    assertThat(cluster.getController().getHealth().formatReasons().toString())
+        .contains("c1 is unreachable", "`labeljoin nodes confirm a1 b1 --yes`");
+
+    if (confirms) {
+      nodeIds.forEach(cluster::confirmDisk);
+    } else {
+      cluster.startScorer("c1");
+    }
+
     assertThat(cluster.tryFlush(6000)).isTrue();
+    cluster.getMachine("c1").kill();
+    nodeIds.forEach(cluster::startScorer);
+    assertThat(cluster.tryFlush(6000)).isTrue();
+  }
+
+  @Test
+  void takesNoRestartOfAProcessForARebootHoweverShortItsRun() {
+    LogCluster cluster = LogCluster.startHealthy(40, "a1", "b1", "c1");
+    cluster.runLoad(1000, 5, "a1", "b1", "c1");
+    cluster.getMachine("c1").kill();
+
+    for (int runMillis = 0; runMillis < 300; runMillis += 7) {
+      cluster.startScorer("b1");
+      cluster.history.appendPredictions(cluster.getWriter("a1"), 1);
+      cluster.simulator.runForMillis(runMillis);
+    }
+
+    assertThat(cluster.tryFlush(6000)).isTrue();
+  }
+
+  @Test
+  void recoversFromARebootOfEveryMachineThatHasEmptiedOneDisk() {
+    LogCluster cluster = LogCluster.startHealthy(41, "a1", "b1", "c1");
+    cluster.runLoad(1000, 5, "a1", "b1", "c1");
+    cluster.getScorerIds().forEach(nodeId -> cluster.getMachine(nodeId).losePower());
+    cluster.getDisk("b1").wipe("");
+
+    cluster.startScorers();
+
+    assertThat(cluster.tryFlush(6000)).isTrue();
+    cluster.waitUntilHealthy();
   }
 
   @Test
@@ -340,27 +386,64 @@ class DiskLossTest {
     cluster.flush();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K16: a disk that goes back with its identity directory is believed",
-      withExceptions = AssertionError.class)
-  void detectsOlderDiskWithOlderIdentityDirectory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsOlderDiskWithOlderIdentityDirectory(boolean reboots) {
     LogCluster cluster = LogCluster.startHealthy(1, "a1", "b1", "c1");
     cluster.stopController();
     cluster.getMachine("c1").kill();
+    SimulatedMachine machine = cluster.getMachine("b1");
+    SimulatedMachine.Snapshot snapshot = machine.takeSnapshot();
+    Call call = cluster.commitPredictions("a1", 2);
+
+    if (reboots) {
+      machine.restoreSnapshot(snapshot);
+    } else {
+      machine.kill();
+      machine.getIdentityDisk().restoreSnapshot(snapshot.identityFiles());
+    }
+
+    assertFlushWaitsForWriter(cluster, snapshot.dataFiles(), call);
+  }
+
+  /** The slow reads keep b1 from indexing its files before it stops again. */
+  @Test
+  void detectsOlderDiskThatLacksOnlyTheFirstCallAfterARestart() {
+    LogCluster cluster = LogCluster.startHealthy(42, "a1", "b1", "c1");
+    cluster.runLoad(2500, 5, "a1");
+    cluster.stopController();
+    cluster.getMachine("c1").kill();
+    cluster.getMachine("b1").kill();
     Map<String, byte[]> snapshot = cluster.getDisk("b1").takeSnapshot();
-    Map<String, byte[]> identity = cluster.getMachine("b1").getIdentityDisk().takeSnapshot();
-    cluster.commitPredictions("a1", 2);
-    cluster.getMachine("a1").setPaused(true);
+    cluster.startScorer("b1");
+    cluster.getDisk("b1").setReadMicros(2_000_000);
+    cluster.simulator.runForMillis(1000);
+    Call call = cluster.commitPredictions("a1", 2);
 
     cluster.getMachine("b1").kill();
+    cluster.getDisk("b1").setReadMicros(0);
+
+    assertFlushWaitsForWriter(cluster, snapshot, call);
+  }
+
+  @Test
+  void confirmationDoesNotOverrideAPositionThatExposesAnOlderDisk() {
+    LogCluster cluster = LogCluster.startHealthy(43, "a1", "b1", "c1");
+    cluster.stopController();
+    cluster.getMachine("c1").kill();
+    Map<String, byte[]> snapshot = cluster.getDisk("b1").takeSnapshot();
+    cluster.runLoad(2000, 5, "a1");
+    cluster.getMachine("a1").setPaused(true);
+    cluster.getMachine("b1").losePower();
     cluster.getDisk("b1").restoreSnapshot(snapshot);
-    cluster.getMachine("b1").getIdentityDisk().restoreSnapshot(identity);
-    cluster.startScorer("b1");
-    cluster.startScorer("c1");
+    List.of("b1", "c1").forEach(cluster::startScorer);
     cluster.startController();
 
+    cluster.confirmDisk("b1");
+
     assertThat(cluster.tryFlush(10_000)).isFalse();
+    assertThat(cluster.getController().getHealth().formatReasons().toString())
+        .doesNotContain("nodes confirm");
   }
 
   /** The snapshot is from just before the call, and b1 stops as soon as it has acknowledged. */
@@ -426,41 +509,26 @@ class DiskLossTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void acknowledgesNothingWhileThePositionCannotBeWritten(boolean appendsLabels) {
+  void detectsOlderDiskWhoseIdentityDirectoryCouldNotBeWritten(boolean reboots) {
     LogCluster cluster = LogCluster.startHealthy(36, "a1", "b1", "c1");
     cluster.runLoad(1000, 10, "a1");
-    cluster.getMachine("b1").getIdentityDisk().setErrorProbability(1);
-    assertThat(cluster.runLoad(3000, 10, "a1", "b1")).allMatch(Call::isAcknowledged);
+    cluster.stopController();
     cluster.getMachine("c1").kill();
-
-    Call call =
-        appendsLabels
-            ? cluster.history.appendLabels(cluster.getWriter("a1"), 2, false)
-            : cluster.history.appendPredictions(cluster.getWriter("a1"), 2);
+    SimulatedMachine machine = cluster.getMachine("b1");
+    machine.getIdentityDisk().setErrorProbability(1);
     cluster.simulator.runForMillis(5000);
-    assertThat(call.isAcknowledged()).isFalse();
-    assertThat(cluster.getController().getHealth().formatReasons())
-        .anyMatch(reason -> reason.contains("b1"));
-
-    cluster.getMachine("b1").getIdentityDisk().setErrorProbability(0);
-    cluster.simulator.runForMillis(2000);
-    cluster.commitPredictions("a1", 2);
-    cluster.startScorers();
-    cluster.flush();
-    cluster.waitUntilHealthy();
-  }
-
-  @Test
-  void acknowledgesLabelsWhileThePositionFileCannotBeOpened() {
-    LogCluster cluster = LogCluster.startHealthy(37, "a1", "b1", "c1");
+    Map<String, byte[]> snapshot = cluster.getDisk("b1").takeSnapshot();
     cluster.runLoad(1000, 10, "a1");
-    cluster.getMachine("b1").getIdentityDisk().setOpenFailing(true);
-    cluster.getMachine("c1").kill();
+    Call call = cluster.commitPredictions("a1", 2);
 
-    Call call = cluster.history.appendLabels(cluster.getWriter("a1"), 2, false);
-    cluster.simulator.runForMillis(5000);
+    if (reboots) {
+      machine.losePower();
+    } else {
+      machine.kill();
+    }
+    machine.getIdentityDisk().setErrorProbability(0);
 
-    assertThat(call.isAcknowledged()).isTrue();
+    assertFlushWaitsForWriter(cluster, snapshot, call);
   }
 
   /** Under load, such a disk always has a save of its state pending. */

@@ -36,7 +36,7 @@ final class FaultRun {
   private final LogCluster cluster;
   private final Simulator simulator;
   private final SplittableRandom random;
-  private final Map<String, Map<String, byte[]>> snapshots = new HashMap<>();
+  private final Map<String, SimulatedMachine.Snapshot> snapshots = new HashMap<>();
   private final List<SentCall> sentCalls = new ArrayList<>();
   private final long meanCallGapMillis;
   private boolean loadRunning = true;
@@ -145,7 +145,7 @@ final class FaultRun {
       case 9 -> cutPowerEverywhere();
       case 10 -> toggleController();
       case 11 -> cluster.joinPaused = !cluster.joinPaused;
-      case 12 -> snapshots.put(nodeId, machine.getDisk().takeSnapshot());
+      case 12 -> snapshots.put(nodeId, machine.takeSnapshot());
       case 13, 14 -> wipeDisk(nodeId);
       case 15 -> damageDisk(nodeId);
       case 16 -> changeMembership(nodeId);
@@ -196,10 +196,13 @@ final class FaultRun {
       simulator.runForMillis(random.nextLong(3000));
     }
     cluster.getMachine(nodeId).kill();
-    switch (random.nextInt(3)) {
+    SimulatedMachine.Snapshot snapshot =
+        snapshots.getOrDefault(nodeId, new SimulatedMachine.Snapshot(Map.of(), Map.of()));
+    switch (random.nextInt(4)) {
       case 0 -> disk.flipBit(path);
       case 1 -> disk.wipe(path);
-      default -> disk.restoreSnapshot(snapshots.getOrDefault(nodeId, Map.of()));
+      case 2 -> cluster.getMachine(nodeId).restoreSnapshot(snapshot);
+      default -> disk.restoreSnapshot(snapshot.dataFiles());
     }
     cluster.startScorer(nodeId);
     if (random.nextInt(3) == 0) {

@@ -150,6 +150,10 @@ final class LogCluster {
     startScorer(nodeId);
   }
 
+  void confirmDisk(String nodeId) {
+    scorers.get(nodeId).state().setValue(StateKeys.DISK_CONFIRMED, true);
+  }
+
   void addScorer(String nodeId) {
     members.put(nodeId, simulator.addMachine(createScorerSpec(nodeId)).getSpec());
     startScorer(nodeId);

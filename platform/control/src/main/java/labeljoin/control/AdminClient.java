@@ -6,8 +6,10 @@ import labeljoin.control.admin.AdminService;
 import labeljoin.control.admin.AdminService.Drain;
 import labeljoin.control.admin.AdminService.Losses;
 import labeljoin.control.admin.AdminService.Target;
+import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.cut.CutService;
 import labeljoin.control.source.SourceProtocol;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
@@ -19,6 +21,7 @@ import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
+import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient {
   private static final long TIMEOUT_MILLIS = 20_000;
+  private static final long NODE_TIMEOUT_MILLIS = 3000;
 
+  private final Network network;
   private final ClusterState state;
   private final EventLoop loop;
   private final long deadline;
 
   public AdminClient(NodeContext context, ClusterState state) {
-    this(state, context.createLoop(Loop.ADMIN), TimedCommand.NO_DEADLINE);
+    this(context.getNetwork(), state, context.createLoop(Loop.ADMIN), TimedCommand.NO_DEADLINE);
   }
 
-  private AdminClient(ClusterState state, EventLoop loop, long deadline) {
+  private AdminClient(Network network, ClusterState state, EventLoop loop, long deadline) {
+    this.network = network;
     this.state = state;
     this.loop = loop;
     this.deadline = deadline;
@@ -45,7 +51,7 @@ public final class AdminClient {
 
   /** Returns a client whose commands do not start after {@code time} on the cluster clock. */
   public AdminClient withDeadline(long time) {
-    return new AdminClient(state, loop, time);
+    return new AdminClient(network, state, loop, time);
   }
 
   /** Makes a node hand over its work and data. */
@@ -60,6 +66,15 @@ public final class AdminClient {
   /** Permanently removes a node. Fails with {@code CONFLICT} until its drain has finished. */
   public CompletableFuture<?> removeNode(String nodeId) {
     return sendCommand(AdminService.REMOVE_NODE, new Target(nodeId));
+  }
+
+  /** Tells a node that its disks have not gone back since it last ran. It needs no controller. */
+  public CompletableFuture<?> confirmDisk(String nodeId) {
+    return state.getMembership().findMember(nodeId).isEmpty()
+        ? CompletableFuture.failedFuture(
+            new ServiceException(ErrorCode.NOT_FOUND, "node " + nodeId + " is not a member"))
+        : network.call(
+            nodeId, AgentProtocol.CONFIRM_DISK, Empty.INSTANCE, NODE_TIMEOUT_MILLIS, loop);
   }
 
   /** Discards the data that has no reachable copy, and returns a description of each loss. */

@@ -16,6 +16,7 @@ import labeljoin.control.agent.AgentProtocol.Probe;
 import labeljoin.control.agent.AgentProtocol.Update;
 import labeljoin.control.agent.AgentProtocol.Version;
 import labeljoin.control.agent.AgentStorage;
+import labeljoin.control.agent.Broadcast;
 import labeljoin.control.agent.ControllerCalls;
 import labeljoin.control.agent.HealthReports;
 import labeljoin.control.agent.StateCache;
@@ -88,6 +89,9 @@ public final class ClusterAgent implements ClusterState {
   private volatile boolean hasRestoredState;
 
   private @Nullable String refusalReason;
+
+  /** What the other coordinators have reported during the current search. */
+  private Health coordinatorHealth = Health.GOOD;
 
   private ClusterAgent(NodeContext context) {
     this.context = context;
@@ -182,21 +186,6 @@ public final class ClusterAgent implements ClusterState {
   }
 
   @Override
-  public boolean isPositionUnwritable() {
-    return storage.isPositionUnwritable();
-  }
-
-  @Override
-  public long getLoggedPosition() {
-    return storage.getLoggedPosition();
-  }
-
-  @Override
-  public void saveLoggedPosition(long position) {
-    storage.saveLoggedPosition(position);
-  }
-
-  @Override
   public void reportHealth(String component, Health report) {
     health.putReport(component, report);
   }
@@ -258,6 +247,18 @@ public final class ClusterAgent implements ClusterState {
         (_, _) ->
             CompletableFuture.completedFuture(
                 new AgentProtocol.DiscardedEntries(getDiscardedEntries())));
+    network.serve(
+        AgentProtocol.READ_HEALTH,
+        loop,
+        (_, _) -> CompletableFuture.completedFuture(health.getSum()));
+    network.serve(
+        AgentProtocol.CONFIRM_DISK,
+        loop,
+        (_, _) -> {
+          LOG.warn("an operator has confirmed that the disks of this node have not gone back");
+          stateEntries.setLocalValue(StateKeys.DISK_CONFIRMED, true);
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
     network.serve(
         AgentProtocol.PROBE,
         loop,
@@ -382,6 +383,7 @@ public final class ClusterAgent implements ClusterState {
     version = update.version();
     lastReplyMillis = context.getClock().getMonotonicMillis();
     refusalReason = null;
+    coordinatorHealth = Health.GOOD;
     storage.recordControllerReply();
     applyUpdate(update);
     if (update.renewsLease()) {
@@ -410,7 +412,20 @@ public final class ClusterAgent implements ClusterState {
     stateEntries.setLocalValue(
         StateKeys.HEALTH,
         HealthReports.computeSum(
-            List.of(new Health(1, List.of(reason), List.of()), health.getSum())));
+            List.of(
+                new Health(1, List.of(reason), List.of()), health.getSum(), coordinatorHealth)));
+    List<String> coordinatorIds =
+        context.getCluster().getInitialNodes(Role.COORDINATOR).stream()
+            .map(NodeSpec::id)
+            .filter(nodeId -> !nodeId.equals(context.getSelf().id()))
+            .toList();
+    loop.onComplete(
+        Broadcast.callNodes(
+            context, coordinatorIds, AgentProtocol.READ_HEALTH, SEARCH_TIMEOUT_MILLIS, loop),
+        reports ->
+            coordinatorHealth =
+                searching ? HealthReports.computeSum(reports.values()) : Health.GOOD,
+        _ -> {});
   }
 
   private void fetchFromPeers(int peerCount) {

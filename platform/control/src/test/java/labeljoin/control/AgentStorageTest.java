@@ -48,22 +48,6 @@ class AgentStorageTest {
   }
 
   @Test
-  void theLoggedPositionIsDurableAtOnceUntilTheFileIsEmptied() {
-    AgentStorage storage = new AgentStorage(machine.start());
-    storage.raisePosition(5);
-    storage.saveLoggedPosition(6);
-    storage.saveLoggedPosition(7);
-    machine.losePower();
-
-    AgentStorage restarted = new AgentStorage(machine.start());
-    assertThat(restarted.getLoggedPosition()).isEqualTo(7);
-    assertThat(restarted.getPosition()).isEqualTo(5);
-
-    machine.start().getIdentityDisk().writeAtomically(AgentStorage.POSITION_PATH, new byte[0]);
-    assertThat(new AgentStorage(machine.start()).getLoggedPosition()).isZero();
-  }
-
-  @Test
   void keepsTheTokensOutsideTheDataDirectoryUntilAnEarlierReleaseHasRun() {
     AgentStorage storage = new AgentStorage(machine.start());
     storage.raisePosition(5);

@@ -29,6 +29,7 @@ import labeljoin.server.runtime.Posix;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.ProcessMetrics;
 import labeljoin.server.runtime.PrometheusMetrics;
+import labeljoin.server.runtime.RuntimeDirectory;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.NodeCertificates;
 import labeljoin.server.security.TlsFiles;
@@ -116,6 +117,7 @@ public final class NodeProcess implements AutoCloseable {
             identityDirectory.path(),
             dataDirectory,
             logDirectory,
+            RuntimeDirectory.open(identityDirectory.path(), identity.clusterId() + "/" + self.id()),
             network,
             metrics,
             firstStartCheck.confirmFirstStart(dataDirectory, logParent));

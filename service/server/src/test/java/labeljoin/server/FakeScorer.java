@@ -33,6 +33,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.node.NodeServices;
 import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.server.runtime.NettyThreads;
@@ -226,6 +227,7 @@ final class FakeScorer implements AutoCloseable {
             Path.of("target"),
             Path.of("target"),
             null,
+            RuntimeStore.createInMemory(),
             network != null
                 ? network
                 : new Simulator(0, cluster).getMachine(self.id()).start().getNetwork(),

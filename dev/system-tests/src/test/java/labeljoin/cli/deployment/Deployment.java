@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.ClusterDirectory;
 import labeljoin.server.runtime.LoopbackPorts;
+import labeljoin.server.runtime.RuntimeDirectory;
 
 /**
  * Three nodes with TLS, installed as docs/deployment.md says, each in a directory for its machine.
@@ -114,6 +115,11 @@ final class Deployment implements AutoCloseable {
     return processes.get(nodeId).waitFor();
   }
 
+  /** Makes the next start of a stopped node one after a reboot. */
+  void rebootMachine(String nodeId) {
+    RuntimeDirectory.delete(getIdentityDirectory(nodeId));
+  }
+
   boolean isRunning(String nodeId) {
     return processes.get(nodeId).isAlive();
   }
@@ -121,5 +127,6 @@ final class Deployment implements AutoCloseable {
   @Override
   public void close() {
     processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    processes.keySet().forEach(this::rebootMachine);
   }
 }

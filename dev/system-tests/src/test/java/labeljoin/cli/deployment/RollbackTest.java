@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -153,7 +152,7 @@ class RollbackTest {
   }
 
   @Test
-  void theBranchThatASnapshotOfOneZoneLostIsKeptAndNamed() throws Exception {
+  void theBranchThatAWronglyConfirmedSnapshotLostIsKeptAndNamed() throws Exception {
     stopNodes(List.of("n3", "n1"));
     saveCopies(List.of("n1"), "");
     MetadataHistory copiedHistory = loadHistory("n1");
@@ -163,6 +162,7 @@ class RollbackTest {
     stopNodes(List.of("n1", "n2"));
     restoreCopies(List.of("n1"), "");
     startNodes(List.of("n1", "n3"));
+    confirmDisk("n1");
     commitPayment("forked");
     MetadataHistory lostHistory = loadHistory("n2");
     Path database = deployment.getDataDirectory("n2").resolve("zookeeper/version-2");
@@ -181,6 +181,7 @@ class RollbackTest {
     // The runbook's return to that branch.
     stopNodes(List.of("n1", "n3"));
     for (String nodeId : List.of("n1", "n3")) {
+      deployment.rebootMachine(nodeId);
       LocalCluster.deleteRecursively(root.resolve(nodeId));
       deployment.copyIdentity(nodeId);
       Files.delete(deployment.getIdentityDirectory(nodeId).resolve("first-start"));
@@ -216,6 +217,7 @@ class RollbackTest {
     restoreCopies(List.of("n2"), "data");
     restoreCopies(List.of("n1"), "");
     startNodes(List.of("n1", "n3"));
+    confirmDisk("n1");
     commitPayment("forked");
     Files.delete(root.resolve("n2.log"));
     startNodes(List.of("n2"));
@@ -270,45 +272,12 @@ class RollbackTest {
     }
   }
 
-  @Test
-  void aCoordinatorDoesNotVoteWhileItsPositionCannotBeWritten() throws Exception {
-    Path position = deployment.getIdentityDirectory("n2").resolve("metadata-position");
-    Path savedPosition = Files.createLink(root.resolve("saved-position"), position);
-    // Opening a directory for writing fails, also for root.
-    Path link = Files.createSymbolicLink(root.resolve("directory-link"), root);
-    Files.move(link, position, StandardCopyOption.ATOMIC_MOVE);
-    waitUntil(
-        "the status names the stopped ZooKeeper server of n2",
-        () ->
-            admin
-                .get("/v1/status?allow_stale=true")
-                .get("wait_reasons")
-                .toString()
-                .contains("n2 waits: it cannot write metadata-position"));
-    commitPayment("without-n2");
-
-    Files.move(savedPosition, position, StandardCopyOption.ATOMIC_MOVE);
-    waitUntil(
-        "n2 has caught up",
-        () -> admin.get("/v1/status").get("under_replicated_count").asInt() == 0);
-    stopNodes(List.of("n3"));
-    commitPayment("without-n3");
-  }
-
   private void revokeTokenAfterCopy() throws Exception {
     stopNodes(NODE_IDS);
     saveCopies(NODE_IDS, "data");
     startNodes(NODE_IDS);
     admin.flush();
-    Launcher.runCommand(
-            root,
-            "tokens",
-            "revoke",
-            "read",
-            "--url=" + deployment.getUrl("n1"),
-            "--ca-file=" + deployment.directory.getAuthorityCertificate(),
-            "--token-file=" + deployment.directory.getTokenFile("admin"))
-        .assertSuccess();
+    runAdminCommand("tokens", "revoke", "read");
     // A node stores its tokens before the history of a later round of writes.
     for (int round = 0; round < 2; round++) {
       MetadataHistory previous = loadHistory("n1");
@@ -318,8 +287,32 @@ class RollbackTest {
     stopNodes(NODE_IDS);
   }
 
+  /** Waits until the status names the command, and runs it. No controller runs before that. */
+  private void confirmDisk(String nodeId) throws Exception {
+    waitUntil(
+        "the status names the command",
+        () ->
+            admin
+                .get("/v1/status?allow_stale=true")
+                .get("wait_reasons")
+                .toString()
+                .contains("`labeljoin nodes confirm " + nodeId + " --yes`"));
+    runAdminCommand("nodes", "confirm", nodeId, "--yes");
+  }
+
+  private void runAdminCommand(String... arguments) throws Exception {
+    Stream<String> options =
+        Stream.of(
+            "--url=" + deployment.getUrl("n1"),
+            "--ca-file=" + deployment.directory.getAuthorityCertificate(),
+            "--token-file=" + deployment.directory.getTokenFile("admin"));
+    Launcher.runCommand(root, Stream.concat(Stream.of(arguments), options).toArray())
+        .assertSuccess();
+  }
+
   private void emptyPositions() throws IOException {
     for (String nodeId : NODE_IDS) {
+      deployment.rebootMachine(nodeId);
       Files.write(
           deployment.getIdentityDirectory(nodeId).resolve("metadata-position"), new byte[0]);
       Files.deleteIfExists(deployment.getIdentityDirectory(nodeId).resolve("log-position"));
@@ -414,8 +407,12 @@ class RollbackTest {
     }
   }
 
+  /** The restore of a whole machine reboots it. */
   private void restoreCopies(List<String> nodeIds, String path) throws IOException {
     for (String nodeId : nodeIds) {
+      if (path.isEmpty()) {
+        deployment.rebootMachine(nodeId);
+      }
       LocalCluster.deleteRecursively(root.resolve(nodeId).resolve(path));
       copyDirectory(root.resolve("copy-" + nodeId), root.resolve(nodeId).resolve(path));
     }

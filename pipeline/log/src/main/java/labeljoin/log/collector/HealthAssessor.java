@@ -56,8 +56,7 @@ public final class HealthAssessor {
                 .filter(reply -> reply != null && !reply.writable())
                 .count();
     if (upToDateIds.size() < Replies.QUORUM_SIZE) {
-      waitReasons.addFirst(
-          WaitReason.Code.LOG_QUORUM_MISSING.createReason(group.id(), describeNodes(absentIds)));
+      waitReasons.addFirst(createQuorumReason(group, absentIds));
       return;
     }
     List<String> lostIds = group.nodeIds().stream().filter(status::isLost).toList();
@@ -65,6 +64,18 @@ public final class HealthAssessor {
       waitReasons.add(
           WaitReason.Code.LOG_REPLACEMENT_MISSING.createReason(group.id(), describeNodes(lostIds)));
     }
+  }
+
+  private WaitReason createQuorumReason(Group group, List<String> absentIds) {
+    List<String> unverifiedIds =
+        replies.listMemberReports(group).stream()
+            .filter(holder -> holder.report().unverified())
+            .map(HolderReport::getNodeId)
+            .toList();
+    return unverifiedIds.isEmpty()
+        ? WaitReason.Code.LOG_QUORUM_MISSING.createReason(group.id(), describeNodes(absentIds))
+        : WaitReason.Code.LOG_DISK_UNVERIFIED.createReason(
+            String.join(" ", unverifiedIds), group.id(), describeNodes(absentIds));
   }
 
   /** Returns whether every retained stream has all its copies on nodes that are not draining. */

@@ -183,11 +183,17 @@ public final class LogProtocol {
    *
    * @param upToDate whether it holds everything that it ever acknowledged. If not, a missing stream
    *     means "unknown" and not "absent"
+   * @param unverified whether its machine has rebooted, and nothing has shown its disk to be
+   *     current
    * @param sealed whether it durably refuses appends
    * @param streams sorted by id; omits each stream of which it holds exactly the covered prefix
    */
   public record GroupReport(
-      long groupId, boolean upToDate, boolean sealed, List<StreamReport> streams) {}
+      long groupId,
+      boolean upToDate,
+      boolean unverified,
+      boolean sealed,
+      List<StreamReport> streams) {}
 
   /**
    * A replica's copy of one stream.

@@ -47,7 +47,7 @@ final class PeerExchange {
   private final StateStore stateStore;
   private final RecoveryTracker trust;
   private final Listener listener;
-  private final RollbackDetector observer;
+  private final RollbackDetector rollbackDetector;
   private final TreeMap<String, Peer> peers = new TreeMap<>();
   private final Map<String, Long> incarnations = new HashMap<>();
   private final TreeMap<String, DiskPosition> peerPositions;
@@ -68,6 +68,7 @@ final class PeerExchange {
       LocalStorage storage,
       StateStore stateStore,
       RecoveryTracker trust,
+      RollbackDetector rollbackDetector,
       Listener listener) {
     this.context = context;
     this.limits = limits;
@@ -76,8 +77,7 @@ final class PeerExchange {
     this.stateStore = stateStore;
     this.trust = trust;
     this.listener = listener;
-    this.observer = new RollbackDetector(context, loop);
-    storage.wal().setSyncListener(observer::recordCommit);
+    this.rollbackDetector = rollbackDetector;
     this.peerPositions = new TreeMap<>(stateStore.getSaved().peerPositions());
     this.diskGeneration = stateStore.getSaved().diskGeneration();
     this.positionsSavedMillis = context.getClock().getMonotonicMillis();
@@ -145,8 +145,7 @@ final class PeerExchange {
    * Call it as soon as the scrubber has recovered the files, before this replica can be up to date.
    */
   void checkOwnPosition() {
-    DiskPosition remembered = observer.getRemembered();
-    if (remembered != null) {
+    for (DiskPosition remembered : rollbackDetector.getRememberedPositions()) {
       checkPosition(context.getSelf().id(), remembered);
     }
     stateStore.saveAndRun(() -> recoverySaved = true);
@@ -154,8 +153,9 @@ final class PeerExchange {
 
   /** As with a peer, the verdict on this disk is durable before its evidence is replaced. */
   void saveOwnPosition() {
-    if (isVerdictSaved()) {
-      observer.offerPosition(storage.wal().getDiskPosition(diskGeneration));
+    DiskPosition position = storage.wal().getDiskPosition(diskGeneration);
+    if (position != null && isVerdictSaved()) {
+      rollbackDetector.offerPosition(position);
     }
   }
 

@@ -109,6 +109,11 @@ final class PollResponder {
       }
     }
     boolean sealed = stateStore.getSaved().groups().isSealed(group.groupId());
-    return new GroupReport(group.groupId(), trust.isUpToDate(group.groupId()), sealed, reports);
+    return new GroupReport(
+        group.groupId(),
+        trust.isUpToDate(group.groupId()),
+        trust.isUnverified(group.groupId()),
+        sealed,
+        reports);
   }
 }

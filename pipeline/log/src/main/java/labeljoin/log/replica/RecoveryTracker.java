@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import labeljoin.core.limits.LogLimits;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.ReplicaGroups.Group;
@@ -24,19 +23,30 @@ import org.slf4j.LoggerFactory;
  * Decides in which groups this replica is up to date: where it holds everything that it ever
  * acknowledged, so that a barrier may take a missing stream as absent. Use it on the log's loop.
  *
- * <p>The disk lists the groups in which the replica is <em>trusted</em>. An empty disk lists none,
- * and damage or a peer's evidence of an older disk clears the list; the replica is then
- * <em>suspect</em>. A new group starts so as well, which spares a wiped node from knowing which
- * groups it used to be in.
+ * <p>The disk lists the groups in which the replica is trusted, which spares a wiped node from
+ * knowing which groups it used to be in. The runtime store lists those that were verified since the
+ * machine has booted. In each group the replica is in one of four states, and acknowledges appends
+ * in all of them:
+ *
+ * <pre>
+ * state       entered by                        left for UP TO DATE after a copy from
+ * RESTARTED   a start: trusted and verified     each other member that answers, and at least one
+ * UNVERIFIED  a start: trusted, not verified    both other members
+ * SUSPECT     a new group, an empty disk,       both other members, which must be trusted
+ *             damage, or an older position
+ * UP TO DATE  a first start, or that copy       (it marks the group as trusted and verified)
+ *
+ * UNVERIFIED -> RESTARTED   by `nodes confirm`
+ * any state  -> SUSPECT     by damage, or a remembered position that the disk does not reach
+ * </pre>
  *
  * <ul>
- *   <li>A suspect replica copies from <em>both</em> other members, since either may have been the
- *       other one to acknowledge an entry. Both must be trusted themselves.
+ *   <li>A disk that has or may have gone back needs <em>both</em> other members, since either may
+ *       have been the other one to acknowledge an entry. An unverified replica accepts any source,
+ *       so that a reboot of every zone needs no operator.
  *   <li>It reads their inventories only after both have confirmed its new incarnation. Otherwise a
  *       writer could pair its acknowledgement from before the loss with a later one from a member
  *       whose inventory it had already read, and the entry would end up on one disk.
- *   <li>A trusted replica does the same at each start, but goes on without a member that stays
- *       silent, or cannot read its own disk.
  *   <li>Scrubbing knows exactly what it lost. Copying that from any one peer ends the suspicion, so
  *       damage that is found during another member's refill blocks neither. The extent is saved
  *       with the suspicion, so this holds across a restart.
@@ -58,7 +68,9 @@ final class RecoveryTracker {
   private final RandomGenerator random;
   private final StreamCatalog catalog;
   private final StateStore stateStore;
+  private final RollbackDetector rollbackDetector;
   private final TreeSet<Long> trustedGroupIds;
+  private final TreeSet<Long> verifiedGroupIds;
   private final Set<Long> caughtUpGroupIds = new HashSet<>();
 
   /** For each group that is catching up, by member, the inventory that must be copied. */
@@ -68,13 +80,18 @@ final class RecoveryTracker {
   private long incarnation;
 
   RecoveryTracker(
-      NodeContext context, LogLimits limits, StreamCatalog catalog, StateStore stateStore) {
+      NodeContext context,
+      StreamCatalog catalog,
+      StateStore stateStore,
+      RollbackDetector rollbackDetector) {
     this.selfId = context.getSelf().id();
     this.clock = context.getClock();
     this.silenceMillis = Timeouts.REPLICA_SILENCE_MILLIS;
     this.random = context.createRandom();
     this.catalog = catalog;
     this.stateStore = stateStore;
+    this.rollbackDetector = rollbackDetector;
+    this.verifiedGroupIds = new TreeSet<>(rollbackDetector.getVerifiedGroupIds());
     this.trustedGroupIds = new TreeSet<>(stateStore.getSaved().trustedGroupIds());
     stateStore
         .getSaved()
@@ -83,6 +100,7 @@ final class RecoveryTracker {
     this.incarnation = random.nextLong();
     if (context.isFirstStart()) {
       caughtUpGroupIds.addAll(trustedGroupIds);
+      markVerified(trustedGroupIds);
     }
   }
 
@@ -101,6 +119,21 @@ final class RecoveryTracker {
   boolean isUpToDate(long groupId) {
     return caughtUpGroupIds.contains(groupId)
         && stateStore.getSaved().trustedGroupIds().contains(groupId);
+  }
+
+  boolean isUnverified(long groupId) {
+    return trustedGroupIds.contains(groupId) && !verifiedGroupIds.contains(groupId);
+  }
+
+  /** Applies an operator's statement that the disk has not gone back. It ends no suspicion. */
+  void confirmDisk() {
+    markVerified(trustedGroupIds);
+  }
+
+  private void markVerified(Set<Long> groupIds) {
+    verifiedGroupIds.removeIf(catalog.getGroups()::isDeleted);
+    verifiedGroupIds.addAll(groupIds);
+    rollbackDetector.setVerifiedGroupIds(List.copyOf(verifiedGroupIds));
   }
 
   /** Returns the groups in which this replica is a member that has not caught up. */
@@ -146,6 +179,7 @@ final class RecoveryTracker {
     for (Group group : listPendingGroups()) {
       if (!caughtUpGroupIds.contains(group.id()) && hasCaughtUp(group, getPeer)) {
         caughtUpGroupIds.add(group.id());
+        markVerified(Set.of(group.id()));
         targets.remove(group.id());
         if (trustedGroupIds.add(group.id())) {
           stateStore.save();
@@ -169,9 +203,11 @@ final class RecoveryTracker {
   }
 
   private boolean hasCaughtUp(Group group, Function<String, Peer> getPeer) {
-    boolean maySkipSilent =
-        trustedGroupIds.contains(group.id()) || group.waivedIncarnations().contains(incarnation);
-    boolean needsTrustedSources = !maySkipSilent && group.state() != ReplicaGroups.State.FORMING;
+    boolean isWaived = group.waivedIncarnations().contains(incarnation);
+    boolean isTrusted = trustedGroupIds.contains(group.id());
+    boolean maySkipSilent = isWaived || (isTrusted && verifiedGroupIds.contains(group.id()));
+    boolean needsTrustedSources =
+        !isWaived && !isTrusted && group.state() != ReplicaGroups.State.FORMING;
     long nowMillis = clock.getMonotonicMillis();
     List<Peer> sources =
         group.nodeIds().stream()

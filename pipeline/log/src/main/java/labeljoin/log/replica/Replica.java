@@ -90,9 +90,19 @@ public final class Replica implements ReplicaView {
             directory,
             new WriteAheadLog(context, limits, loop, directory, catalog::addChunk),
             scrubber);
-    trust = new RecoveryTracker(context, limits, catalog, stateStore);
+    RollbackDetector rollbackDetector = new RollbackDetector(context, loop, saved.diskGeneration());
+    storage.wal().setSyncListener(rollbackDetector::recordCommit);
+    trust = new RecoveryTracker(context, catalog, stateStore, rollbackDetector);
     exchange =
-        new PeerExchange(context, limits, loop, storage, stateStore, trust, new ExchangeListener());
+        new PeerExchange(
+            context,
+            limits,
+            loop,
+            storage,
+            stateStore,
+            trust,
+            rollbackDetector,
+            new ExchangeListener());
     repairer = new Repairer(context, limits, loop, storage, exchange);
     reader = new StreamReader(context, limits, loop, catalog, scrubber);
     waker = new CollectorWaker(clusterState, loop);
@@ -114,6 +124,7 @@ public final class Replica implements ReplicaView {
         () -> {
           serveEndpoints();
           clusterState.subscribe(StateKeys.REPLICA_GROUPS, loop, this::adoptGroups);
+          clusterState.subscribe(StateKeys.DISK_CONFIRMED, loop, _ -> trust.confirmDisk());
           storage.wal().start();
           storage.scrubber().start(exchange::canPeersRefill, exchange::checkOwnPosition);
           listener.onViewChange();

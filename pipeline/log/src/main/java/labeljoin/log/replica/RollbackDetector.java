@@ -1,13 +1,16 @@
 package labeljoin.log.replica;
 
 import java.io.UncheckedIOException;
-import labeljoin.core.ServiceException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.format.PositionFile;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.log.protocol.LogProtocol.DiskPosition;
 import labeljoin.log.wal.WalFileId;
 import org.jspecify.annotations.Nullable;
@@ -18,50 +21,91 @@ import org.slf4j.LoggerFactory;
  * Remembers this replica's own position outside the data directory. That exposes an older disk even
  * while the only peer that saw the newer one is unreachable. Use it on the log's loop.
  *
- * <p>The position of each commit is synced after that commit, and before its acknowledgements.
+ * <ul>
+ *   <li>The {@link RuntimeStore} gets the end of each commit before its acknowledgements, without a
+ *       sync. Until a reboot, it exposes every older disk.
+ *   <li>The identity directory gets the position in the background. After a reboot, it exposes most
+ *       older disks, but proves no disk current.
+ * </ul>
  */
 final class RollbackDetector {
+  /**
+   * The value in the runtime store.
+   *
+   * @param positions a current disk reaches each of them
+   * @param verifiedGroupIds the groups in which such a disk holds all that it has acknowledged
+   */
+  private record BootState(List<DiskPosition> positions, List<Long> verifiedGroupIds) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
-  private static final String PATH = "log-position";
+  private static final String NAME = "log-position";
   private static final Envelope ENVELOPE = new Envelope("LJLP", 1);
   private static final long SAVE_INTERVAL_MILLIS = 250;
 
   private final Clock clock;
   private final EventLoop loop;
   private final EventLoop saveLoop;
+  private final RuntimeStore runtimeStore;
   private final PositionFile<DiskPosition> file;
-  private final @Nullable DiskPosition remembered;
+  private final List<DiskPosition> rememberedPositions;
 
-  /** That of the last offered position; negative until the verdict on this disk is durable. */
-  private volatile long generation = -1;
+  // The commit loop uses these four too, under this object's lock.
+  private List<DiskPosition> uncheckedPositions;
+  private @Nullable DiskPosition newestPosition;
+  private List<Long> verifiedGroupIds;
+  private long generation;
 
   private long nextSaveMillis;
   private boolean saving;
   private boolean failing;
 
-  /** Reads the file, which blocks on the disk. */
-  RollbackDetector(NodeContext context, EventLoop loop) {
+  /** Reads the file, which blocks on the disk. {@code generation} is that of the saved state. */
+  RollbackDetector(NodeContext context, EventLoop loop, long generation) {
     this.clock = context.getClock();
     this.loop = loop;
     this.saveLoop = context.createLoop(Loop.LOG_POSITION);
+    this.runtimeStore = context.getRuntimeStore();
     this.file =
         new PositionFile<>(
-            context.getIdentityDisk(), PATH, ENVELOPE, DiskPosition.class, DiskPosition.ORDER);
-    this.remembered = file.getSaved();
+            context.getIdentityDisk(), NAME, ENVELOPE, DiskPosition.class, DiskPosition.ORDER);
+    BootState inherited =
+        Objects.requireNonNullElse(
+            context.isFirstStart() ? null : runtimeStore.readValue(NAME, BootState.class),
+            new BootState(List.of(), List.of()));
+    this.uncheckedPositions = inherited.positions();
+    this.verifiedGroupIds = inherited.verifiedGroupIds();
+    this.rememberedPositions = appendPosition(uncheckedPositions, file.getSaved());
+    this.generation = generation;
     this.nextSaveMillis = clock.getMonotonicMillis();
   }
 
-  /** Returns the position that the previous process saved last. */
-  @Nullable DiskPosition getRemembered() {
-    return remembered;
+  /** Returns the positions that earlier processes have reached. */
+  List<DiskPosition> getRememberedPositions() {
+    return rememberedPositions;
   }
 
-  /** Saves {@code position} in the background, if it is newer and a save is due. */
-  void offerPosition(@Nullable DiskPosition position) {
-    if (position == null) {
-      return;
+  /** Returns the last value of {@link #setVerifiedGroupIds} since the machine has booted. */
+  synchronized List<Long> getVerifiedGroupIds() {
+    return verifiedGroupIds;
+  }
+
+  synchronized void setVerifiedGroupIds(List<Long> groupIds) {
+    if (!groupIds.equals(verifiedGroupIds)) {
+      verifiedGroupIds = groupIds;
+      writeBootState();
     }
-    generation = position.generation();
+  }
+
+  /**
+   * Replaces the remembered positions by {@code position}. Call it periodically, once the verdict
+   * on them is durable.
+   */
+  void offerPosition(DiskPosition position) {
+    synchronized (this) {
+      generation = position.generation();
+      uncheckedPositions = List.of();
+      raisePosition(position);
+    }
     if (saving || clock.getMonotonicMillis() < nextSaveMillis) {
       return;
     }
@@ -74,41 +118,44 @@ final class RollbackDetector {
         });
   }
 
-  /**
-   * Makes the end of a commit durable. Call it on the commit loop.
-   *
-   * @throws ServiceException if that fails; the commit must then not be acknowledged
-   */
-  void recordCommit(WalFileId fileId, long length) {
-    long currentGeneration = generation;
-    if (currentGeneration >= 0) {
-      savePosition(new DiskPosition(currentGeneration, fileId.sequence(), fileId.salt(), length));
+  /** Call it on the commit loop, between a commit's fsync and its acknowledgements. */
+  synchronized void recordCommit(WalFileId fileId, long length) {
+    raisePosition(new DiskPosition(generation, fileId.sequence(), fileId.salt(), length));
+  }
+
+  private void raisePosition(DiskPosition position) {
+    if (newestPosition == null || DiskPosition.ORDER.compare(position, newestPosition) > 0) {
+      newestPosition = position;
+      writeBootState();
     }
+  }
+
+  /** Without a position, the verified groups would apply to any disk. */
+  private void writeBootState() {
+    List<DiskPosition> positions = appendPosition(uncheckedPositions, newestPosition);
+    if (!positions.isEmpty()) {
+      runtimeStore.writeValue(NAME, new BootState(positions, verifiedGroupIds));
+    }
+  }
+
+  private static List<DiskPosition> appendPosition(
+      List<DiskPosition> positions, @Nullable DiskPosition position) {
+    return Stream.concat(positions.stream(), Stream.ofNullable(position)).toList();
   }
 
   /** Runs on the save loop. */
   private void trySavePosition(DiskPosition position) {
+    DiskPosition saved = file.getSaved();
     try {
-      savePosition(position);
+      if (saved == null || DiskPosition.ORDER.compare(position, saved) > 0) {
+        file.save(position);
+      }
       failing = false;
-    } catch (ServiceException e) {
+    } catch (UncheckedIOException e) {
       if (!failing) {
-        LOG.warn("{}; retrying", e.getMessage());
+        LOG.warn("cannot write {} in the identity directory; retrying: {}", NAME, e.getMessage());
       }
       failing = true;
-    }
-  }
-
-  /** Runs on the commit loop and on the save loop. */
-  private synchronized void savePosition(DiskPosition position) {
-    DiskPosition saved = file.getSaved();
-    if (saved == null || DiskPosition.ORDER.compare(position, saved) > 0) {
-      try {
-        file.saveAndKeepOpen(position);
-      } catch (UncheckedIOException e) {
-        throw ServiceException.unavailable(
-            "cannot write " + PATH + " in the identity directory: " + e.getMessage());
-      }
     }
   }
 }

@@ -103,8 +103,7 @@ public final class WriteAheadLog {
 
   /**
    * Sets what gets the file and the end of each commit on the commit loop, between its fsync and
-   * its acknowledgements. A {@link ServiceException} from it fails the commit, as a failed write
-   * does. Call it before {@link #start}.
+   * its acknowledgements. Call it before {@link #start}.
    */
   public void setSyncListener(ObjLongConsumer<WalFileId> newSyncListener) {
     syncListener = newSyncListener;

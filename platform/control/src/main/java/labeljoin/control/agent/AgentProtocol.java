@@ -102,6 +102,10 @@ public final class AgentProtocol {
           "agent.fetch-discarded", 1, Empty.class, DiscardedEntries.class, TrafficClass.CONTROL);
   public static final Endpoint<Empty, Probe> PROBE =
       new Endpoint<>("agent.probe", 1, Empty.class, Probe.class, TrafficClass.CONTROL);
+  public static final Endpoint<Empty, Health> READ_HEALTH =
+      new Endpoint<>("agent.health", 1, Empty.class, Health.class, TrafficClass.CONTROL);
+  public static final Endpoint<Empty, Empty> CONFIRM_DISK =
+      new Endpoint<>("agent.confirm-disk", 1, Empty.class, Empty.class, TrafficClass.CONTROL);
 
   private AgentProtocol() {}
 }

@@ -75,9 +75,6 @@ public final class AgentStorage {
   private static final Envelope ACCESS_ENVELOPE = new Envelope("LJAS", 1);
   private static final long WRITE_INTERVAL_MILLIS = 200;
 
-  /** This many consecutive failed writes of the position count as transient. */
-  private static final int MAX_POSITION_FAILURE_COUNT = 2;
-
   private record StoredEntries(List<StateEntry> values) {}
 
   /**
@@ -85,9 +82,8 @@ public final class AgentStorage {
    *
    * @param keepsAccess false if an earlier release wrote it, which leaves {@link #ACCESS_PATH}
    *     stale
-   * @param logged the highest position that this node's metadata server has logged; 0 if absent
    */
-  private record StoredPosition(long value, boolean keepsAccess, long logged) {}
+  private record StoredPosition(long value, boolean keepsAccess) {}
 
   private record StoredClock(long offsetMillis) {}
 
@@ -106,7 +102,6 @@ public final class AgentStorage {
   private final AtomicReference<List<StateEntry>> unwrittenStateEntries = new AtomicReference<>();
   private final AtomicReference<StoredClock> unwrittenClock = new AtomicReference<>();
   private final AtomicLong position = new AtomicLong();
-  private final AtomicLong loggedPosition = new AtomicLong();
   private final PositionFile<StoredPosition> positionFile;
   private final List<PositionFile<MetadataHistory>> historyFiles;
   private final AtomicReference<List<StateEntry>> unwrittenAccess = new AtomicReference<>();
@@ -117,8 +112,6 @@ public final class AgentStorage {
   private volatile MetadataHistory history;
   private byte[] writtenAccess = {};
   private boolean failing;
-  private long positionFailureCount;
-  private volatile boolean positionUnwritable;
 
   public AgentStorage(NodeContext context) {
     identityDisk = context.getIdentityDisk();
@@ -132,11 +125,8 @@ public final class AgentStorage {
             POSITION_ENVELOPE,
             StoredPosition.class,
             Comparator.comparingLong(StoredPosition::value)
-                .thenComparing(StoredPosition::keepsAccess)
-                .thenComparingLong(StoredPosition::logged));
+                .thenComparing(StoredPosition::keepsAccess));
     position.set(getWrittenPosition());
-    StoredPosition saved = positionFile.getSaved();
-    loggedPosition.set(saved == null ? 0 : saved.logged());
     startedWithEmptyFile =
         identityDisk.exists(POSITION_PATH)
             && getWrittenPosition() == 0
@@ -314,10 +304,6 @@ public final class AgentStorage {
     hasReachedController = true;
   }
 
-  public boolean isPositionUnwritable() {
-    return positionUnwritable;
-  }
-
   public long getPosition() {
     return position.get();
   }
@@ -326,16 +312,6 @@ public final class AgentStorage {
     if (position.getAndAccumulate(newPosition, Math::max) < newPosition) {
       scheduleWrite();
     }
-  }
-
-  public long getLoggedPosition() {
-    return loggedPosition.get();
-  }
-
-  /** Blocks until {@code newPosition} is durable, unless the node has heard of no controller. */
-  public void saveLoggedPosition(long newPosition) {
-    loggedPosition.accumulateAndGet(newPosition, Math::max);
-    writePosition();
   }
 
   public MetadataHistory getHistory() {
@@ -375,8 +351,6 @@ public final class AgentStorage {
 
   private void writeChanges() {
     boolean wrotePosition = tryWrite(POSITION_PATH, this::writePosition);
-    positionFailureCount = wrotePosition ? 0 : positionFailureCount + 1;
-    positionUnwritable = positionFailureCount > MAX_POSITION_FAILURE_COUNT;
     boolean wroteHistory = tryWrite(HISTORY_PATH, this::writeHistory);
     boolean wroteAccess = tryWrite(ACCESS_PATH, this::writeAccess);
     boolean wroteStateEntries = tryWrite(STATE_ENTRIES_PATH, this::writeStateEntries);
@@ -409,10 +383,9 @@ public final class AgentStorage {
     }
   }
 
-  /** Runs on the loop and on the metadata server's threads. */
-  private synchronized void writePosition() {
+  private void writePosition() {
     if (position.get() > 0) {
-      positionFile.save(new StoredPosition(position.get(), true, loggedPosition.get()));
+      positionFile.save(new StoredPosition(position.get(), true));
     }
   }
 
@@ -464,7 +437,7 @@ public final class AgentStorage {
     return Objects.requireNonNullElse(file.getSaved(), MetadataHistory.NONE);
   }
 
-  private synchronized long getWrittenPosition() {
+  private long getWrittenPosition() {
     StoredPosition saved = positionFile.getSaved();
     return saved == null ? 0 : saved.value();
   }

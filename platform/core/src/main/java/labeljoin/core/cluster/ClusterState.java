@@ -76,25 +76,4 @@ public interface ClusterState {
   default boolean hasDiscardedPeerState() {
     return false;
   }
-
-  /**
-   * Returns whether the writes of this node's metadata position keep failing, so that nothing would
-   * expose a rollback of its data directory.
-   */
-  default boolean isPositionUnwritable() {
-    return false;
-  }
-
-  /** Returns the highest value of {@link #saveLoggedPosition}, also from earlier runs, or 0. */
-  default long getLoggedPosition() {
-    return 0;
-  }
-
-  /**
-   * Records outside the data directory that this node's metadata server has logged {@code
-   * position}, which need not be committed. It blocks on the disk.
-   *
-   * @throws java.io.UncheckedIOException if that fails; the server must then not acknowledge it
-   */
-  default void saveLoggedPosition(long position) {}
 }

@@ -42,6 +42,13 @@ public final class StateKeys {
   public static final StateKey<Boolean> NODE_STOPPING =
       new StateKey<>("node-stopping", Boolean.class, false);
 
+  /**
+   * Present once an operator has confirmed that this node's disks have not gone back. Its own agent
+   * sets it.
+   */
+  public static final StateKey<Boolean> DISK_CONFIRMED =
+      new StateKey<>("disk-confirmed", Boolean.class, false);
+
   /** The newest committed cut. Published by {@code control}. */
   public static final StateKey<CutSummary> NEWEST_CUT =
       new StateKey<>("newest-cut", CutSummary.class, false)

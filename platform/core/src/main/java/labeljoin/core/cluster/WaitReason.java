@@ -23,9 +23,11 @@ public record WaitReason(Code code, List<String> arguments) {
     ROLE_RESTARTED("the %s of node %s failed with %s; it has restarted"),
     CONTROLLER_STARTING("the controller is starting"),
     CONTROLLER_UNREACHABLE(
-        "node %s reaches no controller; a majority of the coordinators must be up, with the newest metadata (see their logs)"),
+        "node %s reaches no controller; a majority of the coordinators must be up, with the newest metadata"),
     HEALTH_UNKNOWN("This node has no health report from a controller."),
     ZOOKEEPER_WAITING("ZooKeeper on %s waits: %s"),
+    COORDINATOR_DISK_UNVERIFIED(
+        "cuts wait for %2$s to verify the disk of coordinator %1$s, which has rebooted; if that disk was not restored from a snapshot, run `labeljoin nodes confirm %1$s --yes`"),
     METADATA_FORKED(
         "the metadata history has forked, since disks went back to an older copy: node %s has the other branch, is refused, and may hold the only copy of acknowledged records. See the runbook"),
     ARCHIVE_INCOMPLETE("node %s: %s"),
@@ -43,6 +45,8 @@ public record WaitReason(Code code, List<String> arguments) {
     // The log
     LOG_QUORUM_MISSING(
         "watermarks and flush wait for a second member of log group %s: %s; if their data is permanently unreachable, declare it lost"),
+    LOG_DISK_UNVERIFIED(
+        "watermarks and flush wait for a second member of log group %2$s: %3$s; after a reboot a member needs both others to verify its disk, so if no disk of %1$s was restored from a snapshot, run `labeljoin nodes confirm %1$s --yes`"),
     LOG_REPLACEMENT_MISSING("log group %s waits for a replacement scorer in the same zone: %s"),
     LOG_STREAMS_INCOMPLETE(
         "the join may wait for %s streams of log group %s that have no complete copy on %s"),

@@ -16,7 +16,6 @@ public final class PositionFile<T> {
   private static final int SLOT_BYTES = 4096;
 
   private final Disk disk;
-  private @Nullable DiskFile openHandle;
   private final String path;
   private final Envelope envelope;
   private @Nullable T saved;
@@ -56,28 +55,6 @@ public final class PositionFile<T> {
     try (DiskFile file = openOrCreateFile()) {
       writeNextSlot(file, position);
     }
-  }
-
-  /** Like {@link #save}, but uses the previous call's handle if the file cannot be opened. */
-  public void saveAndKeepOpen(T position) {
-    writeNextSlot(reopenFile(), position);
-  }
-
-  /** Opens {@code path} again, since a copy may have replaced the file of {@code openHandle}. */
-  private DiskFile reopenFile() {
-    DiskFile previousHandle = openHandle;
-    try {
-      openHandle = openOrCreateFile();
-    } catch (UncheckedIOException e) {
-      if (previousHandle == null) {
-        throw e;
-      }
-      return previousHandle;
-    }
-    if (previousHandle != null) {
-      previousHandle.close();
-    }
-    return openHandle;
   }
 
   private DiskFile openOrCreateFile() {

@@ -30,6 +30,8 @@ public interface NodeContext {
    */
   Disk getIdentityDisk();
 
+  RuntimeStore getRuntimeStore();
+
   Network getNetwork();
 
   /** Returns the process's client of {@code location}. It makes no request until it is used. */

@@ -20,6 +20,7 @@ import labeljoin.core.runtime.IsolatedLoop;
 import labeljoin.core.runtime.Metrics;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.core.storage.BlobStore;
 import labeljoin.core.storage.BucketLocation;
 import labeljoin.server.peer.PeerNetwork;
@@ -55,6 +56,7 @@ public final class ProcessContext implements NodeContext {
   private final Disk disk;
   private final Disk logDisk;
   private final Disk identityDisk;
+  private final RuntimeStore runtimeStore;
   private final Network network;
   private final Metrics metrics;
   private final ClusterClock clusterClock;
@@ -70,11 +72,13 @@ public final class ProcessContext implements NodeContext {
       Path identityDirectory,
       Path dataDirectory,
       @Nullable Path logDirectory,
+      RuntimeStore runtimeStore,
       Network network,
       Metrics metrics,
       boolean firstStart) {
     this.cluster = cluster;
     this.self = self;
+    this.runtimeStore = runtimeStore;
     this.network = network;
     this.metrics = metrics;
     this.firstStart = firstStart;
@@ -129,6 +133,11 @@ public final class ProcessContext implements NodeContext {
   @Override
   public Disk getIdentityDisk() {
     return identityDisk;
+  }
+
+  @Override
+  public RuntimeStore getRuntimeStore() {
+    return runtimeStore;
   }
 
   @Override

@@ -3,8 +3,6 @@ package labeljoin.server.zookeeper;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -36,7 +34,7 @@ final class FailStopFiles extends FileTxnSnapLog {
   private final Object snapshotLock = new Object();
   private volatile long appendedZxid;
 
-  /** {@code onLogged} gets the last zxid of each fsync before it is acknowledged, and may block. */
+  /** {@code onLogged} gets the last zxid of each fsync before it is acknowledged. */
   FailStopFiles(DatabaseDirectory directory, LongConsumer onLogged, Runnable onFailure)
       throws IOException {
     super(directory.getRoot().toFile(), directory.getRoot().toFile());
@@ -81,23 +79,8 @@ final class FailStopFiles extends FileTxnSnapLog {
   @Override
   public void commit() throws IOException {
     long zxid = appendedZxid;
-    runWrite(
-        () -> {
-          super.commit();
-          reportLogged(zxid);
-        });
-  }
-
-  /** A shutdown interrupts the server's thread, which would fail an fsync and so stop the node. */
-  private void reportLogged(long zxid) throws IOException {
-    try {
-      CompletableFuture.runAsync(
-              () -> onLogged.accept(zxid),
-              task -> Thread.ofPlatform().name("zookeeper-position").daemon().start(task))
-          .join();
-    } catch (CompletionException e) {
-      throw new IOException(e.getCause());
-    }
+    runWrite(super::commit);
+    onLogged.accept(zxid);
   }
 
   @Override

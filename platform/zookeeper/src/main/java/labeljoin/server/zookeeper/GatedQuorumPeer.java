@@ -20,10 +20,7 @@ import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
-import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -32,20 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A ZooKeeper server that passes its elections through a {@link VoteGate}. */
 final class GatedQuorumPeer extends QuorumPeer {
-  static final String LOST_QUORUM_REASON = "it has lost its quorum";
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int MAX_CLIENT_COUNT = 16;
   private static final long REFUSAL_DELAY_MILLIS = 200;
-
-  /** That of the log, one of the position file that is in progress, and its own of that file. */
-  private static final int SYNCS_PER_ACKNOWLEDGEMENT = 3;
 
   /** Learns of the server's state, on the server's thread. */
   interface Listener {
     void onServing();
 
     /** The server is not part of a quorum, for the given reason. */
-    void onWaiting(String reason);
+    void onWaiting(ServerWait reason);
 
     /** The server has elected {@code leaderId}, another coordinator, and could not follow it. */
     void onLeaderUnreachable(String leaderId);
@@ -53,6 +46,7 @@ final class GatedQuorumPeer extends QuorumPeer {
 
   private final List<NodeSpec> coordinators;
   private final DatabaseDirectory directory;
+  private final DiskVerifier disk;
   private final VoteGate gate;
   private final Listener listener;
   private final FailStopFiles files;
@@ -62,7 +56,10 @@ final class GatedQuorumPeer extends QuorumPeer {
   private boolean stopped;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean serving;
-  private volatile boolean hasServed;
+
+  /** Whether the state is {@link DiskVerifier}'s CURRENT. */
+  private volatile boolean current;
+
   private volatile boolean gatePending = true;
   private final String selfId;
   private volatile String electedId = "";
@@ -75,18 +72,20 @@ final class GatedQuorumPeer extends QuorumPeer {
       NodeContext context,
       DatabaseDirectory directory,
       DatabaseDirectory.Contents verifiedContents,
+      DiskVerifier disk,
       VoteGate gate,
       boolean secure,
       Listener listener)
       throws IOException {
     this.directory = directory;
     this.verifiedContents = verifiedContents;
+    this.disk = disk;
     this.gate = gate;
     this.listener = listener;
     selfId = context.getSelf().id();
 
     coordinators = context.getCluster().getInitialNodes(Role.COORDINATOR);
-    files = new FailStopFiles(directory, gate::recordLoggedZxid, ended::countDown);
+    files = new FailStopFiles(directory, disk::recordLogged, ended::countDown);
     database = new CheckedDatabase(files);
     setTxnFactory(files);
     setZKDatabase(database);
@@ -107,16 +106,16 @@ final class GatedQuorumPeer extends QuorumPeer {
 
   /** Returns the server's state. Thread-safe once it has started. */
   VoteGate.ServerStatus getStatus() {
+    return new VoteGate.ServerStatus(
+        getHistoryEnd(), serving, getMismatchZxid() != 0, readHistory(), gatePending, current);
+  }
+
+  private long getHistoryEnd() {
     try {
       // Elections compare the epoch first, and an epoch may have no transaction yet.
       long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
       long zxid = database.getDataTreeLastProcessedZxid();
-      return new VoteGate.ServerStatus(
-          zxid < 0 ? zxid : Math.max(zxid, epochStart),
-          serving,
-          getMismatchZxid() != 0,
-          readHistory(),
-          gatePending);
+      return zxid < 0 ? zxid : Math.max(zxid, epochStart);
     } catch (IOException e) {
       throw ServiceException.unavailable("cannot read ZooKeeper's epoch: " + e.getMessage());
     }
@@ -199,6 +198,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     try {
       if (!loadChecked) {
         DatabaseDirectory.checkLoaded(this, verifiedContents);
+        current = disk.isCurrent(getHistoryEnd());
         loadChecked = true;
       }
     } catch (IOException e) {
@@ -227,11 +227,12 @@ final class GatedQuorumPeer extends QuorumPeer {
     boolean wasServing = serving;
     serving = state == ZabState.BROADCAST;
     if (serving) {
-      hasServed = true;
+      disk.recordSynchronized(getHistoryEnd());
+      current = true;
       awaitsLeader = false;
       listener.onServing();
     } else if (wasServing) {
-      listener.onWaiting(LOST_QUORUM_REASON);
+      listener.onWaiting(ServerWait.LOST_QUORUM);
     }
   }
 
@@ -242,6 +243,7 @@ final class GatedQuorumPeer extends QuorumPeer {
           super.setCurrentEpoch(epoch);
           directory.syncDirectory();
         });
+    disk.recordLogged(ZxidUtils.makeZxid(epoch, 0));
   }
 
   @Override
@@ -252,17 +254,6 @@ final class GatedQuorumPeer extends QuorumPeer {
           super.setAcceptedEpoch(epoch);
           directory.syncDirectory();
         });
-  }
-
-  /** ZooKeeper allows a follower's acknowledgement only as long as a reply to a ping. */
-  @Override
-  protected Leader makeLeader(FileTxnSnapLog logFactory) throws IOException {
-    return new Leader(this, new LeaderZooKeeperServer(logFactory, this, database)) {
-      @Override
-      public int syncTimeout() {
-        return SYNCS_PER_ACKNOWLEDGEMENT * super.syncTimeout();
-      }
-    };
   }
 
   @Override
@@ -292,8 +283,8 @@ final class GatedQuorumPeer extends QuorumPeer {
         awaitsLeader = false;
         listener.onLeaderUnreachable(electedId);
       }
-      gatePending = !hasServed;
-      if (!nodesAwaited) {
+      gatePending = !current;
+      if (!current && !nodesAwaited) {
         gate.awaitNodes();
         nodesAwaited = true;
       }
@@ -301,7 +292,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         setCurrentVote(vote);
         electedId = coordinators.get((int) vote.getId() - 1).id();
         boolean follows = !electedId.equals(selfId);
-        String refusalReason = hasServed ? null : gate.findRefusalReason(electedId);
+        ServerWait refusalReason = current ? null : gate.findRefusalReason(electedId);
         boolean checksFork = refusalReason == null && follows;
         if (checksFork) {
           refusalReason = gate.findForkReason(electedId);

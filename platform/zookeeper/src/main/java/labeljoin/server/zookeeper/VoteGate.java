@@ -23,11 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a server that may have come back on an older disk from forming a quorum that lacks
  * committed transactions.
  *
- * <p>Such a server cannot tell by itself. So from its start until it has synchronized once, it
- * leads or follows only a leader that either serves already, or holds the highest zxid that any
- * reachable node has acted on or logged, and that its own identity directory lists. The check
- * applies to the election's winner, and not to "some peer", because the peer that holds the zxid
- * could die between the check and the vote.
+ * <p>{@link DiskVerifier} lists what each state of a disk requires. The check applies to the
+ * election's winner, and not to "some peer", because the peer that holds the zxid could die between
+ * the check and the vote.
  *
  * <p>Its methods block, and are called on the server's thread.
  */
@@ -50,15 +48,19 @@ final class VoteGate {
    * @param digestUnconfirmed whether a recent transaction did not match the digest of its leader
    * @param history that of its database
    * @param gatePending whether it must still pass {@link #findRefusalReason} before it leads
+   * @param current whether its database is known to hold all that it has acknowledged
    */
   record ServerStatus(
       long zxid,
       boolean serving,
       boolean digestUnconfirmed,
       MetadataHistory history,
-      boolean gatePending) {}
-
-  static final String NO_ANSWER_SUFFIX = " does not answer";
+      boolean gatePending,
+      boolean current) {
+    /** That of a server which is stopped until a quorum can refill its damaged database. */
+    static final ServerStatus DAMAGED =
+        new ServerStatus(-1, false, false, MetadataHistory.NONE, false, false);
+  }
 
   static final Endpoint<Empty, ServerStatus> STATUS =
       new Endpoint<>(
@@ -66,11 +68,13 @@ final class VoteGate {
 
   private final NodeContext context;
   private final ClusterState state;
+  private final DiskVerifier disk;
   private final EventLoop loop;
   private final List<String> coordinatorIds;
   private long actedZxid;
 
-  VoteGate(NodeContext context, ClusterState state, EventLoop loop) {
+  VoteGate(NodeContext context, ClusterState state, DiskVerifier disk, EventLoop loop) {
+    this.disk = disk;
     this.context = context;
     this.state = state;
     this.loop = loop;
@@ -95,11 +99,6 @@ final class VoteGate {
     }
   }
 
-  /** Keeps {@code zxid} where it outlasts a rollback of the database. Thread-safe. */
-  void recordLoggedZxid(long zxid) {
-    state.saveLoggedPosition(zxid);
-  }
-
   /** Returns whether a quorum serves. Call it while this node's server is stopped. */
   boolean isQuorumServing() throws InterruptedException {
     return hasMajority(callNodes(coordinatorIds, STATUS), ServerStatus::serving);
@@ -122,7 +121,11 @@ final class VoteGate {
   }
 
   boolean isServerRunning(String nodeId) throws InterruptedException {
-    return !callNodes(List.of(nodeId), STATUS).isEmpty();
+    return hasDatabase(callNodes(List.of(nodeId), STATUS).get(nodeId));
+  }
+
+  private static boolean hasDatabase(@Nullable ServerStatus server) {
+    return server != null && server.zxid() >= 0;
   }
 
   /**
@@ -138,19 +141,21 @@ final class VoteGate {
    * applies to every election: a quorum may have formed from older disks while this server was cut
    * off. Once that quorum has a controller, its nodes refuse this node's connections.
    */
-  @Nullable String findForkReason(String leaderId) throws InterruptedException {
+  @Nullable ServerWait findForkReason(String leaderId) throws InterruptedException {
     MetadataHistory known = state.get(StateKeys.METADATA_HISTORY);
     ServerStatus leader = awaitLeaderGate(leaderId);
-    if (leader == null) {
-      return "the elected coordinator " + leaderId + NO_ANSWER_SUFFIX;
+    if (leader == null || !hasDatabase(leader)) {
+      return ServerWait.forSilentLeader(leaderId);
     }
     if (known != null && known.conflictsWith(leader.history())) {
-      return "the elected coordinator " + leaderId + " has another branch of the metadata history";
+      return ServerWait.forFault(
+          "the elected coordinator " + leaderId + " has another branch of the metadata history");
     }
     return known == null || leader.history().commitCount() >= known.commitCount()
         ? null
-        : "the elected coordinator %s has %d metadata commits; a coordinator with %d must come back"
-            .formatted(leaderId, leader.history().commitCount(), known.commitCount());
+        : ServerWait.forFault(
+            "the elected coordinator %s has %d metadata commits; a coordinator with %d must come back"
+                .formatted(leaderId, leader.history().commitCount(), known.commitCount()));
   }
 
   /**
@@ -173,7 +178,7 @@ final class VoteGate {
   }
 
   /** Returns why this server must not accept {@code leaderId} as leader, or null if it may. */
-  @Nullable String findRefusalReason(String leaderId) throws InterruptedException {
+  @Nullable ServerWait findRefusalReason(String leaderId) throws InterruptedException {
     Map<String, ServerStatus> servers = callNodes(coordinatorIds, STATUS);
     ServerStatus leader = servers.get(leaderId);
     if (leader != null && leader.serving() && hasMajority(servers, ServerStatus::serving)) {
@@ -182,18 +187,33 @@ final class VoteGate {
     probeMembers();
     servers = callNodes(coordinatorIds, STATUS);
     leader = servers.get(leaderId);
-    if (leader == null) {
-      return "the elected coordinator " + leaderId + NO_ANSWER_SUFFIX;
+    if (leader == null || !hasDatabase(leader)) {
+      return ServerWait.forSilentLeader(leaderId);
+    }
+    if (leader.serving() && hasMajority(servers, ServerStatus::serving)) {
+      return null;
     }
     long requiredZxid =
         servers.values().stream()
             .mapToLong(ServerStatus::zxid)
-            .reduce(Math.max(actedZxid, state.getLoggedPosition()), Math::max);
-    return (leader.serving() && hasMajority(servers, ServerStatus::serving))
-            || leader.zxid() >= requiredZxid
+            .reduce(Math.max(actedZxid, disk.getStoredZxid()), Math::max);
+    return leader.zxid() >= requiredZxid
+        ? findUnverifiedReason(servers)
+        : ServerWait.forFault(
+            "the elected coordinator %s has zxid 0x%x; a coordinator with zxid 0x%x must come back"
+                .formatted(leaderId, leader.zxid(), requiredZxid));
+  }
+
+  /** Returns why an absent server may hold a commit that all of {@code servers} lack, or null. */
+  private @Nullable ServerWait findUnverifiedReason(Map<String, ServerStatus> servers) {
+    List<String> absentIds =
+        coordinatorIds.stream().filter(nodeId -> !servers.containsKey(nodeId)).toList();
+    return !disk.isUnverified()
+            || state.get(StateKeys.DISK_CONFIRMED) != null
+            || absentIds.isEmpty()
+            || hasMajority(servers, ServerStatus::current)
         ? null
-        : "the elected coordinator %s has zxid 0x%x; a coordinator with zxid 0x%x must come back"
-            .formatted(leaderId, leader.zxid(), requiredZxid);
+        : ServerWait.forUnverifiedDisk(absentIds);
   }
 
   /** Raises {@link #actedZxid} by what the members know, and returns how many of them answered. */

@@ -32,10 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperService.class);
   private static final String HEALTH_COMPONENT = "zookeeper";
-  private static final String START_REASON = "it is starting";
   private static final String STALL_REASON = "its disk is stalled";
-  private static final String POSITION_REASON =
-      "it cannot write metadata-position in its identity directory";
   private static final String REJECTION_REASON = "a majority of the coordinators cannot follow it";
   private static final String FORK_REASON =
       "a majority of the coordinators has another branch of the metadata history";
@@ -55,12 +52,13 @@ public final class ZooKeeperService implements AutoCloseable {
   private final boolean secure;
   private final Predicate<String> isForked;
   private final DatabaseDirectory directory;
+  private final DiskVerifier disk;
   private final ZooKeeperMetadataStore store;
   private final EventLoop loop;
   private final LeaderObjections objections;
   private final Thread supervisor;
   private final AtomicReference<@Nullable GatedQuorumPeer> peer = new AtomicReference<>();
-  private @Nullable String waitReason;
+  private @Nullable ServerWait waitReason;
 
   /** The time of the first fault since the server last served. */
   private @Nullable Long faultStartMillis;
@@ -73,8 +71,8 @@ public final class ZooKeeperService implements AutoCloseable {
   /** Why a majority refuses the running server as its leader, or null. */
   private volatile @Nullable Reason rejection;
 
-  /** Used on the supervisor's thread. */
-  private int damageCount;
+  /** Written on the supervisor's thread. */
+  private volatile int damageCount;
 
   /** The consecutive loads that could not read a file. Used on the supervisor's thread. */
   private int unreadableCount;
@@ -90,6 +88,7 @@ public final class ZooKeeperService implements AutoCloseable {
     this.secure = secure;
     this.isForked = isForked;
     directory = new DatabaseDirectory(dataDirectory.resolve("zookeeper"));
+    disk = new DiskVerifier(context);
     store = new ZooKeeperMetadataStore(context.getSelf(), secure);
     loop = context.createLoop(Loop.ZOOKEEPER);
     objections = new LeaderObjections(context, loop);
@@ -123,7 +122,7 @@ public final class ZooKeeperService implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create ZooKeeper's directory in " + dataDirectory, e);
     }
-    service.reportWaiting(START_REASON);
+    service.reportWaiting(ServerWait.STARTING);
     context.getNetwork().serve(VoteGate.STATUS, service.loop, (_, _) -> service.readStatus());
     service.loop.repeatMillis(CHECK_INTERVAL_MILLIS, service::checkServer);
     service.objections.startServing();
@@ -158,7 +157,7 @@ public final class ZooKeeperService implements AutoCloseable {
         String suspensionReason = findSuspensionReason();
         String reason = suspensionReason == null ? runServer() : suspensionReason;
         if (reason != null) {
-          loop.execute(() -> reportWaiting(reason));
+          loop.execute(() -> reportWaiting(ServerWait.forFault(reason)));
           Thread.sleep(RetryPolicy.RESTART.firstDelayMillis());
         }
       }
@@ -177,9 +176,6 @@ public final class ZooKeeperService implements AutoCloseable {
   private @Nullable String findSuspensionReason() {
     if (context.hasHungDiskCall()) {
       return STALL_REASON;
-    }
-    if (state.isPositionUnwritable()) {
-      return POSITION_REASON;
     }
     List<NodeSpec> coordinators = context.getCluster().getInitialNodes(Role.COORDINATOR);
     long forkedCount = coordinators.stream().map(NodeSpec::id).filter(isForked).count();
@@ -244,7 +240,7 @@ public final class ZooKeeperService implements AutoCloseable {
    * Keeps the server out of the election for a limited time, since the others may need its vote.
    */
   private String awaitOtherLeader() throws InterruptedException {
-    VoteGate gate = new VoteGate(context, state, loop);
+    VoteGate gate = createGate();
     long deadlineMillis =
         context.getClock().getMonotonicMillis() + 2 * LeaderObjections.LIFETIME_MILLIS;
     while (!closed
@@ -266,7 +262,7 @@ public final class ZooKeeperService implements AutoCloseable {
       if (!objection.leaderId().equals(context.getSelf().id())) {
         objections.setObjection(objection);
         if (objections.fetchMajorityObjections().join().contains(objection)
-            && !new VoteGate(context, state, loop).isServerRunning(objection.leaderId())) {
+            && !createGate().isServerRunning(objection.leaderId())) {
           damageCount = 0;
           return "its leader " + objection.leaderId() + " had other content than a majority";
         }
@@ -276,7 +272,7 @@ public final class ZooKeeperService implements AutoCloseable {
       if (damageCount == 0) {
         return reason;
       }
-      loop.execute(() -> reportWaiting(reason));
+      loop.execute(() -> reportWaiting(ServerWait.forFault(reason)));
       Thread.sleep(RetryPolicy.RESTART.firstDelayMillis());
     }
     return null;
@@ -290,8 +286,7 @@ public final class ZooKeeperService implements AutoCloseable {
   private String handleDamage(String damage, int confirmationCount, long mismatchZxid)
       throws InterruptedException {
     damageCount = Math.min(DAMAGE_CONFIRMATION_COUNT, damageCount + confirmationCount);
-    if (damageCount < DAMAGE_CONFIRMATION_COUNT
-        || !new VoteGate(context, state, loop).canQuorumRefill(mismatchZxid)) {
+    if (damageCount < DAMAGE_CONFIRMATION_COUNT || !createGate().canQuorumRefill(mismatchZxid)) {
       return "its database is damaged, and is kept until the other coordinators form a quorum: "
           + damage;
     }
@@ -346,17 +341,22 @@ public final class ZooKeeperService implements AutoCloseable {
       stopReason = reason;
       rejection = newRejection;
       store.disconnect();
-      reportWaiting(reason);
+      reportWaiting(ServerWait.forFault(reason));
       Thread.ofPlatform().name("zookeeper-stop").daemon().start(runningPeer::stopServer);
     }
   }
 
   private CompletableFuture<VoteGate.ServerStatus> readStatus() {
     GatedQuorumPeer runningPeer = peer.get();
-    if (runningPeer == null) {
+    if (runningPeer == null && damageCount < DAMAGE_CONFIRMATION_COUNT) {
       throw ServiceException.unavailable("ZooKeeper is not running");
     }
-    return CompletableFuture.completedFuture(runningPeer.getStatus());
+    return CompletableFuture.completedFuture(
+        runningPeer == null ? VoteGate.ServerStatus.DAMAGED : runningPeer.getStatus());
+  }
+
+  private VoteGate createGate() {
+    return new VoteGate(context, state, disk, loop);
   }
 
   private synchronized @Nullable GatedQuorumPeer startPeer(DatabaseDirectory.Contents contents)
@@ -379,14 +379,13 @@ public final class ZooKeeperService implements AutoCloseable {
           }
 
           @Override
-          public void onWaiting(String reason) {
+          public void onWaiting(ServerWait reason) {
             store.disconnect();
             loop.execute(() -> reportWaiting(reason));
           }
         };
     GatedQuorumPeer newPeer =
-        new GatedQuorumPeer(
-            context, directory, contents, new VoteGate(context, state, loop), secure, listener);
+        new GatedQuorumPeer(context, directory, contents, disk, createGate(), secure, listener);
     try {
       newPeer.start();
     } catch (RuntimeException e) {
@@ -426,17 +425,13 @@ public final class ZooKeeperService implements AutoCloseable {
         nowMillis - faultStartMillis >= Timeouts.CONTROLLER_OUTAGE_MILLIS);
   }
 
-  private void reportWaiting(String reason) {
-    // An election that is merely slow has only these reasons.
-    if (!reason.equals(START_REASON)
-        && !reason.equals(GatedQuorumPeer.LOST_QUORUM_REASON)
-        && !reason.endsWith(VoteGate.NO_ANSWER_SUFFIX)) {
+  private void reportWaiting(ServerWait reason) {
+    if (reason.isFault()) {
       noteFault();
     }
     if (!reason.equals(waitReason)) {
       waitReason = reason;
-      WaitReason message =
-          WaitReason.Code.ZOOKEEPER_WAITING.createReason(context.getSelf().id(), reason);
+      WaitReason message = reason.code().createReason(context.getSelf().id(), reason.description());
       LOG.info("{}", message.formatText());
       state.reportHealth(HEALTH_COMPONENT, new Health(1, List.of(message), List.of()));
     }

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
@@ -31,27 +30,6 @@ class FailStopFilesTest {
     directory = new DatabaseDirectory(root);
     directory.createDirectory(true);
     files = new FailStopFiles(directory, _ -> {}, failureCount::incrementAndGet);
-  }
-
-  /** An interrupted fsync of the identity directory would stop the node. */
-  @Test
-  void anInterruptOfTheServerDoesNotReachTheSaveOfItsPosition() throws IOException {
-    Thread server = Thread.currentThread();
-    AtomicLong savedZxid = new AtomicLong();
-    files =
-        new FailStopFiles(
-            directory,
-            zxid -> {
-              server.interrupt();
-              savedZxid.set(Thread.currentThread().isInterrupted() ? -1 : zxid);
-            },
-            failureCount::incrementAndGet);
-    files.append(createRequest(1));
-
-    files.commit();
-
-    assertThat(Thread.interrupted()).isTrue();
-    assertThat(savedZxid).hasValue(1);
   }
 
   @Test

@@ -5,7 +5,6 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,9 +18,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -34,6 +33,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.MetadataStore;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.server.peer.PeerNetwork;
 import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.server.runtime.ProcessContext;
@@ -59,12 +59,12 @@ final class TestEnsemble implements AutoCloseable {
   private final Map<Integer, Server> servers = new TreeMap<>();
   private final Map<Integer, FakeClusterState> statesByIndex = new ConcurrentHashMap<>();
   private final Map<Integer, MetadataHistory> historiesByIndex = new TreeMap<>();
+  private final Map<Integer, RuntimeStore> runtimeStoresByIndex = new TreeMap<>();
   private final Set<Integer> startedIndexes = new HashSet<>();
   private final Set<Integer> stalledIndexes = ConcurrentHashMap.newKeySet();
   private final AtomicLong rememberedZxid = new AtomicLong();
   private final PeerNetwork observer;
   private ClusterSpec serverCluster;
-  private boolean keepsIdentities = true;
 
   TestEnsemble(Path directory) throws IOException {
     this.directory = directory;
@@ -111,16 +111,14 @@ final class TestEnsemble implements AutoCloseable {
               dataDirectory,
               dataDirectory,
               null,
+              runtimeStoresByIndex.computeIfAbsent(index, _ -> RuntimeStore.createInMemory()),
               network,
               new InMemoryMetrics(),
               startedIndexes.add(index));
       FakeClusterState state = FakeClusterState.withMembers(cluster.initialNodes());
       state.setValue(
           StateKeys.METADATA_HISTORY, historiesByIndex.getOrDefault(index, MetadataHistory.NONE));
-      FakeClusterState previous = statesByIndex.put(index, state);
-      if (previous != null && keepsIdentities) {
-        state.saveLoggedPosition(previous.getLoggedPosition());
-      }
+      statesByIndex.put(index, state);
       servers.put(
           index,
           new Server(
@@ -133,19 +131,6 @@ final class TestEnsemble implements AutoCloseable {
   /** Reports a hung disk call to server {@code index}, and blocks its supervisor thread. */
   void stallDisk(int index) {
     stalledIndexes.add(index);
-  }
-
-  /** Delays each acknowledgement of the running servers. */
-  void delayPositionSaves(Duration delay) {
-    for (FakeClusterState state : statesByIndex.values()) {
-      state.setPositionSaveListener(
-          () -> {
-            long endNanos = System.nanoTime() + delay.toNanos();
-            while (endNanos - System.nanoTime() > 0) {
-              LockSupport.parkNanos(endNanos - System.nanoTime());
-            }
-          });
-    }
   }
 
   void resumeDisk(int index) {
@@ -209,7 +194,15 @@ final class TestEnsemble implements AutoCloseable {
       LeaderObjections objections =
           new LeaderObjections(
               new ProcessContext(
-                  cluster, node, path, path, null, network, new InMemoryMetrics(), false),
+                  cluster,
+                  node,
+                  path,
+                  path,
+                  null,
+                  RuntimeStore.createInMemory(),
+                  network,
+                  new InMemoryMetrics(),
+                  false),
               loop);
       objections.startServing();
       waitUntil(
@@ -240,7 +233,7 @@ final class TestEnsemble implements AutoCloseable {
         loop,
         (_, _) ->
             CompletableFuture.completedFuture(
-                new VoteGate.ServerStatus(zxid, false, false, MetadataHistory.NONE, true)));
+                new VoteGate.ServerStatus(zxid, false, false, MetadataHistory.NONE, true, false)));
     return network;
   }
 
@@ -249,14 +242,14 @@ final class TestEnsemble implements AutoCloseable {
     historiesByIndex.put(index, history);
   }
 
-  /** Takes the observer and the servers' identity directories back to before the first write. */
-  void forgetZxid() {
-    forgetObservedZxid();
-    forgetLoggedZxids();
+  /** Makes the next start of each of these stopped servers one after a reboot. */
+  void rebootMachines(int... indexes) {
+    IntStream.of(indexes).forEach(runtimeStoresByIndex::remove);
   }
 
-  void forgetLoggedZxids() {
-    keepsIdentities = false;
+  /** Applies {@code nodes confirm} to the running server {@code index}. */
+  void confirmDisk(int index) {
+    statesByIndex.get(index).setValue(StateKeys.DISK_CONFIRMED, true);
   }
 
   void forgetObservedZxid() {

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +112,20 @@ class ZooKeeperServiceTest {
   }
 
   @Test
-  void formsNoQuorumFromAnOlderDiskAndAStaleServer() throws Exception {
+  void formsNoQuorumFromAConfirmedDiskThatAnotherNodeExposesAsOlder() throws Exception {
+    loseCommitOnServer1();
+    ensemble.rebootMachines(1);
+
+    ensemble.startServers(1, 2);
+    ensemble.confirmDisk(1);
+
+    TestEnsemble.waitUntil(
+        "server 1 names the missing zxid", () -> hasWaitReason(1, "a coordinator with zxid"));
+    assertNoQuorumUntilServer0Returns();
+  }
+
+  /** Servers 0 and 1 commit "second" without server 2. All stop, and the disk of 1 goes back. */
+  private void loseCommitOnServer1() throws Exception {
     ensemble.stopServers(2, 1);
     Path backup = directory.resolve("backup");
     copyTree(ensemble.getDataDirectory(1), backup);
@@ -122,14 +134,9 @@ class ZooKeeperServiceTest {
     ensemble.stopServers(0, 1);
     deleteTree(ensemble.getDataDirectory(1));
     copyTree(backup, ensemble.getDataDirectory(1));
-    ensemble.forgetLoggedZxids();
+  }
 
-    ensemble.startServers(1, 2);
-
-    TestEnsemble.waitUntil(
-        "a server names the missing zxid",
-        () ->
-            (ensemble.getHealth(1).toString() + ensemble.getHealth(2)).contains("must come back"));
+  private void assertNoQuorumUntilServer0Returns() throws Exception {
     assertNoQuorum(1, 2);
     ensemble.startServers(0);
     for (int index = 0; index < 3; index++) {
@@ -154,18 +161,6 @@ class ZooKeeperServiceTest {
   }
 
   @Test
-  void commitsWhileEachAcknowledgementTakesOverASecond() throws Exception {
-    ensemble.delayPositionSaves(Duration.ofMillis(1200));
-    ensemble.writeValue(0, "second", "2");
-    ensemble.delayPositionSaves(Duration.ZERO);
-
-    assertThat(ensemble.readValues(1)).containsEntry("second", "2");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "log-112: an uncommitted transaction looks like one that older disks lack",
-      withExceptions = AssertionError.class)
   void formsAQuorumBesideAServerThatAnswersButCannotVote() throws Exception {
     ensemble.stopServers(0, 1, 2);
     try (PeerNetwork _ = ensemble.startNodeWithoutVote(2, Long.MAX_VALUE)) {
@@ -205,47 +200,59 @@ class ZooKeeperServiceTest {
   /** No node has acted on the write long enough to save its position. */
   @Test
   void formsNoQuorumFromADiskThatLacksOnlyWhatItHasJustAcknowledged() throws Exception {
-    ensemble.stopServers(2, 1);
-    Path backup = directory.resolve("backup");
-    copyTree(ensemble.getDataDirectory(1), backup);
-    ensemble.startServers(1);
-    ensemble.writeValue(0, "second", "2");
-    ensemble.stopServers(0, 1);
-    deleteTree(ensemble.getDataDirectory(1));
-    copyTree(backup, ensemble.getDataDirectory(1));
+    loseCommitOnServer1();
     ensemble.forgetObservedZxid();
 
     ensemble.startServers(1, 2);
+    ensemble.confirmDisk(1);
 
     TestEnsemble.waitUntil(
-        "server 1 serves or refuses",
-        () -> ensemble.getHealth(1).equals(Health.GOOD) || hasWaitReason(1, "must come back"));
-    assertNoQuorum(1, 2);
-    ensemble.startServers(0);
-    assertThat(ensemble.readValues(1)).containsEntry("second", "2");
+        "server 1 names the missing zxid", () -> hasWaitReason(1, "a coordinator with zxid"));
+    assertNoQuorumUntilServer0Returns();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K2: no reachable node knows of the writes that a snapshot lacks",
-      withExceptions = AssertionError.class)
   void formsNoQuorumFromASnapshotThatNoReachableNodeExposes() throws Exception {
-    ensemble.stopServers(2, 1);
-    Path backup = directory.resolve("backup");
-    copyTree(ensemble.getDataDirectory(1), backup);
-    ensemble.startServers(1);
-    ensemble.writeValue(0, "second", "2");
-    ensemble.stopServers(0, 1);
-    deleteTree(ensemble.getDataDirectory(1));
-    copyTree(backup, ensemble.getDataDirectory(1));
-    ensemble.forgetZxid();
+    loseCommitOnServer1();
+    ensemble.forgetObservedZxid();
+    ensemble.rebootMachines(1);
 
+    // The second start is a restart of the process, which verifies nothing.
+    ensemble.startServers(1);
+    ensemble.waitUntilVoting(1);
+    ensemble.stopServers(1);
     ensemble.startServers(1, 2);
 
-    TestEnsemble.waitUntil(
-        "server 1 serves or refuses",
-        () -> ensemble.getHealth(1).equals(Health.GOOD) || hasWaitReason(1, "must come back"));
-    assertThat(hasWaitReason(1, "must come back")).isTrue();
+    TestEnsemble.waitUntil("server 1 names the command", () -> hasWaitReason(1, "confirm n1"));
+    assertThat(hasWaitReason(1, "cuts wait for n0")).isTrue();
+    assertNoQuorumUntilServer0Returns();
+  }
+
+  @Test
+  void formsAQuorumWithARebootedServerOnceItsDiskIsConfirmed() throws Exception {
+    ensemble.stopServers(0, 1);
+    ensemble.rebootMachines(1);
+    ensemble.startServers(1);
+    TestEnsemble.waitUntil("server 1 names the command", () -> hasWaitReason(1, "confirm n1"));
+
+    ensemble.confirmDisk(1);
+
+    ensemble.writeValue(1, "second", "2");
+    ensemble.stopServers(1);
+    ensemble.startServers(1);
+    assertThat(ensemble.readValues(1)).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void recoversFromARebootOfEveryMachineThatHasDamagedOneDatabase() throws Exception {
+    ensemble.writeValue(1, "second", "2");
+    ensemble.stopServers(0, 1, 2);
+    ensemble.rebootMachines(0, 1, 2);
+    overwriteBytes(findNewestLog(1), 27, new byte[] {1});
+
+    ensemble.startServers(0, 1, 2);
+
+    assertThat(ensemble.readValues(1)).containsOnlyKeys("first", "second");
   }
 
   /** The quorum has formed from older disks, and has no controller yet. */
@@ -275,14 +282,17 @@ class ZooKeeperServiceTest {
     ensemble.stopServers(0, 1);
     Path current = Files.move(ensemble.getDataDirectory(1), directory.resolve("current"));
     Files.move(backup, ensemble.getDataDirectory(1));
-    ensemble.forgetZxid();
+    ensemble.forgetObservedZxid();
+    ensemble.rebootMachines(1);
     while (readEpoch(2) <= readEpoch(0)) {
       ensemble.startServers(1, 2);
+      ensemble.confirmDisk(1);
       ensemble.readValues(2);
       ensemble.stopServers(1, 2);
     }
     deleteTree(ensemble.getDataDirectory(1));
     Files.move(current, ensemble.getDataDirectory(1));
+    ensemble.rebootMachines(1);
     ensemble.setKnownHistory(0, history);
     ensemble.setKnownHistory(1, history);
 

@@ -22,6 +22,7 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.server.identity.JsonFiles;
 import labeljoin.server.identity.NodeIdentity;
+import labeljoin.server.runtime.RuntimeDirectory;
 
 /**
  * A cluster of node processes on this machine's loopback address, kept in one directory. The
@@ -280,8 +281,12 @@ public final class LocalCluster {
     NodeProcesses.terminate(findProcess(nodeId).stream().toList(), STOP_GRACE);
   }
 
+  /** Stops every node, and deletes what they keep on tmpfs. */
   public void stop() throws InterruptedException {
     NodeProcesses.terminate(findProcesses().values(), STOP_GRACE);
+    nodes
+        .keySet()
+        .forEach(id -> RuntimeDirectory.delete(directory.getIdentityDirectory(id).path()));
   }
 
   /** Sends SIGSTOP or SIGCONT. */

@@ -9,16 +9,18 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
+import labeljoin.cli.UsageException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Lists, drains and removes nodes. */
+/** Lists, confirms, drains and removes nodes. */
 @Command(
     name = "nodes",
-    description = "Lists, drains and removes the nodes of a running cluster.",
+    description = "Lists, confirms, drains and removes the nodes of a running cluster.",
     subcommands = {
       NodesCommand.ListNodes.class,
+      NodesCommand.ConfirmNodes.class,
       NodesCommand.DrainNode.class,
       NodesCommand.RemoveNode.class
     })
@@ -49,6 +51,45 @@ public final class NodesCommand {
                 node.path("http_url").asText()));
       }
       printTable(output, rows);
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description = {
+        "Confirms that the disks of rebooted nodes have not gone back, so that cuts and watermarks go on without the zone that could verify them.",
+        "Never confirm a machine that was restored from a snapshot: acknowledged records could be lost."
+      })
+  static final class ConfirmNodes extends OperatorCommand {
+    @Parameters(
+        paramLabel = "NODE",
+        description = "The nodes' ids. Default: every node that is up.")
+    private List<String> nodeIds = new ArrayList<>();
+
+    @Option(names = "--yes", description = "Confirm that none of these disks is an older copy.")
+    private boolean confirmed;
+
+    @Override
+    protected void runCommand(OperatorClient client, PrintWriter output) {
+      JsonNode status = client.getJson("/v1/status?allow_stale=true");
+      if (!confirmed) {
+        status
+            .path("wait_reasons")
+            .forEach(reason -> output.println("Waiting: " + reason.asText()));
+        throw new UsageException(
+            "nothing was changed; an older disk would hide acknowledged records, so confirm with --yes");
+      }
+      List<String> liveIds =
+          status
+              .path("nodes")
+              .valueStream()
+              .filter(node -> !node.path("state").asText().equals("down"))
+              .map(node -> node.path("id").asText())
+              .toList();
+      for (String nodeId : nodeIds.isEmpty() ? liveIds : nodeIds) {
+        client.postJson(getPath(nodeId, "confirm"), Map.of());
+        output.println("The disks of node " + nodeId + " are confirmed.");
+      }
     }
   }
 

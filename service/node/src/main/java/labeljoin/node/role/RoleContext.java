@@ -32,6 +32,7 @@ import labeljoin.core.runtime.IsolatedLoop;
 import labeljoin.core.runtime.Metrics;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.core.storage.BlobStore;
 import labeljoin.core.storage.BucketLocation;
 import org.jspecify.annotations.Nullable;
@@ -260,6 +261,11 @@ final class RoleContext implements NodeContext {
   @Override
   public Disk getIdentityDisk() {
     return node.getIdentityDisk();
+  }
+
+  @Override
+  public RuntimeStore getRuntimeStore() {
+    return node.getRuntimeStore();
   }
 
   @Override

@@ -102,6 +102,8 @@ final class AdminRoutes {
         createCommand(
             "nodes/{id}/remove",
             request -> getAdmin(request).removeNode(request.getPathString("id"))),
+        createCommand(
+            "nodes/{id}/confirm", request -> admin.confirmDisk(request.getPathString("id"))),
         createRoute("data-loss", request -> declareDataLost(request)),
         createCommand("clock/confirm", request -> getAdmin(request).confirmTime()),
         createCommand(
