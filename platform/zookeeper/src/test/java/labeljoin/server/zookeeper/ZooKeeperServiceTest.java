@@ -299,6 +299,7 @@ class ZooKeeperServiceTest {
     ensemble.startServers(2);
     ensemble.waitUntilVoting(2);
     ensemble.startServers(0, 1);
+    ensemble.confirmDisk(1);
 
     assertThat(ensemble.readValues(0)).containsKey("second");
   }
