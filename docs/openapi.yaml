@@ -264,6 +264,12 @@ paths:
       summary: Returns a draining node to service. Scope admin.
       parameters: [{$ref: "#/components/parameters/NodeId"}]
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/nodes/{id}/confirm:
+    post:
+      operationId: confirmNode
+      summary: States that a rebooted node's disks have not gone back. It needs no controller. Scope admin.
+      parameters: [{$ref: "#/components/parameters/NodeId"}]
+      responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/nodes/{id}/remove:
     post:
       operationId: removeNode

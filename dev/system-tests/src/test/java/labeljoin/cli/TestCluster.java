@@ -114,6 +114,7 @@ public final class TestCluster implements AutoCloseable {
     for (LocalNode node : cluster.getNodes()) {
       cluster.kill(node.id());
     }
+    cluster.stop();
     for (LocalNode node : cluster.getNodes()) {
       String log = Files.readString(cluster.getLogFile(node.id()));
       int index =

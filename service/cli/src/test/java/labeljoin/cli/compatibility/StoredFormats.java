@@ -49,7 +49,7 @@ final class StoredFormats {
   /** A class literal beside a call of one of these names a stored type. */
   private static final Pattern STORING_CALL =
       Pattern.compile(
-          ".*\\.(Envelope\\.decode|(ArchivedPages|StoredValue|PagedHistory|PositionFile)\\.<init>)\\(.*");
+          ".*\\.(Envelope\\.decode|RuntimeStore\\.readValue|(ArchivedPages|StoredValue|PagedHistory|PositionFile)\\.<init>)\\(.*");
 
   /** The components whose constructor would refuse a generated value. */
   private static final Map<String, Object> VALID_VALUES =
