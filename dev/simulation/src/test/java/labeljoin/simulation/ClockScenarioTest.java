@@ -103,6 +103,8 @@ class ClockScenarioTest {
     simulator.getMachines().forEach(SimulatedMachine::losePower);
     setOffset("b", offsetMillis);
     startMachines(node -> !node.zone().equals("c"));
+    listMachines(node -> !node.zone().equals("c"))
+        .forEach(machine -> cluster.confirmDisk(machine.getId()));
     simulator.runForMillis(20_000);
 
     for (SimulatedMachine machine : listRunningScorers()) {

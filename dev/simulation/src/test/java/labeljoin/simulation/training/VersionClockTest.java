@@ -42,6 +42,9 @@ class VersionClockTest {
     machines.get(1).setWallOffsetMillis(offsetMillis);
     fixture.cluster.start("n1");
     fixture.cluster.start("n2");
+    if (losesPower) {
+      List.of("n1", "n2").forEach(fixture.cluster::confirmDisk);
+    }
     fixture.simulator.runForMillis(20_000);
 
     for (String nodeId : List.of("n1", "n2")) {
