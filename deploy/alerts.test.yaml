@@ -264,6 +264,20 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: New models are held or refused. See refusal_reason in the status.
+  - name: A held partition fires with its offset
+    interval: 1m
+    input_series:
+      - {series: 'labeljoin_watermarks_held{instance="n1", source="issuer"}', values: 0x4 1x10}
+      - {series: 'labeljoin_held_partition{instance="n1", source="issuer"}', values: _x5 3x10}
+      - {series: 'labeljoin_held_offset{instance="n1", source="issuer"}', values: _x5 123456789x10}
+    alert_rule_test:
+      - {alertname: LabeljoinPartitionHeld, eval_time: 4m, exp_alerts: []}
+      - alertname: LabeljoinPartitionHeld
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: ticket, source: issuer}
+            exp_annotations:
+              summary: A rejected message holds the watermark of issuer partition 3 at offset 123456789. Send the rejected labels again, then run labeljoin sources resume issuer.
   - name: A degraded feed fires
     interval: 1m
     input_series:

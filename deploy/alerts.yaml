@@ -83,10 +83,19 @@ groups:
         annotations:
           summary: The watermark of {{ $labels.source }} partition {{ $labels.partition }} is missing or over 6 hours old.
       - alert: LabeljoinLabelsRejected
-        expr: max by (source) (delta(labeljoin_rejected_messages[1h])) > 0 or max by (source) (labeljoin_watermarks_held) > 0
+        expr: max by (source) (delta(labeljoin_rejected_messages[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: Messages of {{ $labels.source }} were rejected. Its dead-letter topic has them, with the reason.
+      - alert: LabeljoinPartitionHeld
+        expr: max by (source) (labeljoin_watermarks_held) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            A rejected message holds the watermark of {{ $labels.source }}
+            {{- with printf "labeljoin_held_partition{source='%s'} >= 0" $labels.source | query }} partition {{ . | first | value }}{{ end }}
+            {{- with printf "labeljoin_held_offset{source='%s'} >= 0" $labels.source | query }} at offset {{ . | first | value | printf "%.0f" }}{{ end }}.
+            Send the rejected labels again, then run labeljoin sources resume {{ $labels.source }}.
       - alert: LabeljoinFrontierBehind
         expr: min by (window) (labeljoin_frontier_lag_seconds) > 24 * 3600
         for: 15m

@@ -561,8 +561,11 @@ components:
         model_version: {type: integer}
     AliasBatch:
       type: object
-      required: [aliases]
+      anyOf: [{required: [aliases]}, {required: [watermark]}]
       properties:
+        watermark:
+          $ref: "#/components/schemas/OptionalTime"
+          description: Every alias of the payments up to this event time has been acknowledged, or is in this batch.
         aliases:
           type: array
           maxItems: 50000
@@ -600,7 +603,9 @@ components:
       required: [source]
       properties:
         source: {type: string}
-        partition: {$ref: "#/components/schemas/Count"}
+        partition:
+          $ref: "#/components/schemas/Count"
+          description: If absent, the labels may belong to any partition, and the watermark is partition 0's.
         labels: {type: array, maxItems: 50000, items: {$ref: "#/components/schemas/Label"}}
         watermark: {$ref: "#/components/schemas/OptionalTime"}
       examples:
@@ -656,6 +661,8 @@ components:
               watermarks: {type: array, items: {$ref: "#/components/schemas/OptionalTime"}}
               partitions: {type: integer}
               min_delay_ms: {type: integer}
+              rejected_count: {type: integer, description: Messages that connectors had rejected by this cut.}
+        alias_watermark: {$ref: "#/components/schemas/OptionalTime"}
     Manifest:
       type: object
       required: [version, parent_version, cut, effective_from, sha256, completeness_threshold, windows, notes]
@@ -696,6 +703,15 @@ components:
               partitions: {type: integer}
               rejected_count: {type: integer, description: Messages that connectors could not deliver.}
               watermarks_held: {type: boolean}
+              held_partitions:
+                description: The first rejected message of each. A hold from before release 0.4 has no topic and offset.
+                type: array
+                items:
+                  type: object
+                  required: [partition]
+                  properties: {partition: {type: integer}, topic: {type: string}, offset: {type: integer}}
+              blocking_partitions: {type: array, items: {type: integer}, description: "Those whose watermarks hold back a window, slowest first."}
+              uses_aliases: {type: boolean, description: Whether the alias watermark limits its windows.}
               awaits_resend: {type: boolean, description: "Present after a restore, until the source is resumed. No watermark is applied meanwhile."}
         under_replicated_count: {type: integer}
         pending_count: {type: integer}

@@ -84,7 +84,9 @@ final class SimulatedAliases {
           }
         };
     scheduleCall(scorer -> scorer.labels().append(aliased), onCallAcknowledged);
-    scheduleCall(scorer -> scorer.labels().appendAliases(aliases), onCallAcknowledged);
+    scheduleCall(
+        scorer -> scorer.labels().appendAliases(new LabelService.AliasBatch(aliases, Times.NONE)),
+        onCallAcknowledged);
   }
 
   /**
@@ -102,7 +104,10 @@ final class SimulatedAliases {
         ? () -> {}
         : () ->
             scheduleCall(
-                scorer -> scorer.labels().appendAliases(List.of(alias)),
+                scorer ->
+                    scorer
+                        .labels()
+                        .appendAliases(new LabelService.AliasBatch(List.of(alias), Times.NONE)),
                 () -> conflicts.add(alias));
   }
 

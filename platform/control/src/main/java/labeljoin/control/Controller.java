@@ -181,6 +181,7 @@ public final class Controller {
             current.getAgreedClock(),
             cuts,
             collector,
+            sources,
             FrontierPlanner.create(current, joinReader, archive));
     new CutService(current, cuts, cutLoop).serveEndpoints();
     current.serve(ClockProtocol.AGREED_TIME, (_, _) -> current.getAgreedClock().readWallTime());

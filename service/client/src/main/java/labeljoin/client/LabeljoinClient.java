@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import labeljoin.api.v1.AliasBatch;
+import labeljoin.api.v1.AliasReceipt;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
@@ -246,6 +248,14 @@ public final class LabeljoinClient implements AutoCloseable {
   public CompletableFuture<LabelReceipt> sendLabelsForReceipt(LabelBatch batch) {
     return calls.writeWithRetries(
         (stub, observer) -> stub.sendLabels(batch, observer), ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+  }
+
+  /** Is {@link #sendLabels} for aliases. */
+  public CompletableFuture<Integer> sendAliases(AliasBatch batch) {
+    return calls
+        .<AliasReceipt>writeWithRetries(
+            (stub, observer) -> stub.sendAliases(batch, observer), ATTEMPT_TIMEOUT, CALL_TIMEOUT)
+        .thenApply(AliasReceipt::getAcceptedCount);
   }
 
   /** Returns a joined cut that holds all that was acknowledged before the call. */

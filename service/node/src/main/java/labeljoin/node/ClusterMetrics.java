@@ -1,8 +1,11 @@
 package labeljoin.node;
 
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.SourceStates.HeldPartition;
+import labeljoin.core.cluster.SourceStates.SourceState;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
@@ -12,6 +15,7 @@ import labeljoin.core.join.JoinProgress;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exports a node's view of the whole cluster as gauges. Lags and ages are seconds of event time. A
@@ -84,10 +88,30 @@ final class ClusterMetrics {
           "watermarks_held",
           "1 while rejected messages hold the source's watermarks.",
           StateKeys.SOURCES,
-          sources -> sources.getSource(sourceIndex).held() ? 1 : 0,
+          sources -> sources.getSource(sourceIndex).isHeld() ? 1 : 0,
+          "source",
+          name);
+      addGauge(
+          "held_partition",
+          "The lowest partition that a rejected message holds; NaN if none does.",
+          StateKeys.SOURCES,
+          sources -> readFirstHold(sources.getSource(sourceIndex), HeldPartition::partition),
+          "source",
+          name);
+      addGauge(
+          "held_offset",
+          "The offset of that message; NaN if there is none.",
+          StateKeys.SOURCES,
+          sources -> readFirstHold(sources.getSource(sourceIndex), HeldPartition::offset),
           "source",
           name);
     }
+  }
+
+  private static double readFirstHold(
+      SourceState source, Function<HeldPartition, @Nullable Number> getValue) {
+    Number value = source.isHeld() ? getValue.apply(source.heldPartitions().getFirst()) : null;
+    return value == null ? Double.NaN : value.doubleValue();
   }
 
   private void addWindowGauges() {

@@ -287,7 +287,12 @@ class GrpcApiTest {
             .setValue(LabelValue.LABEL_VALUE_LEGIT)
             .build();
     LabelBatch batch =
-        LabelBatch.newBuilder().setSource("issuer").addLabels(label).setWatermarkMs(0).build();
+        LabelBatch.newBuilder()
+            .setSource("issuer")
+            .setPartition(0)
+            .addLabels(label)
+            .setWatermarkMs(0)
+            .build();
     assertRefused(
         () -> stub.sendLabels(batch.toBuilder().addLabels(label.toBuilder().clearValue()).build()),
         Status.Code.INVALID_ARGUMENT,

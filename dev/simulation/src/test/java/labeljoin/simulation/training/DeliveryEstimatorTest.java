@@ -18,11 +18,11 @@ import java.util.stream.LongStream;
 import labeljoin.control.completeness.DeliveryHistory;
 import labeljoin.control.completeness.DeliveryPlanner;
 import labeljoin.control.completeness.FrontierPlanner;
-import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.Outcome;
@@ -107,7 +107,8 @@ class DeliveryEstimatorTest {
         Arrays.stream(run.cut.watermarks()).map(watermark -> watermark + HOUR).toArray();
 
     FrontierPlanner.Plan plan =
-        run.planner.planFrontiers(run.cut, START + 100 * DAY, watermarks, true);
+        run.planner.planFrontiers(
+            run.cut, START + 100 * DAY, watermarks, SourceProgress.NONE, true);
 
     assertThat(plan.frontiers()[DAY_WINDOW]).isEqualTo(watermarks[0] - DAY);
     assertThat(plan.completeness()).containsOnly(1.0);
@@ -133,13 +134,16 @@ class DeliveryEstimatorTest {
 
     assertThat(restored.encode().length).isLessThan(earlierSize * 11 / 10);
     long time = run.cut.time() + DAY;
-    DeliveryPlanner successor =
-        new DeliveryPlanner(CONFIG, restored, () -> SourceStates.createInitial(CONFIG));
-    successor.planFrontiers(run.cut, run.cut.time(), run.cut.watermarks(), false);
-    FrontierPlanner.Plan plan = successor.planFrontiers(run.cut, time, run.cut.watermarks(), true);
+    DeliveryPlanner successor = new DeliveryPlanner(CONFIG, restored);
+    successor.planFrontiers(
+        run.cut, run.cut.time(), run.cut.watermarks(), SourceProgress.NONE, false);
+    FrontierPlanner.Plan plan =
+        successor.planFrontiers(run.cut, time, run.cut.watermarks(), SourceProgress.NONE, true);
     assertThat(plan)
         .usingRecursiveComparison()
-        .isEqualTo(run.planner.planFrontiers(run.cut, time, run.cut.watermarks(), true));
+        .isEqualTo(
+            run.planner.planFrontiers(
+                run.cut, time, run.cut.watermarks(), SourceProgress.NONE, true));
     assertThat(plan.frontiers()[LONGEST_WINDOW]).isGreaterThan(run.cut.frontiers()[LONGEST_WINDOW]);
   }
 
@@ -250,8 +254,7 @@ class DeliveryEstimatorTest {
 
   private static final class Run {
     final DeliveryHistory history = new DeliveryHistory(CONFIG);
-    final DeliveryPlanner planner =
-        new DeliveryPlanner(CONFIG, history, () -> SourceStates.createInitial(CONFIG));
+    final DeliveryPlanner planner = new DeliveryPlanner(CONFIG, history);
     final LabelFeeds feeds;
     final EffectTracker tracker;
     CutSummary cut;
@@ -286,7 +289,8 @@ class DeliveryEstimatorTest {
           watermarks[feedIndex] = Math.max(watermarks[feedIndex], delivery.watermark());
           delivery.labels().forEach(label -> batch.add(tracker.apply(label)));
         }
-        FrontierPlanner.Plan plan = planner.planFrontiers(cut, time, watermarks, false);
+        FrontierPlanner.Plan plan =
+            planner.planFrontiers(cut, time, watermarks, SourceProgress.NONE, false);
         cut =
             new CutSummary(
                 cut.number() + 1, time, plan.frontiers(), plan.completeness(), watermarks);

@@ -34,7 +34,7 @@ class ImportedSharesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPausedPartitionHoldsTheFrontierAfterALaterImport(
-      boolean hasLabelFileWithDates, @TempDir Path directory) throws Exception {
+      boolean hasLabelFile, @TempDir Path directory) throws Exception {
     List<String> lines =
         new ArrayList<>(List.of("request_id,event_time,merchant_id,amount,label,label_time"));
     List<String> labelLines = new ArrayList<>(List.of("request_id,label_time,label"));
@@ -42,9 +42,8 @@ class ImportedSharesTest {
       Instant time = START_TIME.plusSeconds(30L * index);
       lines.add(
           "p%d,%s,m,1,%s"
-              .formatted(
-                  index, time, hasLabelFileWithDates ? "," : "fraud," + time.plusSeconds(60)));
-      labelLines.add("p" + index + ",2026-01-01,fraud");
+              .formatted(index, time, hasLabelFile ? "," : "fraud," + time.plusSeconds(60)));
+      labelLines.add("p" + index + ",2026-01-01T00:00:00Z,fraud");
     }
     Path file = Files.write(directory.resolve("history.csv"), lines);
     try (TestCluster cluster = TestCluster.start(CONFIG, 3)) {
@@ -66,7 +65,7 @@ class ImportedSharesTest {
                     ApiCaller.createLabel(
                         "live" + partition, START_TIME.plusSeconds(60), "fraud", 0))));
       }
-      if (hasLabelFileWithDates) {
+      if (hasLabelFile) {
         Path labelFile = Files.write(directory.resolve("labels.csv"), labelLines);
         CommandRunner.runCommand(
             List.of(

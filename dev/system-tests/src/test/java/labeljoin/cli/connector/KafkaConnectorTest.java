@@ -62,7 +62,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs connectors between a real broker and a real cluster. Each test has its own topic and source,
@@ -93,6 +92,7 @@ class KafkaConnectorTest {
 
   private String acceptedTopicId;
   private LabelSink sink;
+  private boolean skipsRejected;
   private String groupSuffix = "";
   private LabelMapping mapping;
   private Map<String, Object> kafkaProperties = broker.getConnectorProperties();
@@ -223,6 +223,7 @@ class KafkaConnectorTest {
 
   @Test
   void keepsMalformedMessagesWithTheirReasonAndContinues() throws Exception {
+    skipsRejected = true;
     long heldBefore = countHeldLabels();
     List<String> malformed =
         List.of(
@@ -739,6 +740,7 @@ class KafkaConnectorTest {
   /** The cluster and the group are given offsets that the topic lacks, as after its truncation. */
   @Test
   void countsTheRejectionsAtOffsetsThatATruncationFreed() throws Exception {
+    skipsRejected = true;
     TopicPartition partition = new TopicPartition("truncated", 0);
     String topicId =
         join(admin.describeTopics(List.of("truncated")).allTopicNames())
@@ -830,9 +832,6 @@ class KafkaConnectorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-83b: a position of release 0.3.0 has no leader epoch to expose a truncation",
-      withExceptions = AssertionError.class)
   void detectsATruncationAfterAResetAndNewMessages() throws Exception {
     countsTheRejectionsOfEveryTruncatedPartition(/* isResetBeforeTheStart= */ true, 1, 1);
   }
@@ -953,7 +952,7 @@ class KafkaConnectorTest {
         Map.of("group.id", topic, "auto.offset.reset", "none", "enable.auto.commit", false));
     KafkaConnector.Settings settings =
         new KafkaConnector.Settings(
-            kafkaProperties, topic, topic, topic + ".rejected", null, Map.of(), null, null);
+            kafkaProperties, topic, topic, topic + ".rejected", null, Map.of(), null, null, false);
     AtomicInteger failureCount = new AtomicInteger();
     try (KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
@@ -1007,6 +1006,7 @@ class KafkaConnectorTest {
   @Test
   void validLabelsContinueWhileTheRejectedTopicIsUnavailable(@TempDir Path directory)
       throws Exception {
+    skipsRejected = true;
     createTopicAndStopSecondBroker(
         directory, new NewTopic("unavailable.rejected", Map.of(0, List.of(2))));
     producer.send(new ProducerRecord<>("unavailable", 0, null, "not json")).get();
@@ -1314,7 +1314,8 @@ class KafkaConnectorTest {
                 maxLatenessMillis,
                 acceptedStartOffsets,
                 acceptedTopicId,
-                mapping),
+                mapping,
+                skipsRejected),
             sink == null ? new LabelSink(client, name) : sink);
     connectors.add(
         new Running(

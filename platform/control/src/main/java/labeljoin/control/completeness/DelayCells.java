@@ -5,15 +5,17 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The cells of one window's delay histograms. A cell is a feed, a class of event (fraud or other)
- * and a range of delays. Ranges are geometric up to a quarter of the window and linear above, since
- * a lagging feed first loses the delays just below the window's length.
+ * The cells of one window's delay histograms. A cell is a feed (or any feed of its source), a class
+ * of event (fraud or other) and a range of delays. Ranges are geometric up to a quarter of the
+ * window and linear above, since a lagging feed first loses the delays just below the window's
+ * length.
  */
 final class DelayCells {
   private static final int LINEAR_STEP_COUNT = 32;
   private static final int GEOMETRIC_BIN_COUNT = 56;
   private static final int BINS_PER_OCTAVE = 4;
   private static final int BIN_BITS = 7;
+  private static final int UNATTRIBUTED_BIT = 1 << 30;
 
   private final long[] maxDelays;
 
@@ -37,7 +39,15 @@ final class DelayCells {
   }
 
   static int getFeedIndex(int cell) {
-    return cell >>> (BIN_BITS + 1);
+    return (cell & ~UNATTRIBUTED_BIT) >>> (BIN_BITS + 1);
+  }
+
+  static int markUnattributed(int cell) {
+    return cell | UNATTRIBUTED_BIT;
+  }
+
+  static boolean isUnattributed(int cell) {
+    return (cell & UNATTRIBUTED_BIT) != 0;
   }
 
   static boolean isFraud(int cell) {

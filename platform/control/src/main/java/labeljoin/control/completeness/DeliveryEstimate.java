@@ -5,7 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import labeljoin.core.cluster.SourceStates.ImportedLabels;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Fraud needs enough history even if the lagging feeds never sent any. The other events are
  * often too rare for that, so they hold a frontier only from the first past one that would be
- * missing. While they are that rare, each counts for every partition of its source.
+ * missing. While they are that rare, each counts for every partition of its source, as does any
+ * event that named no partition.
  */
 record DeliveryEstimate(long frontier, double completeness) {
+  /** By feed index: its own watermark, and the lowest and the highest of its source. */
+  record Watermarks(long[] own, long[] lowest, long[] highest) {}
+
   /** {@code count} past events would be missing for a frontier above {@code lastCoveredTime}. */
   private record Risk(long lastCoveredTime, boolean fraud, int cohortIndex, long count) {}
 
@@ -36,50 +41,69 @@ record DeliveryEstimate(long frontier, double completeness) {
 
   /**
    * Returns the highest frontier up to {@code targetFrontier} that meets {@code threshold}, or null
-   * if the history is too short.
-   *
-   * @param startTime earlier cohorts do not count
-   * @param imports labels that may belong to a lagging feed and to any cohort before their end. The
-   *     cohorts up to the last that they alone would take below {@code threshold} do not count
-   * @param sourceWatermarks by feed index: the lowest watermark of the feed's source
+   * if the history is too short. An imported history, or that of an earlier release, fills the
+   * oldest cohorts with events whose partitions are unknown. The cohorts after those give a second
+   * estimate.
    */
   static @Nullable DeliveryEstimate compute(
+      WindowHistory history, Watermarks watermarks, long targetFrontier, double threshold) {
+    List<Cohort> cohorts = history.getCompleteCohorts();
+    List<Cohort> attributedCohorts =
+        cohorts.stream()
+            .dropWhile(
+                cohort ->
+                    1
+                            - computeAmbiguousShare(
+                                history.getCells(), cohort, watermarks, targetFrontier)
+                        < threshold)
+            .toList();
+    return Stream.of(cohorts, attributedCohorts)
+        .map(
+            evidence ->
+                computeFromCohorts(history, evidence, watermarks, targetFrontier, threshold))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(DeliveryEstimate::frontier))
+        .orElse(null);
+  }
+
+  /** Returns the share of a class of events that is missing or not by their unknown partitions. */
+  private static double computeAmbiguousShare(
+      DelayCells cells, Cohort cohort, Watermarks watermarks, long targetFrontier) {
+    MissingShare fraudShare = new MissingShare(List.of(cohort), true);
+    MissingShare otherShare = new MissingShare(List.of(cohort), false);
+    for (Int2LongMap.Entry entry : cohort.getCells()) {
+      int cell = entry.getIntKey();
+      int feedIndex = DelayCells.getFeedIndex(cell);
+      long requiredWatermark = targetFrontier + cells.getMaxDelay(cell);
+      if (DelayCells.isUnattributed(cell)
+          && watermarks.lowest[feedIndex] < requiredWatermark
+          && requiredWatermark <= watermarks.highest[feedIndex]) {
+        (DelayCells.isFraud(cell) ? fraudShare : otherShare).add(0, entry.getLongValue());
+      }
+    }
+    return Math.max(fraudShare.highestCohortShare, otherShare.highestCohortShare);
+  }
+
+  private static @Nullable DeliveryEstimate computeFromCohorts(
       WindowHistory history,
-      long startTime,
-      List<ImportedLabels> imports,
-      long[] watermarks,
-      long[] sourceWatermarks,
+      List<Cohort> cohorts,
+      Watermarks watermarks,
       long targetFrontier,
       double threshold) {
-    List<Cohort> cohorts =
-        history.getCompleteCohorts().reversed().stream()
-            .filter(cohort -> cohort.getStartTime() >= startTime)
-            .takeWhile(
-                cohort ->
-                    1 - new MissingShare(List.of(cohort), true, imports).highestCohortShare
-                        >= threshold)
-            .toList();
-    MissingShare fraudShare = new MissingShare(cohorts, true, imports);
-    boolean othersAreRare =
-        1 - new MissingShare(cohorts, false, imports).getUpperBound() < threshold;
+    MissingShare fraudShare = new MissingShare(cohorts, true);
+    boolean othersAreRare = 1 - new MissingShare(cohorts, false).getUpperBound() < threshold;
     List<Cohort> otherCohorts = othersAreRare ? history.getCompleteCohorts() : cohorts;
-    MissingShare otherShare =
-        new MissingShare(otherCohorts, false, othersAreRare ? List.of() : imports);
+    MissingShare otherShare = new MissingShare(otherCohorts, false);
     double completeness = 1 - fraudShare.getUpperBound();
-    if (otherShare.missingCount > 0) {
-      completeness = Math.min(completeness, 1 - otherShare.getUpperBound());
-    }
     if (completeness < threshold) {
       return null;
     }
-    List<Risk> risks = listRisks(history.getCells(), cohorts, true, watermarks, targetFrontier);
+    DelayCells cells = history.getCells();
+    List<Risk> risks =
+        listRisks(cells, cohorts, true, watermarks.own, watermarks.lowest, targetFrontier);
+    long[] otherWatermarks = othersAreRare ? watermarks.lowest : watermarks.own;
     risks.addAll(
-        listRisks(
-            history.getCells(),
-            otherCohorts,
-            false,
-            othersAreRare ? sourceWatermarks : watermarks,
-            targetFrontier));
+        listRisks(cells, otherCohorts, false, otherWatermarks, watermarks.lowest, targetFrontier));
     risks.sort(Comparator.comparingLong(Risk::lastCoveredTime));
     for (Risk risk : risks) {
       MissingShare share = risk.fraud() ? fraudShare : otherShare;
@@ -97,12 +121,15 @@ record DeliveryEstimate(long frontier, double completeness) {
       DelayCells cells,
       List<Cohort> cohorts,
       boolean fraud,
-      long[] watermarks,
+      long[] attributedWatermarks,
+      long[] unattributedWatermarks,
       long targetFrontier) {
     List<Risk> risks = new ArrayList<>();
     for (int cohortIndex = 0; cohortIndex < cohorts.size(); cohortIndex++) {
       for (Int2LongMap.Entry entry : cohorts.get(cohortIndex).getCells()) {
         int cell = entry.getIntKey();
+        long[] watermarks =
+            DelayCells.isUnattributed(cell) ? unattributedWatermarks : attributedWatermarks;
         long lastCoveredTime = watermarks[DelayCells.getFeedIndex(cell)] - cells.getMaxDelay(cell);
         if (DelayCells.isFraud(cell) == fraud && lastCoveredTime < targetFrontier) {
           risks.add(new Risk(lastCoveredTime, fraud, cohortIndex, entry.getLongValue()));
@@ -129,32 +156,15 @@ record DeliveryEstimate(long frontier, double completeness) {
     private long missingCount;
     private double highestCohortShare;
 
-    MissingShare(List<Cohort> cohorts, boolean fraud, List<ImportedLabels> imports) {
+    MissingShare(List<Cohort> cohorts, boolean fraud) {
       eventCounts = cohorts.stream().mapToLong(cohort -> cohort.getEventCount(fraud)).toArray();
       missingCounts = new long[eventCounts.length];
       eventCount = Arrays.stream(eventCounts).sum();
-      for (int cohortIndex = 0; cohortIndex < eventCounts.length; cohortIndex++) {
-        long startTime = cohorts.get(cohortIndex).getStartTime();
-        long importedCount =
-            imports.stream()
-                .filter(labels -> labels.endTime() > startTime)
-                .mapToLong(ImportedLabels::count)
-                .sum();
-        if (importedCount > 0 && eventCounts[cohortIndex] > 0) {
-          missingCount = Math.clamp(importedCount, missingCount, eventCount);
-          addToCohort(cohortIndex, importedCount);
-        }
-      }
     }
 
     void add(int cohortIndex, long count) {
-      missingCount = Math.min(eventCount, missingCount + count);
-      addToCohort(cohortIndex, count);
-    }
-
-    private void addToCohort(int cohortIndex, long count) {
-      missingCounts[cohortIndex] =
-          Math.min(eventCounts[cohortIndex], missingCounts[cohortIndex] + count);
+      missingCount += count;
+      missingCounts[cohortIndex] += count;
       highestCohortShare =
           Math.max(
               highestCohortShare,

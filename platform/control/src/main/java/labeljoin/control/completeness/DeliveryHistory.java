@@ -1,24 +1,22 @@
 package labeljoin.control.completeness;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.LabelEffect;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The label effects of a prefix of cuts, by window. Its size does not grow with time. Not
  * thread-safe.
  */
 public final class DeliveryHistory {
-  /** Releases up to 0.3.0 saved no {@code feedStarts}. */
-  private record Saved(
-      long cut, List<WindowHistory.Saved> windows, @Nullable FeedStarts feedStarts) {}
+  private record Saved(long cut, List<WindowHistory.Saved> windows) {}
 
-  private static final Envelope ENVELOPE = new Envelope("LJDH", 1);
+  /** Format 1 does not say which events named their partition, so none counts as attributed. */
+  private static final Envelope ENVELOPE = new Envelope("LJDH", 2, 1);
 
   private final PipelineConfig config;
   private final WatermarkPlanner watermarkPlanner;
@@ -27,13 +25,12 @@ public final class DeliveryHistory {
   /** By feed index: bit w is set if the feed counts for window w. */
   private final int[] countedWindowMasks;
 
-  private FeedStarts feedStarts;
   private long cut;
 
   public DeliveryHistory(PipelineConfig config) {
     this.config = config;
     watermarkPlanner = new WatermarkPlanner(config);
-    feedStarts = FeedStarts.create(config.getFeedCount(), Times.NONE);
+
     windows =
         config.windows().stream().map(window -> new WindowHistory(window.lengthMillis())).toList();
     countedWindowMasks =
@@ -52,18 +49,11 @@ public final class DeliveryHistory {
 
   /** Returns an empty history in which to collect effects for {@link #append}. */
   public DeliveryHistory createBatch() {
-    DeliveryHistory batch = new DeliveryHistory(config);
-    batch.assumeUnreportedImports();
-    return batch;
-  }
-
-  /** Makes this history, which must be empty, infer its {@link FeedStarts}. */
-  void assumeUnreportedImports() {
-    feedStarts = FeedStarts.create(config.getFeedCount(), FeedStarts.NEVER);
+    return new DeliveryHistory(config);
   }
 
   public void add(LabelEffect effect) {
-    feedStarts.addDelivery(effect.feedIndex(), effect.labelTime());
+
     int mask = effect.windowMask() & countedWindowMasks[effect.feedIndex()];
     for (int window = 0; window < windows.size(); window++) {
       if ((mask >>> window & 1) == 1) {
@@ -78,9 +68,11 @@ public final class DeliveryHistory {
       windows.get(window).merge(batch.windows.get(window));
       windows
           .get(window)
-          .advance(watermarkPlanner.computeFrontier(window, end.time(), end.watermarks()));
+          .advance(
+              watermarkPlanner.computeFrontier(
+                  window, end.time(), end.watermarks(), end.sourceProgress()));
     }
-    feedStarts.merge(batch.feedStarts, end);
+
     cut = end.number();
   }
 
@@ -91,37 +83,23 @@ public final class DeliveryHistory {
   }
 
   public byte[] encode() {
-    return ENVELOPE.encode(
-        new Saved(cut, windows.stream().map(WindowHistory::save).toList(), feedStarts));
+    return ENVELOPE.encode(new Saved(cut, windows.stream().map(WindowHistory::save).toList()));
   }
 
   /** Loads the result of {@link #encode} into this history, which must be empty. */
   public void restore(byte[] bytes) {
     Saved saved = ENVELOPE.decode(bytes, Saved.class);
+    if (Envelope.readFormatVersion(bytes) == 1) {
+      saved.windows().stream()
+          .flatMap(window -> window.cohorts().stream())
+          .map(Cohort.Saved::cells)
+          .forEach(
+              cells -> Arrays.setAll(cells, index -> DelayCells.markUnattributed(cells[index])));
+    }
     cut = saved.cut();
     for (int window = 0; window < windows.size(); window++) {
       windows.get(window).restore(saved.windows().get(window));
     }
-    if (saved.feedStarts() != null) {
-      feedStarts = saved.feedStarts();
-    } else {
-      assumeUnreportedImports();
-      windows.forEach(this::inferFeedStarts);
-    }
-  }
-
-  /** Gives each event of {@code window} the latest label time that its cohort and cell allow. */
-  private void inferFeedStarts(WindowHistory window) {
-    for (Cohort.Saved cohort : window.save().cohorts()) {
-      for (int cell : cohort.cells()) {
-        feedStarts.addDelivery(
-            DelayCells.getFeedIndex(cell), cohort.endTime() + window.getCells().getMaxDelay(cell));
-      }
-    }
-  }
-
-  FeedStarts getFeedStarts() {
-    return feedStarts;
   }
 
   WindowHistory getWindow(int windowIndex) {

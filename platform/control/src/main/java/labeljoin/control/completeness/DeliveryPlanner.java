@@ -1,17 +1,11 @@
 package labeljoin.control.completeness;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import labeljoin.core.cluster.SourceStates;
-import labeljoin.core.cluster.SourceStates.ImportedLabels;
+import java.util.LongSummaryStatistics;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +23,13 @@ public final class DeliveryPlanner implements FrontierPlanner {
   private final PipelineConfig config;
   private final WatermarkPlanner watermarkPlanner;
   private final DeliveryHistory history;
-  private final Supplier<SourceStates> sources;
+
   private final long lagMillis;
   private boolean lagging;
   private long highestWatermark = Times.NONE;
   private long highestWatermarkTime;
 
-  public DeliveryPlanner(
-      PipelineConfig config, DeliveryHistory history, Supplier<SourceStates> sources) {
-    this.sources = sources;
+  public DeliveryPlanner(PipelineConfig config, DeliveryHistory history) {
     this.config = config;
     this.history = history;
     watermarkPlanner = new WatermarkPlanner(config);
@@ -46,13 +38,15 @@ public final class DeliveryPlanner implements FrontierPlanner {
   }
 
   @Override
-  public Plan planFrontiers(CutSummary previous, long time, long[] watermarks, boolean exact) {
-    Plan plan = watermarkPlanner.planFrontiers(previous, time, watermarks, exact);
+  public Plan planFrontiers(
+      CutSummary previous, long time, long[] watermarks, SourceProgress progress, boolean exact) {
+    Plan plan = watermarkPlanner.planFrontiers(previous, time, watermarks, progress, exact);
     long[] currentWatermarks = replaceLaggingWatermarks(time, watermarks);
     lagging = false;
     for (int window = 0; window < plan.frontiers().length; window++) {
-      long provenFrontier = watermarkPlanner.computeFrontier(window, time, watermarks);
-      long targetFrontier = watermarkPlanner.computeFrontier(window, time, currentWatermarks);
+      long provenFrontier = watermarkPlanner.computeFrontier(window, time, watermarks, progress);
+      long targetFrontier =
+          watermarkPlanner.computeFrontier(window, time, currentWatermarks, progress);
       if (provenFrontier != Times.NONE && provenFrontier >= plan.frontiers()[window]) {
         plan.completeness()[window] = 1;
       }
@@ -71,75 +65,23 @@ public final class DeliveryPlanner implements FrontierPlanner {
     return plan;
   }
 
-  /**
-   * Returns the highest of three estimates. One takes the whole history, in which a label may
-   * belong to any partition of its source. The second takes only the cohorts after the {@link
-   * FeedStarts start} of each lagging source's second feed and after its last import, whose labels
-   * show their partitions. The third also takes cohorts with few imported labels, which it counts
-   * as missing.
-   */
   private @Nullable DeliveryEstimate estimateFrontier(
       int window, long[] watermarks, long targetFrontier) {
-    long windowMillis = config.windows().get(window).lengthMillis();
-    long[] sourceWatermarks = watermarks.clone();
-    long[] feedWatermarks = watermarks.clone();
-    long startTime = Times.NONE;
-    List<ImportedLabels> imports = new ArrayList<>();
-    int fromIndex = 0;
+    long[] lowest = new long[watermarks.length];
+    long[] highest = new long[watermarks.length];
     for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
-      PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
-      int toIndex = fromIndex + source.partitionCount();
-      long lowest = Arrays.stream(watermarks, fromIndex, toIndex).min().orElseThrow();
-      long secondStartTime = history.getFeedStarts().getSecondStartTime(fromIndex, toIndex);
-      Arrays.fill(sourceWatermarks, fromIndex, toIndex, lowest);
-      if (secondStartTime == FeedStarts.NEVER) {
-        Arrays.fill(feedWatermarks, fromIndex, toIndex, lowest);
-      } else if (source.minDelayMillis() < windowMillis && lowest < targetFrontier + windowMillis) {
-        startTime = Math.max(startTime, secondStartTime);
-        // The partitions' shares do not matter while their watermarks are equal.
-        if (Arrays.stream(watermarks, fromIndex, toIndex)
-            .anyMatch(watermark -> watermark > lowest)) {
-          SourceStates.SourceState state = sources.get().getSource(sourceIndex);
-          startTime = Math.max(startTime, state.importEndTime());
-          imports.addAll(state.recentImports());
-        }
-      }
-      fromIndex = toIndex;
+      int fromIndex = config.getFeedIndex(sourceIndex, 0);
+      int toIndex = fromIndex + config.labelSources().get(sourceIndex).partitionCount();
+      LongSummaryStatistics range =
+          Arrays.stream(watermarks, fromIndex, toIndex).summaryStatistics();
+      Arrays.fill(lowest, fromIndex, toIndex, range.getMin());
+      Arrays.fill(highest, fromIndex, toIndex, range.getMax());
     }
-    WindowHistory events = history.getWindow(window);
-    double threshold = config.completenessThreshold();
-    long importEndTime =
-        imports.stream().mapToLong(ImportedLabels::endTime).reduce(startTime, Math::max);
-    return Stream.of(
-            DeliveryEstimate.compute(
-                events,
-                Times.NONE,
-                List.of(),
-                sourceWatermarks,
-                sourceWatermarks,
-                targetFrontier,
-                threshold),
-            DeliveryEstimate.compute(
-                events,
-                importEndTime,
-                List.of(),
-                feedWatermarks,
-                sourceWatermarks,
-                targetFrontier,
-                threshold),
-            imports.isEmpty()
-                ? null
-                : DeliveryEstimate.compute(
-                    events,
-                    startTime,
-                    imports,
-                    feedWatermarks,
-                    sourceWatermarks,
-                    targetFrontier,
-                    threshold))
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(DeliveryEstimate::frontier))
-        .orElse(null);
+    return DeliveryEstimate.compute(
+        history.getWindow(window),
+        new DeliveryEstimate.Watermarks(watermarks, lowest, highest),
+        targetFrontier,
+        config.completenessThreshold());
   }
 
   /**

@@ -1,11 +1,9 @@
 package labeljoin.control.completeness;
 
-import java.util.Objects;
 import labeljoin.core.cluster.ControllerTerm;
-import labeljoin.core.cluster.SourceStates;
-import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.storage.Archive;
 
@@ -21,13 +19,7 @@ public interface FrontierPlanner {
   static FrontierPlanner create(ControllerTerm term, JoinReader joinReader, Archive archive) {
     PipelineConfig config = term.getContext().getCluster().config();
     DeliveryHistory history = new DeliveryHistory(config);
-    DeliveryPlanner planner =
-        new DeliveryPlanner(
-            config,
-            history,
-            () ->
-                Objects.requireNonNullElseGet(
-                    term.get(StateKeys.SOURCES), () -> SourceStates.createInitial(config)));
+    DeliveryPlanner planner = new DeliveryPlanner(config, history);
     new HistoryTracker(term, joinReader, archive, history, planner::isLagging).start();
     return planner;
   }
@@ -40,5 +32,6 @@ public interface FrontierPlanner {
    * @param exact whether a flush waits for the cut, so that frontiers must advance as far as they
    *     can, however small the step
    */
-  Plan planFrontiers(CutSummary previous, long time, long[] watermarks, boolean exact);
+  Plan planFrontiers(
+      CutSummary previous, long time, long[] watermarks, SourceProgress progress, boolean exact);
 }

@@ -109,7 +109,7 @@ final class HistoryTracker {
                 "rebuilding the label delay history, since {} is unreadable: {}",
                 name,
                 failure.getMessage());
-            history.assumeUnreportedImports();
+
             startReading();
           }
         });

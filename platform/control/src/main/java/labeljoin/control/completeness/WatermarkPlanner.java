@@ -3,6 +3,7 @@ package labeljoin.control.completeness;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 
 /**
  * Plans frontiers from watermarks alone: a window closes when every feed that counts is past it.
@@ -15,11 +16,12 @@ public final class WatermarkPlanner implements FrontierPlanner {
   }
 
   @Override
-  public Plan planFrontiers(CutSummary previous, long time, long[] watermarks, boolean exact) {
+  public Plan planFrontiers(
+      CutSummary previous, long time, long[] watermarks, SourceProgress progress, boolean exact) {
     long[] frontiers = previous.frontiers().clone();
     double[] completeness = previous.completeness().clone();
     for (int window = 0; window < frontiers.length; window++) {
-      long candidate = computeFrontier(window, time, watermarks);
+      long candidate = computeFrontier(window, time, watermarks, progress);
       if (shouldAdvance(frontiers[window], candidate, exact)) {
         frontiers[window] = candidate;
         completeness[window] = 1;
@@ -29,7 +31,7 @@ public final class WatermarkPlanner implements FrontierPlanner {
   }
 
   /** Returns the highest frontier that the watermarks prove complete, or {@link Times#NONE}. */
-  long computeFrontier(int windowIndex, long time, long[] watermarks) {
+  long computeFrontier(int windowIndex, long time, long[] watermarks, SourceProgress progress) {
     long windowMillis = config.windows().get(windowIndex).lengthMillis();
     long lowestTime = time;
     int feedIndex = 0;
@@ -40,7 +42,9 @@ public final class WatermarkPlanner implements FrontierPlanner {
         }
       }
     }
-    return lowestTime == Times.NONE ? Times.NONE : lowestTime - windowMillis;
+    return lowestTime == Times.NONE
+        ? Times.NONE
+        : Math.min(lowestTime - windowMillis, progress.getMaxFrontier(config, windowIndex));
   }
 
   /** Joiners keep every frontier change, so only a flush may cause a small one. */

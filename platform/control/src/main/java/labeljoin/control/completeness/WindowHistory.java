@@ -67,11 +67,10 @@ final class WindowHistory {
   }
 
   void add(LabelEffect effect) {
+    int cell =
+        cells.findCell(effect.feedIndex(), effect.fraud(), effect.labelTime() - effect.eventTime());
     findCohort(effect.eventTime())
-        .add(
-            cells.findCell(
-                effect.feedIndex(), effect.fraud(), effect.labelTime() - effect.eventTime()),
-            1);
+        .add(effect.attributed() ? cell : DelayCells.markUnattributed(cell), 1);
   }
 
   /** Adds the cohorts of {@code recent}, which has never been {@link #advance advanced}. */

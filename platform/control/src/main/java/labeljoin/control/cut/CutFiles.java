@@ -18,9 +18,9 @@ import labeljoin.core.storage.ArchivedPages;
  * The formats of cuts, and their blocks and pages in the archive. A file is named by its first cut.
  */
 public final class CutFiles {
-  private static final Envelope CUT_ENVELOPE = new Envelope("LJCU", 1);
+  private static final Envelope CUT_ENVELOPE = new Envelope("LJCU", 2, 1);
   private static final Envelope BLOCK_ENVELOPE = new Envelope("LJCB", 1);
-  private static final Envelope PAGE_ENVELOPE = new Envelope("LJCP", 1);
+  private static final Envelope PAGE_ENVELOPE = new Envelope("LJCP", 2, 1);
 
   private record Block(List<byte[]> encodedCuts) {}
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import labeljoin.control.completeness.FrontierPlanner;
+import labeljoin.control.source.SourceRegistry;
 import labeljoin.control.term.AgreedClock;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
@@ -20,6 +21,7 @@ import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.Clock;
@@ -73,11 +75,13 @@ public final class CutLoop {
   private final AgreedClock agreedClock;
   private final CutStore store;
   private final LogCollector collector;
+  private final SourceRegistry sources;
   private final FrontierPlanner planner;
   private final Clock clock;
   private final LongConsumer cutCounter;
   private final DoubleConsumer roundDurations;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private SnapshotGate snapshots;
   private long round;
   private long roundStartMillis;
   private long lastCutMillis;
@@ -97,12 +101,15 @@ public final class CutLoop {
       AgreedClock agreedClock,
       CutStore store,
       LogCollector collector,
+      SourceRegistry sources,
       FrontierPlanner planner) {
     this.term = term;
     this.agreedClock = agreedClock;
     this.store = store;
     this.collector = collector;
+    this.sources = sources;
     this.planner = planner;
+    snapshots = new SnapshotGate(store.getNewestSummary(), Long.MAX_VALUE);
     clock = term.getContext().getClock();
     cutTimeReadMillis = clock.getMonotonicMillis();
     Metrics metrics = term.getContext().getMetrics();
@@ -116,6 +123,7 @@ public final class CutLoop {
     term.publish(StateKeys.CUTS_IDLE, false);
     term.subscribe(StateKeys.MEMBERSHIP, _ -> wakeUp());
     term.subscribe(StateKeys.HEALTH, _ -> rescheduleRound());
+    sources.setChangeListener(this::wakeUp);
     runRound();
   }
 
@@ -159,6 +167,7 @@ public final class CutLoop {
       return;
     }
     round++;
+    snapshots.addSnapshot(round, sources.takeSnapshot(getMaxWatermark()));
     term.getLoop()
         .onComplete(
             collector.collect(round, store.getNextNumber()),
@@ -186,19 +195,26 @@ public final class CutLoop {
     if (round >= confirmedRound) {
       confirmedRound = Long.MAX_VALUE;
     }
-    long upperBound =
-        agreedClock.getLatestPossibleTime()
-            + clusterClock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
-    WatermarkClamp clamp =
-        (time < previous.time()
-                ? store.getWatermarkClamp().lowerTo(time)
-                : store.getWatermarkClamp())
-            .addReport(proposal.watermarks(), upperBound);
+    WatermarkClamp clamp = store.getWatermarkClamp();
+    if (time < previous.time()) {
+      clamp = clamp.lowerTo(time);
+      snapshots = new SnapshotGate(previous, time);
+    }
+    SourceRegistry.Snapshot snapshot = snapshots.release(proposal.coveredRound());
+    clamp =
+        clamp.addReport(proposal.watermarks(), getMaxWatermark()).addDerived(snapshot.watermarks());
+    // The aliases limit the windows from their first watermark on, before a cut can show it.
+    SourceProgress progress =
+        SnapshotGate.limitProgress(snapshot.progress(), time, sources.listAliasedSources());
     long[] watermarks = clamp.getWatermarks(time);
-    List<Flush> dueFlushes = takeDueFlushes(proposal.coveredRound(), clamp, time);
+    List<Flush> dueFlushes =
+        takeDueFlushes(
+            snapshots.getReleasedRound(),
+            Math.max(clamp.getHighestAccepted(), snapshot.getHighestWatermark()),
+            time);
     long frontierTime = CutSummary.corroborateTime(time, lag.lag(), watermarks);
     FrontierPlanner.Plan plan =
-        planner.planFrontiers(previous, frontierTime, watermarks, !dueFlushes.isEmpty());
+        planner.planFrontiers(previous, frontierTime, watermarks, progress, !dueFlushes.isEmpty());
     checkFrontiers(previous, plan, time);
     boolean changed =
         !proposal.segments().isEmpty()
@@ -206,6 +222,7 @@ public final class CutLoop {
             || time < previous.time()
             || !Arrays.equals(clamp.reported(), store.getWatermarkClamp().reported())
             || !Arrays.equals(watermarks, previous.watermarks())
+            || !progress.equals(previous.sourceProgress())
             || (!Arrays.equals(plan.frontiers(), previous.frontiers()) && !isJoinFarBehind());
     boolean hasWrites = !proposal.puts().isEmpty() || !proposal.deletes().isEmpty();
     unchangedRoundCount =
@@ -221,7 +238,8 @@ public final class CutLoop {
               plan.frontiers(),
               plan.completeness(),
               watermarks,
-              lag.lag());
+              lag.lag(),
+              progress);
       commit =
           store
               .commitCut(summary, proposal, clamp, lag)
@@ -232,6 +250,11 @@ public final class CutLoop {
       commit = CompletableFuture.completedFuture(null);
     }
     term.getLoop().onComplete(commit, ignored -> scheduleRound(), failure -> scheduleRound());
+  }
+
+  private long getMaxWatermark() {
+    return agreedClock.getLatestPossibleTime()
+        + term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
   }
 
   /** Sets the clock back if the zones now contradict a step that deletion has not followed. */
@@ -271,12 +294,12 @@ public final class CutLoop {
   }
 
   /** Removes and returns the flushes that a cut at {@code time} satisfies. */
-  private List<Flush> takeDueFlushes(long coveredRound, WatermarkClamp clamp, long time) {
+  private List<Flush> takeDueFlushes(long coveredRound, long highestWatermark, long time) {
     List<Flush> dueFlushes = new ArrayList<>();
     for (Iterator<Flush> iterator = flushes.iterator(); iterator.hasNext(); ) {
       Flush flush = iterator.next();
       if (flush.requiredTime == null && flush.firstRound <= coveredRound) {
-        flush.requiredTime = clamp.getHighestAccepted();
+        flush.requiredTime = highestWatermark;
       }
       if (flush.requiredTime != null && flush.requiredTime <= time) {
         dueFlushes.add(flush);

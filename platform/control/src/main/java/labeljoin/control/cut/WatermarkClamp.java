@@ -35,6 +35,15 @@ record WatermarkClamp(long[] reported, long[] accepted) {
     return new WatermarkClamp(nextReported, nextAccepted);
   }
 
+  /** Adds watermarks that the controller has derived, and has bounded already. */
+  WatermarkClamp addDerived(long[] watermarks) {
+    long[] nextAccepted = accepted.clone();
+    for (int feed = 0; feed < watermarks.length; feed++) {
+      nextAccepted[feed] = Math.max(accepted[feed], watermarks[feed]);
+    }
+    return new WatermarkClamp(reported, nextAccepted);
+  }
+
   /** Returns the clamp after the clock has stepped back to {@code time}. */
   WatermarkClamp lowerTo(long time) {
     return new WatermarkClamp(reported, getWatermarks(time));

@@ -1,7 +1,6 @@
 package labeljoin.control.source;
 
 import java.util.List;
-import labeljoin.core.cluster.SourceStates.ImportedLabels;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
@@ -24,24 +23,17 @@ public final class SourceProtocol {
       boolean replacesStream,
       boolean truncatesStream,
       String group,
-      List<Long> gapBounds,
       @Nullable Integer startLeaderEpoch,
       @Nullable Integer endLeaderEpoch,
-      List<Long> rejectedFraudOffsets) {}
+      boolean skipsRejected) {}
 
   /** A batch whose labels are durable. */
   public record Report(
-      int sourceIndex,
-      int partition,
-      int labelCount,
-      int fraudCount,
-      long watermark,
-      @Nullable StreamRange range) {}
+      int sourceIndex, int partition, long watermark, @Nullable StreamRange range) {}
 
   /**
    * What follows from a {@link Report}. If a nullable component is set, the report had no effect.
    *
-   * @param feedWatermark what may be logged for the partition's feed
    * @param resumeOffset the offset, at most the range's start, from which the cluster may lack
    *     messages
    * @param knownStreamId the other id that the cluster has for the stream
@@ -51,13 +43,15 @@ public final class SourceProtocol {
    * @param resumeLeaderEpoch the epoch under which the reader must validate {@code resumeOffset}
    */
   public record Outcome(
-      long feedWatermark,
       @Nullable Long resumeOffset,
       @Nullable String knownStreamId,
       boolean replacesEarlierId,
       @Nullable String otherGroup,
       boolean awaitsResend,
-      @Nullable Integer resumeLeaderEpoch) {}
+      @Nullable Integer resumeLeaderEpoch) {
+    /** That of a batch which needs no report. */
+    public static final Outcome NONE = new Outcome(null, null, false, null, false, null);
+  }
 
   /** Sets the number of a source's partitions. */
   public record Resize(int sourceIndex, int partitionCount) {}
@@ -69,8 +63,11 @@ public final class SourceProtocol {
    */
   public record Resume(int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {}
 
-  /** Announces that one partition delivers the others' labels. */
-  public record Import(int sourceIndex, ImportedLabels labels) {}
+  /** Precedes a source's first label that names an alias. */
+  public record AliasUse(int sourceIndex) {}
+
+  /** The aliases of all payments up to {@code watermark} are durable. */
+  public record AliasWatermark(long watermark) {}
 
   public static final Endpoint<Report, Outcome> REPORT =
       new Endpoint<>("source.report", 1, Report.class, Outcome.class, TrafficClass.CONTROL);
@@ -78,8 +75,11 @@ public final class SourceProtocol {
       new Endpoint<>("source.resize", 1, Resize.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<Resume, Empty> RESUME =
       new Endpoint<>("source.resume", 1, Resume.class, Empty.class, TrafficClass.CONTROL);
-  public static final Endpoint<Import, Empty> IMPORT =
-      new Endpoint<>("source.import", 1, Import.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<AliasUse, Empty> ALIAS_USE =
+      new Endpoint<>("source.alias-use", 1, AliasUse.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<AliasWatermark, Empty> ALIAS_WATERMARK =
+      new Endpoint<>(
+          "source.alias-watermark", 1, AliasWatermark.class, Empty.class, TrafficClass.CONTROL);
 
   private SourceProtocol() {}
 }

@@ -28,7 +28,7 @@ final class StreamReaders {
    * reporting. Throws {@code UNAVAILABLE} until it is known which.
    */
   @Nullable String findOtherGroup(int sourceIndex, StreamRange range, long nowMillis) {
-    // A connector of release 0.3.0 names no group.
+    // The group is optional.
     if (range.group().isEmpty()) {
       return null;
     }

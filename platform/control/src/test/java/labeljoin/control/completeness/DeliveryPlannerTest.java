@@ -2,19 +2,18 @@ package labeljoin.control.completeness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
-import labeljoin.core.cluster.SourceStates;
-import labeljoin.core.cluster.SourceStates.ImportedLabels;
+import java.util.Map;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.LabelEffect;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feed 1 pauses on day 20, and feed 0 goes on to day 25. Every label is an hour late. */
 class DeliveryPlannerTest {
@@ -35,8 +34,7 @@ class DeliveryPlannerTest {
 
   private final DeliveryHistory history = new DeliveryHistory(CONFIG);
   private DeliveryHistory batch = history.createBatch();
-  private final List<ImportedLabels> recentImports = new ArrayList<>();
-  private long importEndTime;
+  private SourceProgress progress = SourceProgress.NONE;
 
   @Test
   void passesAPausedFeedWithASmallShare() {
@@ -78,15 +76,13 @@ class DeliveryPlannerTest {
 
   @Test
   void waitsForAnyPartitionOfASourceWhoseHistoryWasImportedIntoOne() {
-    restoreAsHistoryOfRelease030();
-    addEvents(0, true, 0, 19, 10_000);
+    addImportedEvents(0, 19, 10_000);
     assertHeldAnHourBeforeTheWatermark();
   }
 
   @Test
   void doesNotTakeABackDatedLabelForTheEndOfTheImport() {
-    restoreAsHistoryOfRelease030();
-    addEvents(0, true, 0, 19, 10_000);
+    addImportedEvents(0, 19, 10_000);
     history.append(batch, createCut(25 * DAY, 20 * DAY, 20 * DAY));
     batch = history.createBatch();
     addEvents(1, true, 2, 3, 1);
@@ -95,41 +91,40 @@ class DeliveryPlannerTest {
 
   @Test
   void doesNotLetImportedLabelsDiluteTheShareOfAPartition() {
-    restoreAsHistoryOfRelease030();
-    addEvents(0, true, 0, 19, 3800);
+    addImportedEvents(0, 10, 2000);
+    addEvents(0, true, 10, 19, 1800);
     addEvents(1, true, 10, 19, 45);
     assertHeldAnHourBeforeTheWatermark();
   }
 
   @Test
   void passesAPausedFeedWhoseShareHasBeenSmallSinceTheImport() {
-    restoreAsHistoryOfRelease030();
-    addEvents(0, true, 0, 19, 19_000);
+    addImportedEvents(0, 10, 10_000);
+    addEvents(0, true, 10, 19, 9000);
     addEvents(1, true, 10, 19, 45);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
   }
 
   @Test
   void waitsForAnyPartitionAfterAnImportThatOverlapsTheFeeds() {
-    importEndTime = 19 * DAY;
-    addEvents(0, true, 0, 19, 10_000);
+    addImportedEvents(0, 19, 10_000);
     addEvents(1, true, 10, 11, 1);
     assertHeldAnHourBeforeTheWatermark();
   }
 
   @Test
-  void passesAPausedFeedWhoseShareHasBeenSmallSinceAReportedImport() {
-    importEndTime = 10 * DAY;
-    addEvents(0, true, 0, 19, 19_000);
+  void passesAPausedFeedWhoseShareHasBeenSmallDuringAndSinceTheImport() {
+    addImportedEvents(0, 10, 10_000);
+    addEvents(0, true, 10, 19, 9000);
     addEvents(1, true, 0, 19, 95);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
   }
 
   @Test
-  void passesAPausedFeedThatHasOnlySentCurrentWatermarks() {
-    restoreAsHistoryOfRelease030();
-    history.append(history.createBatch(), createCut(DAY, DAY, DAY));
-    addEvents(0, true, 1, 19, 10_000);
+  void passesAPausedFeedOnceThereIsHistorySinceTheUpgrade() {
+    addEvents(0, true, 0, 10, 5000);
+    restoreAsFormat1();
+    addEvents(0, true, 10, 19, 5000);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
   }
 
@@ -143,15 +138,11 @@ class DeliveryPlannerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
-  void findsTheImportedLabelsInAHistoryOfRelease030(int pausedFeedEventCount) {
+  void trustsNoPartitionInAHistoryOfAnEarlierRelease(int pausedFeedEventCount) {
     addEvents(0, true, 0, 19, 10_000);
     addEvents(1, true, 0, 19, pausedFeedEventCount);
-    restoreAsHistoryOfRelease030();
-    if (pausedFeedEventCount == 0) {
-      assertHeldAnHourBeforeTheWatermark();
-    } else {
-      assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
-    }
+    restoreAsFormat1();
+    assertHeldAnHourBeforeTheWatermark();
   }
 
   @Test
@@ -161,47 +152,27 @@ class DeliveryPlannerTest {
   }
 
   @Test
-  void doesNotLetAReportedImportDiluteTheShareOfAPartition() {
-    importEndTime = 10 * DAY;
-    addEvents(0, true, 0, 19, 3800);
-    addEvents(1, true, 10, 19, 45);
-    assertHeldAnHourBeforeTheWatermark();
-  }
-
-  @Test
-  void findsTheImportedLabelsInARebuiltHistory() {
-    history.assumeUnreportedImports();
-    addEvents(0, true, 0, 19, 10_000);
-    assertHeldAnHourBeforeTheWatermark();
-  }
-
-  @Test
   void passesAPausedFeedWithASmallShareAfterTheImportOfOneLabel() {
     addEvents(0, true, 0, 19, 10_000);
     addEvents(1, true, 0, 19, 100);
-    addEvents(0, true, 18, 19, 1);
-    recentImports.add(new ImportedLabels(20 * DAY, 1));
+    addImportedEvents(18, 19, 1);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-76: each cohort counts all imported labels as missing",
-      withExceptions = AssertionError.class)
   void passesAPausedFeedAfterASmallImportThatIsSpreadOverTheHistory() {
     addEvents(0, true, 0, 19, 2000);
     addEvents(1, true, 0, 19, 6);
-    addEvents(0, true, 0, 19, 12);
-    recentImports.add(new ImportedLabels(20 * DAY, 12));
+    addImportedEvents(0, 19, 12);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
   }
 
   @Test
   void passesAPausedFeedAfterASmallImportThatFollowsALargeOne() {
-    addEvents(0, true, 0, 19, 19_000);
+    addImportedEvents(0, 10, 10_000);
+    addEvents(0, true, 10, 19, 9000);
     addEvents(1, true, 10, 19, 45);
-    recentImports.add(new ImportedLabels(10 * DAY, 10_000));
-    recentImports.add(new ImportedLabels(20 * DAY, 1));
+    addImportedEvents(18, 19, 1);
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
   }
 
@@ -210,24 +181,34 @@ class DeliveryPlannerTest {
   void waitsForAFeedThatMayHaveCarriedTheImportedLabels(int importedCount) {
     addEvents(0, true, 0, 19, 10_000);
     addEvents(1, true, 0, 19, 160);
-    addEvents(0, true, 5, 6, importedCount);
-    recentImports.add(new ImportedLabels(20 * DAY, importedCount));
+    addImportedEvents(5, 6, importedCount);
     assertHeldAnHourBeforeTheWatermark();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients-54: a live label hides the end of an import by release 0.3.0",
-      withExceptions = AssertionError.class)
   void waitsForAnyPartitionAfterAnUnreportedImportThatOverlapsTheFeeds() {
-    restoreAsHistoryOfRelease030();
     addEvents(0, true, 0, 19, 10_000);
+    restoreAsFormat1();
     addEvents(1, true, 10, 11, 1);
     assertHeldAnHourBeforeTheWatermark();
   }
 
-  /** The imports of that release were not reported. */
-  private void restoreAsHistoryOfRelease030() {
+  @ParameterizedTest
+  @ValueSource(longs = {18 * DAY, 22 * DAY, Times.NONE})
+  void noEstimatePassesTheAliasWatermark(long aliasWatermark) {
+    addEvents(0, true, 0, 19, 10_000);
+    progress = new SourceProgress(Map.of(), Map.of(), aliasWatermark, List.of(0));
+    assertThat(planFrontier()).isEqualTo(Math.max(PROVEN_FRONTIER, aliasWatermark));
+  }
+
+  @Test
+  void theAliasWatermarkLimitsNoOtherSource() {
+    addEvents(0, true, 0, 19, 10_000);
+    progress = new SourceProgress(Map.of(), Map.of(), DAY, List.of());
+    assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
+  }
+
+  private void restoreAsFormat1() {
     record Saved(long cut, List<WindowHistory.Saved> windows) {}
     history.restore(
         new Envelope("LJDH", 1).encode(new Saved(1, List.of(batch.getWindow(0).save()))));
@@ -242,28 +223,27 @@ class DeliveryPlannerTest {
     assertThat(planFrontier()).isBetween(20 * DAY - 2 * HOUR, 20 * DAY - HOUR);
   }
 
+  private void addImportedEvents(int fromDay, int toDay, int count) {
+    addEvents(0, true, fromDay, toDay, count, /* attributed= */ false);
+  }
+
   private void addEvents(int feedIndex, boolean fraud, int fromDay, int toDay, int count) {
+    addEvents(feedIndex, fraud, fromDay, toDay, count, /* attributed= */ true);
+  }
+
+  private void addEvents(
+      int feedIndex, boolean fraud, int fromDay, int toDay, int count, boolean attributed) {
     for (int index = 0; index < count; index++) {
       long eventTime = fromDay * DAY + (toDay - fromDay) * DAY * index / count;
-      batch.add(new LabelEffect(feedIndex, fraud, eventTime, eventTime + HOUR, 1, true));
+      batch.add(new LabelEffect(feedIndex, fraud, eventTime, eventTime + HOUR, 1, attributed));
     }
   }
 
   private long planFrontier() {
     CutSummary cut = createCut(25 * DAY, 25 * DAY, 20 * DAY);
     history.append(batch, cut);
-    SourceStates sources =
-        new SourceStates(
-            List.of(
-                new SourceStates.SourceState(
-                    List.of(new SourceStates.PartitionCount(0, 2)),
-                    0,
-                    false,
-                    false,
-                    importEndTime,
-                    recentImports)));
-    return new DeliveryPlanner(CONFIG, history, () -> sources)
-        .planFrontiers(cut, cut.time(), cut.watermarks(), true)
+    return new DeliveryPlanner(CONFIG, history)
+        .planFrontiers(cut, cut.time(), cut.watermarks(), progress, true)
         .frontiers()[0];
   }
 }

@@ -3,44 +3,46 @@ package labeljoin.core.cluster;
 import java.util.List;
 import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
+import org.jspecify.annotations.Nullable;
 
 /** What can change about the label sources while the cluster runs, by source index. */
 public record SourceStates(List<SourceState> sources) {
   /** The partition count of the cuts from {@code firstCut} on. */
   public record PartitionCount(long firstCut, int count) {}
 
-  /** Labels of payments up to {@code endTime} that one partition delivered for the others. */
-  public record ImportedLabels(long endTime, long count) {}
+  /**
+   * The first rejected message of a partition since its source was last resumed.
+   *
+   * @param offset null if an earlier release held the source, since it stored none
+   */
+  public record HeldPartition(int partition, String stream, @Nullable Long offset) {}
 
   /**
    * One source.
    *
    * @param partitionCounts in cut order; the first is the configured one
    * @param rejectedCount the messages that its connectors could not deliver
-   * @param held whether the watermarks of its connectors wait for an operator, since many messages
-   *     were rejected
+   * @param heldPartitions those whose connectors' watermarks wait for an operator, ascending
    * @param awaitsResend whether the cluster was restored, and no operator has confirmed that the
    *     later labels were sent again. Only a watermark with a stream's range is accepted then
-   * @param importEndTime the latest end time of the imports that {@code recentImports} lacks, or 0
-   * @param recentImports in order of end time. Release 0.3.0 stored none
+   * @param usesAliases whether any of its labels has named an alias
    */
   public record SourceState(
       List<PartitionCount> partitionCounts,
       long rejectedCount,
-      boolean held,
+      List<HeldPartition> heldPartitions,
       boolean awaitsResend,
-      long importEndTime,
-      List<ImportedLabels> recentImports) {
+      boolean usesAliases) {
     public SourceState {
-      recentImports = Objects.requireNonNullElse(recentImports, List.of());
+      heldPartitions = Objects.requireNonNullElse(heldPartitions, List.of());
+    }
+
+    public boolean isHeld() {
+      return !heldPartitions.isEmpty();
     }
 
     public int getPartitionCount() {
       return partitionCounts.getLast().count();
-    }
-
-    public int getMaxPartitionCount() {
-      return partitionCounts.stream().mapToInt(PartitionCount::count).max().orElseThrow();
     }
 
     public int getPartitionCountAt(long cut) {
@@ -60,10 +62,9 @@ public record SourceStates(List<SourceState> sources) {
                     new SourceState(
                         List.of(new PartitionCount(0, source.partitionCount())),
                         0,
+                        List.of(),
                         false,
-                        false,
-                        0,
-                        List.of()))
+                        false))
             .toList());
   }
 

@@ -58,12 +58,14 @@ public record WaitReason(Code code, List<String> arguments) {
         "a scorer with a fast clock logged the watermark %s for source %s, partition %s; it was lowered to the cluster clock"),
     WATERMARK_MISSING("Source %s partition %s holds back %s: it has sent no watermark."),
     WATERMARK_LAGGING("Source %s partition %s holds back %s: its watermark is %s."),
+    ALIAS_WATERMARK_LAGGING("Aliases hold back %s: their watermark is %s."),
     MESSAGE_REJECTED(
+        "the watermark of source %1$s partition %2$s is held, since the message at offset %3$s of topic %4$s was rejected; send the rejected labels again, then run `labeljoin sources resume %1$s`"),
+    SOURCE_HELD(
         "the watermarks of source %1$s are held, since many of its messages were rejected; send those labels again, then run `labeljoin sources resume %1$s`"),
     RESEND_UNCONFIRMED(
         "the watermarks of source %1$s are not accepted since the restore; send the aliases since the backup again, and its labels that no connector reads, then run `labeljoin sources resume %1$s`"),
-    PARTITION_LAGGING(
-        "source %s partition %s holds back partition %s, with which it shares a watermark"),
+
     TOPIC_LAGGING(
         "topic %2$s holds back topic %3$s in source %1$s; start its connector or, if it gets no more labels, run `labeljoin sources resume %1$s --retire-topic %2$s`"),
 

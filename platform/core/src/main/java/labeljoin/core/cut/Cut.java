@@ -3,6 +3,7 @@ package labeljoin.core.cut;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import labeljoin.core.format.Codec;
 import labeljoin.core.log.Segment;
 
 /**
@@ -22,6 +23,9 @@ public record Cut(CutSummary summary, List<Segment> segments, long previousHash)
         .putLongArray(summary.watermarks());
     if (summary.expiryLag() != 0) {
       stream.putLong(summary.expiryLag());
+    }
+    if (!summary.sourceProgress().equals(SourceProgress.NONE)) {
+      stream.putByteArray(Codec.encode(summary.sourceProgress()));
     }
     for (Segment segment : segments) {
       stream

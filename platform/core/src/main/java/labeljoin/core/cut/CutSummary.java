@@ -2,6 +2,8 @@ package labeljoin.core.cut;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 
@@ -14,6 +16,7 @@ import labeljoin.core.config.Times;
  * @param completeness by window index, at its frontier; 0 while that is null
  * @param watermarks by {@link PipelineConfig#getFeedIndex feed index}; {@link Times#NONE} at first
  * @param expiryLag the forward steps of the clock that deletion has not followed yet, in event time
+ * @param sourceProgress absent in the cuts of releases up to 0.3.1
  */
 public record CutSummary(
     long number,
@@ -21,11 +24,35 @@ public record CutSummary(
     long[] frontiers,
     double[] completeness,
     long[] watermarks,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long expiryLag) {
-  /** Creates a summary without an expiry lag. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long expiryLag,
+    SourceProgress sourceProgress) {
+  public CutSummary {
+    sourceProgress = Objects.requireNonNullElse(sourceProgress, SourceProgress.NONE);
+  }
+
+  /** Creates a summary without source progress. */
+  public CutSummary(
+      long number,
+      long time,
+      long[] frontiers,
+      double[] completeness,
+      long[] watermarks,
+      long expiryLag) {
+    this(number, time, frontiers, completeness, watermarks, expiryLag, SourceProgress.NONE);
+  }
+
+  /** Creates a summary without an expiry lag or source progress. */
   public CutSummary(
       long number, long time, long[] frontiers, double[] completeness, long[] watermarks) {
     this(number, time, frontiers, completeness, watermarks, 0);
+  }
+
+  /** Returns the watermark of a source partition, which is at least that of its feed. */
+  public long getWatermark(PipelineConfig config, int sourceIndex, int partition) {
+    List<Long> own = sourceProgress.partitionWatermarks().getOrDefault(sourceIndex, List.of());
+    return Math.max(
+        watermarks[config.getFeedIndex(sourceIndex, partition)],
+        partition < own.size() ? own.get(partition) : Times.NONE);
   }
 
   /** Returns the time by which data is deleted. It never decreases. */
@@ -47,6 +74,7 @@ public record CutSummary(
 
   /** Returns this cut as if it had been made at its {@link #getCorroboratedTime}. */
   public CutSummary withCorroboratedTime() {
-    return new CutSummary(number, getCorroboratedTime(), frontiers, completeness, watermarks);
+    return new CutSummary(
+        number, getCorroboratedTime(), frontiers, completeness, watermarks, 0, sourceProgress);
   }
 }

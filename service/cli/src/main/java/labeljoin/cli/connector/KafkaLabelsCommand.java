@@ -31,6 +31,11 @@ import picocli.CommandLine.Option;
 final class KafkaLabelsCommand extends ConnectorCommand {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
+  private enum RejectionPolicy {
+    HOLD,
+    SKIP
+  }
+
   @Option(
       names = "--source",
       required = true,
@@ -71,6 +76,13 @@ final class KafkaLabelsCommand extends ConnectorCommand {
   private @Nullable String rejectedTopic;
 
   @Option(
+      names = "--on-rejected",
+      paramLabel = "hold|skip",
+      description =
+          "hold (the default) stops a partition's watermark at its first rejected message, until `labeljoin sources resume`. skip only counts it, so its labels are missing from the examples.")
+  private RejectionPolicy onRejected = RejectionPolicy.HOLD;
+
+  @Option(
       names = "--max-lateness",
       paramLabel = "DURATION",
       description =
@@ -109,7 +121,8 @@ final class KafkaLabelsCommand extends ConnectorCommand {
             maxLateness == null ? null : Times.parseDuration("--max-lateness", maxLateness),
             Objects.requireNonNullElse(acceptedStartOffsets, Map.of()),
             acceptedTopicId,
-            mappingFile == null ? null : LabelMapping.readFile(mappingFile));
+            mappingFile == null ? null : LabelMapping.readFile(mappingFile),
+            onRejected == RejectionPolicy.SKIP);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     try (LabeljoinClient client = connectWithRetries()) {
       KafkaConnector connector = new KafkaConnector(settings, new LabelSink(client, source));

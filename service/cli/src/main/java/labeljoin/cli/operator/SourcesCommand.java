@@ -22,7 +22,16 @@ import picocli.CommandLine.Parameters;
     })
 public final class SourcesCommand {
   private static String describeWatermarks(JsonNode source) {
-    if (source.path("watermarks_held").asBoolean()) {
+    JsonNode first = source.path("held_partitions").path(0);
+    if (first.has("offset")) {
+      int otherCount = source.path("held_partitions").size() - 1;
+      return "held in partition %s at offset %s of %s%s"
+          .formatted(
+              first.path("partition"),
+              first.path("offset"),
+              first.path("topic").asText(),
+              otherCount == 0 ? "" : ", and in " + otherCount + " more");
+    } else if (source.path("watermarks_held").asBoolean()) {
       return "held";
     }
     return source.path("awaits_resend").asBoolean() ? "held since the restore" : "accepted";
@@ -70,7 +79,12 @@ public final class SourcesCommand {
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
       client.postJson(getPath(name, "resize"), Map.of("partitions", partitionCount));
-      output.println("Source " + name + " has " + partitionCount + " partitions.");
+      output.println(
+          "Source "
+              + name
+              + " has "
+              + partitionCount
+              + " partitions, or as many as its widest topic.");
     }
   }
 

@@ -56,6 +56,7 @@ public final class KafkaConnector {
    *     deleted unread; 0 for a partition that is absent
    * @param acceptedTopicId the id of a topic that may replace an earlier one of its name
    * @param mapping null if the messages are labels
+   * @param skipsRejected whether watermarks pass the rejected messages
    */
   public record Settings(
       Map<String, Object> kafkaProperties,
@@ -65,7 +66,8 @@ public final class KafkaConnector {
       @Nullable Long maxLatenessMillis,
       Map<Integer, Long> acceptedStartOffsets,
       @Nullable String acceptedTopicId,
-      @Nullable LabelMapping mapping) {}
+      @Nullable LabelMapping mapping,
+      boolean skipsRejected) {}
 
   private final Settings settings;
   private final LabelSink sink;

@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import labeljoin.api.v1.Label;
-import labeljoin.api.v1.LabelValue;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.label.JsonObjects;
 import labeljoin.connectors.label.LabelMapping;
@@ -46,6 +45,10 @@ record LabelMessage(List<Label> labels, @Nullable Long watermark) {
 
   /** Throws {@link ConnectorException} with the reason if the value is malformed. */
   static LabelMessage parse(ConsumerRecord<byte[], byte[]> record, @Nullable LabelMapping mapping) {
+    // A tombstone is no label.
+    if (record.value() == null) {
+      return new LabelMessage(List.of(), null);
+    }
     JsonNode value = parsePayload(record);
     try {
       if (mapping != null && !(value.size() == 1 && value.has("watermark"))) {
@@ -73,23 +76,6 @@ record LabelMessage(List<Label> labels, @Nullable Long watermark) {
     }
   }
 
-  /** Returns whether a rejected message has the label {@code fraud}, or an unknown one. */
-  static boolean mayBeFraud(ConsumerRecord<byte[], byte[]> record) {
-    JsonNode label;
-    try {
-      label = parsePayload(record).path("label");
-    } catch (ConnectorException unreadable) {
-      return false;
-    }
-    try {
-      return label.isValueNode()
-          && !label.isNull()
-          && LabelValues.parseValue(label.asText()) == LabelValue.LABEL_VALUE_FRAUD;
-    } catch (ServiceException unknown) {
-      return true;
-    }
-  }
-
   private static JsonNode parsePayload(ConsumerRecord<byte[], byte[]> record) {
     JsonNode value = JsonObjects.parse(decodeText(record.value()));
     if (value.size() == 2 && value.has("schema") && value.has("payload")) {
@@ -99,8 +85,8 @@ record LabelMessage(List<Label> labels, @Nullable Long watermark) {
     return value;
   }
 
-  private static String decodeText(byte @Nullable [] value) {
-    if (value == null || value.length == 0) {
+  private static String decodeText(byte[] value) {
+    if (value.length == 0) {
       throw new ConnectorException("has no value");
     }
     int start = value[0] == 0 && value.length > REGISTRY_PREFIX_BYTES ? REGISTRY_PREFIX_BYTES : 0;

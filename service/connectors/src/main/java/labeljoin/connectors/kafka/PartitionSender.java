@@ -113,7 +113,12 @@ final class PartitionSender {
   /** Sends the messages up to {@code end}. Returns null if all are durable. */
   @Nullable Rewind sendRecords(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata end)
       throws StoppedException {
-    return sendMessages(records.stream().map(this::parseMessage).toList(), end);
+    List<Message> messages = records.stream().map(this::parseMessage).toList();
+    // A range with a rejected message is held whole, but the watermarks before that one count.
+    int validCount = (int) messages.stream().takeWhile(message -> message.content != null).count();
+    return validCount > 0 && validCount < messages.size()
+        ? sendInTwoParts(messages, validCount, end)
+        : sendMessages(messages, end);
   }
 
   /** Sends a watermark that holds once the messages before {@link #getNextOffset} are durable. */
@@ -177,7 +182,7 @@ final class PartitionSender {
       end.leaderEpoch().ifPresent(builder.getRangeBuilder()::setEndLeaderEpoch);
       LabelBatch batch = builder.build();
       RequestRules.checkLabelCount(batch.getLabelsCount());
-      RequestRules.checkBatchSize("gaps", batch.getRange().getGapBoundsCount() / 2);
+
       Rewind rewind = sendBatch(batch);
       if (rewind == null) {
         messages.stream()
@@ -191,13 +196,7 @@ final class PartitionSender {
       refusal = String.valueOf(tooLarge.getMessage());
     }
     if (messages.size() > 1) {
-      int middle = messages.size() / 2;
-      ConsumerRecord<byte[], byte[]> next = messages.get(middle).record;
-      Rewind rewind =
-          sendMessages(
-              messages.subList(0, middle),
-              new OffsetAndMetadata(next.offset(), next.leaderEpoch(), ""));
-      return rewind != null ? rewind : sendMessages(messages.subList(middle, messages.size()), end);
+      return sendInTwoParts(messages, messages.size() / 2, end);
     }
     LabelMessage content = messages.isEmpty() ? null : messages.getFirst().content;
     if (content == null) {
@@ -209,6 +208,18 @@ final class PartitionSender {
     return delay != null
         ? new Rewind(record.offset(), Optional.empty(), delay)
         : sendMessages(List.of(new Message(record, null, refusal.replace("labels[0].", ""))), end);
+  }
+
+  private @Nullable Rewind sendInTwoParts(
+      List<Message> messages, int firstCount, OffsetAndMetadata end) throws StoppedException {
+    ConsumerRecord<byte[], byte[]> next = messages.get(firstCount).record;
+    Rewind rewind =
+        sendMessages(
+            messages.subList(0, firstCount),
+            new OffsetAndMetadata(next.offset(), next.leaderEpoch(), ""));
+    return rewind != null
+        ? rewind
+        : sendMessages(messages.subList(firstCount, messages.size()), end);
   }
 
   /** Returns when the cluster will accept a message that is slightly early, and otherwise null. */
@@ -236,19 +247,17 @@ final class PartitionSender {
             .setStartOffset(nextOffset)
             .setStartLeaderEpoch(nextLeaderEpoch.orElse(-1))
             .setEndOffset(endOffset)
+            .setSkipsRejected(settings.skipsRejected())
             .setReplacesStream(topic.getId().toString().equals(settings.acceptedTopicId()));
     LabelBatch.Builder batch =
         LabelBatch.newBuilder().setSource(sink.source()).setPartition(partition);
-    long gapStart = nextOffset;
+
     for (Message message : messages) {
-      addGap(range, gapStart, message.record.offset());
-      gapStart = Math.max(gapStart, message.record.offset() + 1);
+
       LabelMessage content = message.content;
       if (content == null) {
         range.addRejectedOffsets(message.record.offset());
-        if (settings.mapping() == null && LabelMessage.mayBeFraud(message.record)) {
-          range.addRejectedFraudOffsets(message.record.offset());
-        }
+
         continue;
       }
       batch.addAllLabels(content.labels());
@@ -257,14 +266,8 @@ final class PartitionSender {
         batch.setWatermarkMs(content.watermark());
       }
     }
-    addGap(range, gapStart, endOffset);
-    return batch.setRange(range);
-  }
 
-  private static void addGap(StreamRange.Builder range, long startOffset, long endOffset) {
-    if (startOffset < endOffset) {
-      range.addGapBounds(startOffset).addGapBounds(endOffset);
-    }
+    return batch.setRange(range);
   }
 
   private LabelReceipt fetchReceipt(LabelBatch batch) throws StoppedException {

@@ -232,14 +232,19 @@ final class TopicReader implements ConsumerRebalanceListener {
     return true;
   }
 
-  /** Reports a truncation that a reset of the group's offsets has hidden from the consumer. */
+  /**
+   * Reports a truncation that a reset of the group's offsets has hidden from the consumer. Without
+   * a leader epoch one cannot be excluded, so the partition is read again.
+   */
   private void startSender(TopicPartition partition, OffsetAndMetadata start)
       throws PartitionSender.StoppedException {
     LabelReceipt stored = fetchStoredPosition(partition);
     storedPositions.put(partition, stored);
     long storedOffset = stored.getResumeOffset();
     try {
-      if (storedOffset > start.offset()
+      if (storedOffset > 0 && !stored.hasResumeLeaderEpoch()) {
+        reportTruncation(partition);
+      } else if (storedOffset > start.offset()
           && storedOffset
               > consumer
                   .endOffsets(List.of(partition), KAFKA_TIMEOUT)
@@ -347,9 +352,14 @@ final class TopicReader implements ConsumerRebalanceListener {
     }
   }
 
-  private void applyRewind(TopicPartition partition, PartitionSender.@Nullable Rewind rewind) {
+  private void applyRewind(TopicPartition partition, PartitionSender.@Nullable Rewind rewind)
+      throws PartitionSender.StoppedException {
     if (rewind == null) {
       return;
+    }
+    if (rewind.leaderEpoch().isEmpty() && rewind.delay().isZero()) {
+      // A restore can bring back an offset without an epoch. The next range is sent back further.
+      reportTruncation(partition);
     }
     if (rewind.leaderEpoch().isPresent()) {
       epochPositions.put(
@@ -428,13 +438,7 @@ final class TopicReader implements ConsumerRebalanceListener {
       createSender(partition, startOffsets.getOrDefault(partition, 0L)).reportTruncation();
     }
     if (!truncated.isEmpty()) {
-      // A reset erases the group's leader epochs, so only the cluster's expose another truncation.
-      for (TopicPartition partition : consumer.assignment()) {
-        if (!truncated.contains(partition)
-            && !fetchStoredPosition(partition).hasResumeLeaderEpoch()) {
-          reportTruncation(partition);
-        }
-      }
+
       throw new ConnectorException(
           truncated.stream()
                   .map(

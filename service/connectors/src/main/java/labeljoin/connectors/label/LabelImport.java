@@ -19,28 +19,22 @@ public final class LabelImport {
 
   private final LabelFile file;
   private final LabelSink sink;
-  private final int partition;
-  private final boolean coversOtherPartitions;
+  private final @Nullable Integer partition;
   private final LongConsumer onProgress;
   private final List<LabelFile.Row> batch = new ArrayList<>();
   private long sentCount;
 
   private LabelImport(
-      LabelFile file,
-      LabelSink sink,
-      int partition,
-      boolean coversOtherPartitions,
-      LongConsumer onProgress) {
+      LabelFile file, LabelSink sink, @Nullable Integer partition, LongConsumer onProgress) {
     this.file = file;
     this.sink = sink;
     this.partition = partition;
-    this.coversOtherPartitions = coversOtherPartitions;
+
     this.onProgress = onProgress;
   }
 
   /**
-   * Sends the labels to the first of {@code partitions}, and {@code watermark}, if not null, to
-   * each.
+   * Sends the labels, and then {@code watermark}, if not null, to each of {@code partitions}.
    *
    * @param isOnePartitionNamed whether the user has said to which partition the labels belong
    * @param onProgress takes the number of durable labels
@@ -54,7 +48,7 @@ public final class LabelImport {
       LongConsumer onProgress)
       throws IOException {
     LabelImport labelImport =
-        new LabelImport(file, sink, partitions.getFirst(), !isOnePartitionNamed, onProgress);
+        new LabelImport(file, sink, isOnePartitionNamed ? partitions.getFirst() : null, onProgress);
     file.read(labelImport::addRow);
     labelImport.sendBatch();
     sink.sendWatermark(partitions, watermark);
@@ -68,7 +62,7 @@ public final class LabelImport {
   }
 
   private void sendBatch() {
-    sink.send(partition, batch.stream().map(LabelFile.Row::label).toList(), coversOtherPartitions)
+    sink.send(partition, batch.stream().map(LabelFile.Row::label).toList())
         .ifPresent(
             reason -> {
               Matcher match = REFUSED_LABEL.matcher(reason);

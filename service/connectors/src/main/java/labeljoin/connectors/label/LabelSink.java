@@ -19,12 +19,12 @@ public record LabelSink(LabeljoinClient client, String source) {
   /**
    * Returns why the cluster refused the batch's content, in which case it stored none of it. Throws
    * {@link LabeljoinException} on any other failure.
+   *
+   * @param partition null if the labels may belong to any
    */
-  public Optional<String> send(int partition, List<Label> labels, boolean coversOtherPartitions) {
-    return sendBatch(
-        createBatch(partition)
-            .addAllLabels(labels)
-            .setCoversOtherPartitions(coversOtherPartitions));
+  public Optional<String> send(@Nullable Integer partition, List<Label> labels) {
+    LabelBatch.Builder batch = LabelBatch.newBuilder().setSource(source).addAllLabels(labels);
+    return sendBatch(partition == null ? batch : batch.setPartition(partition));
   }
 
   private LabelBatch.Builder createBatch(int partition) {

@@ -244,7 +244,7 @@ public final class PaymentImport {
     labelsBySource.forEach(
         (source, labels) ->
             new LabelSink(client, source)
-                .send(0, labels, /* coversOtherPartitions= */ true)
+                .send(/* partition= */ null, labels)
                 .ifPresent(
                     reason -> {
                       throw new ConnectorException(reason);

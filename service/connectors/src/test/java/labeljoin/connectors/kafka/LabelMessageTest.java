@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelValue;
 import labeljoin.connectors.ConnectorException;
@@ -27,22 +27,9 @@ class LabelMessageTest {
   }
 
   @Test
-  void aRejectedMessageMayBeFraudIfItsLabelIsFraudOrUnknown() {
-    assertThat(
-            Stream.of(
-                    "{\"label\": \"FRAUD\"}",
-                    "{\"label\": \"fraud_confirmed\"}",
-                    "{\"schema\": {}, \"payload\": {\"label\": true}}",
-                    "{\"label\": \"legit\"}",
-                    "{\"label\": null}",
-                    "{}",
-                    "not json")
-                .map(
-                    value ->
-                        new ConsumerRecord<byte[], byte[]>(
-                            "t", 0, 0, null, value.getBytes(StandardCharsets.UTF_8)))
-                .map(LabelMessage::mayBeFraud))
-        .containsExactly(true, true, true, false, false, false, false);
+  void aTombstoneHasNoLabelAndNoWatermark() {
+    assertThat(LabelMessage.parse(new ConsumerRecord<>("t", 0, 0, new byte[1], null), null))
+        .isEqualTo(new LabelMessage(List.of(), null));
   }
 
   @ParameterizedTest

@@ -2,10 +2,12 @@ package labeljoin.node.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import labeljoin.control.source.SourceProtocol;
+import labeljoin.control.source.SourceProtocol.Outcome;
 import labeljoin.control.source.SourceProtocol.Report;
 import labeljoin.control.source.SourceProtocol.StreamRange;
 import labeljoin.core.ErrorCode;
@@ -16,7 +18,6 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.WatermarkGenerations;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.log.LogWriter;
@@ -28,6 +29,7 @@ import labeljoin.core.record.LogEntries;
 import labeljoin.core.request.Failures;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
@@ -57,37 +59,35 @@ public final class LabelService {
   /**
    * Labels of one source partition, and a watermark or {@link Times#NONE}.
    *
-   * @param coversOtherPartitions whether the labels may belong to any partition of the source
+   * @param namedPartition if null, the labels may belong to any partition of the source
    */
   public record Batch(
       String source,
-      int partition,
+      @Nullable Integer namedPartition,
       List<Label> labels,
       long watermark,
-      @Nullable StreamRange range,
-      boolean coversOtherPartitions) {
-    public Batch(String source, int partition, List<Label> labels, long watermark) {
-      this(source, partition, labels, watermark, null, false);
+      @Nullable StreamRange range) {
+    public Batch(
+        String source, @Nullable Integer namedPartition, List<Label> labels, long watermark) {
+      this(source, namedPartition, labels, watermark, null);
+    }
+
+    /** Returns the partition of the watermark and the range. */
+    public int partition() {
+      return Objects.requireNonNullElse(namedPartition, 0);
     }
   }
 
+  /** Aliases, and a watermark or {@link Times#NONE}. */
+  public record AliasBatch(List<Alias> aliases, long watermark) {}
+
   /** The number of accepted events, and what the controller answered to a stream's range. */
-  public record Receipt(
-      int acceptedCount,
-      @Nullable Long resumeOffset,
-      @Nullable String knownStreamId,
-      boolean replacesEarlierId,
-      @Nullable String otherGroup,
-      boolean awaitsResend,
-      @Nullable Integer resumeLeaderEpoch) {}
+  public record Receipt(int acceptedCount, Outcome outcome) {}
 
   private static final long CLOCK_CHECK_TIMEOUT_MILLIS = 1000;
   private static final long CLOCK_POLL_MILLIS = 10;
   private static final long REPORT_TIMEOUT_MILLIS = 5000;
   private static final int TYPICAL_ENTRY_BYTES = 72;
-
-  /** A label time that is a date, in any time zone, precedes its payment by less than this. */
-  private static final long MAX_LABEL_LEAD_MILLIS = 2 * 86_400_000;
 
   private final PipelineConfig config;
   private final ClusterClock clock;
@@ -131,24 +131,34 @@ public final class LabelService {
    * nothing was stored.
    */
   public CompletableFuture<Receipt> append(Batch batch) {
-    CompletableFuture<Receipt> result =
+    long latestTime =
+        batch.labels().stream()
+            .mapToLong(Label::getLatestTime)
+            .reduce(batch.watermark(), Math::max);
+    return checkClockAndAppend(batch.watermark(), latestTime, () -> confirmSourcesAndAppend(batch));
+  }
+
+  /** Like {@link #append}; the result is the number of aliases. */
+  public CompletableFuture<Integer> appendAliases(AliasBatch batch) {
+    return batch.watermark() == Times.NONE
+        ? runAppend(() -> encodeAndAppend(batch))
+        : checkClockAndAppend(batch.watermark(), batch.watermark(), () -> encodeAndAppend(batch));
+  }
+
+  private <T> CompletableFuture<T> checkClockAndAppend(
+      long watermark, long latestTime, Supplier<CompletableFuture<T>> append) {
+    CompletableFuture<T> result =
         clock.hasUncheckedStep()
-            ? awaitClockCheck(CLOCK_CHECK_TIMEOUT_MILLIS).thenCompose(_ -> confirmAndAppend(batch))
-            : confirmAndAppend(batch);
+            ? awaitClockCheck(CLOCK_CHECK_TIMEOUT_MILLIS)
+                .thenCompose(_ -> confirmAndAppend(watermark, append))
+            : confirmAndAppend(watermark, append);
     return result.exceptionallyCompose(
         failure ->
             ServiceException.unwrap(failure) instanceof ServiceException refusal
                     && refusal.getCode() == ErrorCode.INVALID_ARGUMENT
-                    && hasFutureTime(batch)
+                    && rules.isFarAhead(latestTime)
                 ? rules.confirmRefusal(refusal).thenCompose(CompletableFuture::failedFuture)
                 : result);
-  }
-
-  private boolean hasFutureTime(Batch batch) {
-    return rules.isFarAhead(
-        batch.labels().stream()
-            .mapToLong(Label::getLatestTime)
-            .reduce(batch.watermark(), Math::max));
   }
 
   /** Completes once other nodes have checked a step of the wall clock, or after the timeout. */
@@ -162,17 +172,17 @@ public final class LabelService {
   }
 
   /** Only a clock that another zone has confirmed may lower a watermark by more than the skew. */
-  private CompletableFuture<Receipt> confirmAndAppend(Batch batch) {
-    if (batch.watermark()
-        <= clock.getEventTime() + clock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS)) {
-      return confirmSourcesAndAppend(batch);
+  private <T> CompletableFuture<T> confirmAndAppend(
+      long watermark, Supplier<CompletableFuture<T>> append) {
+    if (watermark <= clock.getEventTime() + clock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS)) {
+      return runAppend(append);
     }
     return clock
         .checkWithPeer()
         .thenComposeAsync(
             confirmed ->
                 confirmed
-                    ? confirmSourcesAndAppend(batch)
+                    ? append.get()
                     : CompletableFuture.failedFuture(createUnconfirmedClockFailure()),
             loop);
   }
@@ -182,14 +192,18 @@ public final class LabelService {
         "watermark cannot be checked until other nodes confirm this scorer's clock; retry on any scorer");
   }
 
-  private CompletableFuture<Receipt> confirmSourcesAndAppend(Batch batch) {
+  private static <T> CompletableFuture<T> runAppend(Supplier<CompletableFuture<T>> append) {
     try {
-      return state.isCurrent() || !needsCurrentSources(batch)
-          ? encodeAndAppend(batch)
-          : state.confirmCurrent().thenComposeAsync(_ -> encodeAndAppend(batch), loop);
+      return append.get();
     } catch (ServiceException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
+  }
+
+  private CompletableFuture<Receipt> confirmSourcesAndAppend(Batch batch) {
+    return state.isCurrent() || !needsCurrentSources(batch)
+        ? encodeAndAppend(batch)
+        : state.confirmCurrent().thenComposeAsync(_ -> encodeAndAppend(batch), loop);
   }
 
   /**
@@ -202,21 +216,31 @@ public final class LabelService {
             >= config.labelSources().get(getSourceIndex(config, batch.source())).partitionCount();
   }
 
-  /** Like {@link #append}; the result is the number of aliases. */
-  public CompletableFuture<Integer> appendAliases(List<Alias> aliases) {
-    try {
-      return appendEntries(encodeAliases(aliases), 0, Times.NONE)
-          .handle(
-              (_, failure) -> {
-                if (failure != null) {
-                  throw Failures.toUnconfirmed(failure);
-                }
-                acceptedAliasCount.accept(aliases.size());
-                return aliases.size();
-              });
-    } catch (ServiceException refusal) {
-      return CompletableFuture.failedFuture(refusal);
+  private CompletableFuture<Integer> encodeAndAppend(AliasBatch batch) {
+    long watermark = clampWatermark(batch.watermark(), clock.getEventTime());
+    CompletableFuture<?> appended = appendEntries(encodeAliases(batch.aliases()), 0, Times.NONE);
+    if (watermark != Times.NONE) {
+      SourceProtocol.AliasWatermark report = new SourceProtocol.AliasWatermark(watermark);
+      appended = appended.thenCompose(_ -> callController(SourceProtocol.ALIAS_WATERMARK, report));
     }
+    return appended.handle(
+        (_, failure) -> {
+          if (failure != null) {
+            throw Failures.toUnconfirmed(failure);
+          }
+          acceptedAliasCount.accept(batch.aliases().size());
+          return batch.aliases().size();
+        });
+  }
+
+  private long clampWatermark(long watermark, long now) {
+    if (watermark != Times.NONE) {
+      if (!clock.isConfirmed()) {
+        throw createUnconfirmedClockFailure();
+      }
+      rules.checkTime("watermark", watermark, now);
+    }
+    return Math.min(watermark, now);
   }
 
   private byte[] encodeAliases(List<Alias> aliases) {
@@ -237,8 +261,8 @@ public final class LabelService {
 
   private CompletableFuture<Receipt> encodeAndAppend(Batch batch) {
     int sourceIndex = getSourceIndex(config, batch.source());
-    int partitionCount =
-        SourceStates.getCurrent(state, config).getSource(sourceIndex).getPartitionCount();
+    SourceStates.SourceState source = SourceStates.getCurrent(state, config).getSource(sourceIndex);
+    int partitionCount = source.getPartitionCount();
     if (batch.range() != null) {
       checkRange(batch.range());
       partitionCount = Math.max(partitionCount, batch.range().partitionCount());
@@ -250,46 +274,29 @@ public final class LabelService {
     }
     int labelCount = batch.labels().size();
     RequestRules.checkLabelCount(labelCount);
-    if (batch.watermark() != Times.NONE && !clock.isConfirmed()) {
-      throw createUnconfirmedClockFailure();
-    }
-    if (batch.watermark() != Times.NONE && batch.range() == null) {
-      checkLabelsWereResent(sourceIndex, batch.source());
-    }
     long now = clock.getEventTime();
-    if (batch.watermark() != Times.NONE) {
-      rules.checkTime("watermark", batch.watermark(), now);
+    long watermark = clampWatermark(batch.watermark(), now);
+    if (watermark != Times.NONE && batch.range() == null) {
+      checkLabelsWereResent(sourceIndex, batch.source());
     }
     byte[] entries = encodeLabels(batch, sourceIndex, now);
     int feedIndex = config.getFeedIndex(sourceIndex, batch.partition());
-    long watermark = Math.min(batch.watermark(), now);
     int feedCount = config.labelSources().get(sourceIndex).partitionCount();
     boolean sharesFeed = batch.partition() % feedCount + feedCount < partitionCount;
-    Supplier<CompletableFuture<Receipt>> append =
+    Report report = new Report(sourceIndex, batch.partition(), watermark, batch.range());
+    Supplier<CompletableFuture<Outcome>> append =
         () ->
             batch.range() != null || (sharesFeed && watermark != Times.NONE)
                 ? appendEntries(entries, feedIndex, Times.NONE)
-                    .thenComposeAsync(
-                        _ ->
-                            reportBatch(
-                                new Report(
-                                    sourceIndex,
-                                    batch.partition(),
-                                    labelCount,
-                                    (int)
-                                        batch.labels().stream()
-                                            .filter(label -> label.value() == LabelValue.FRAUD)
-                                            .count(),
-                                    watermark,
-                                    batch.range())),
-                        loop)
-                : appendEntries(entries, feedIndex, watermark)
-                    .thenApply(_ -> new Receipt(labelCount, null, null, false, null, false, null));
-    CompletableFuture<Receipt> receipt =
-        batch.coversOtherPartitions() && feedCount > 1 && labelCount > 0
-            ? reportImport(sourceIndex, batch.labels()).thenCompose(_ -> append.get())
+                    .thenCompose(_ -> callController(SourceProtocol.REPORT, report))
+                : appendEntries(entries, feedIndex, watermark).thenApply(_ -> Outcome.NONE);
+    // The alias watermark must limit the source before any watermark can pass such a label.
+    CompletableFuture<Outcome> outcome =
+        !source.usesAliases() && batch.labels().stream().anyMatch(Label::aliased)
+            ? callController(SourceProtocol.ALIAS_USE, new SourceProtocol.AliasUse(sourceIndex))
+                .thenCompose(_ -> append.get())
             : append.get();
-    return receipt.handle(
+    return outcome.handle(
         (result, failure) -> {
           if (failure != null) {
             // The controller's refusal of an announcement is certain, since it appends nothing.
@@ -302,20 +309,12 @@ public final class LabelService {
                 : Failures.toUnconfirmed(failure);
           }
           acceptedCounts.get(sourceIndex).accept(labelCount);
-          return result;
+          return new Receipt(labelCount, result);
         });
   }
 
-  /** Precedes the labels, so that no frontier is estimated from their partition. */
-  private CompletableFuture<?> reportImport(int sourceIndex, List<Label> labels) {
-    long labelTime = labels.stream().mapToLong(Label::labelTime).max().orElseThrow();
-    SourceProtocol.Import report =
-        new SourceProtocol.Import(
-            sourceIndex,
-            new SourceStates.ImportedLabels(
-                Math.clamp(clock.getEventTime(), labelTime, labelTime + MAX_LABEL_LEAD_MILLIS),
-                labels.size()));
-    return state.callController(SourceProtocol.IMPORT, report, REPORT_TIMEOUT_MILLIS, loop);
+  private <Q, R> CompletableFuture<R> callController(Endpoint<Q, R> endpoint, Q request) {
+    return state.callController(endpoint, request, REPORT_TIMEOUT_MILLIS, loop);
   }
 
   /** After a restore, a watermark would pass the labels that only the lost cluster had. */
@@ -349,48 +348,6 @@ public final class LabelService {
     return current == null ? 0 : current.generations()[feedIndex];
   }
 
-  /** Logs the watermarks that a removed partition of the source has held back. */
-  public CompletableFuture<?> logReleasedWatermarks(int sourceIndex) {
-    int feedCount = config.labelSources().get(sourceIndex).partitionCount();
-    int addedCount =
-        SourceStates.getCurrent(state, config).getSource(sourceIndex).getMaxPartitionCount()
-            - feedCount;
-    CompletableFuture<?> previous = CompletableFuture.completedFuture(true);
-    for (int partition = 0; partition < Math.min(feedCount, addedCount); partition++) {
-      Report report = new Report(sourceIndex, partition, 0, 0, Times.NONE, null);
-      previous = previous.thenComposeAsync(_ -> reportBatch(report), loop);
-    }
-    return previous;
-  }
-
-  /** Logs the watermark that the controller allows for the feed, unless a cut has it already. */
-  private CompletableFuture<Receipt> reportBatch(Report report) {
-    int feedIndex = config.getFeedIndex(report.sourceIndex(), report.partition());
-    return state
-        .callController(SourceProtocol.REPORT, report, REPORT_TIMEOUT_MILLIS, loop)
-        .thenCompose(
-            outcome -> {
-              CutSummary cut = state.get(StateKeys.NEWEST_CUT);
-              // The controller may still remember a partition's watermark from the future.
-              long watermark =
-                  getGeneration(feedIndex) == 0
-                      ? outcome.feedWatermark()
-                      : Math.min(outcome.feedWatermark(), report.watermark());
-              boolean isNew = cut == null || watermark > cut.watermarks()[feedIndex];
-              return appendEntries(new byte[0], feedIndex, isNew ? watermark : Times.NONE)
-                  .thenApply(
-                      _ ->
-                          new Receipt(
-                              report.labelCount(),
-                              outcome.resumeOffset(),
-                              outcome.knownStreamId(),
-                              outcome.replacesEarlierId(),
-                              outcome.otherGroup(),
-                              outcome.awaitsResend(),
-                              outcome.resumeLeaderEpoch()));
-            });
-  }
-
   private static void checkRange(StreamRange range) {
     RequestRules.checkStringLength(
         "range.stream", RequestRules.encodeUtf8("range.stream", range.stream()).length);
@@ -406,16 +363,7 @@ public final class LabelService {
       RequestRules.checkNotNegative("range.end_leader_epoch", range.endLeaderEpoch());
     }
     RequestRules.checkLabelCount(range.rejectedOffsets().size());
-    RequestRules.checkLabelCount(range.rejectedFraudOffsets().size());
-    RequestRules.checkBatchSize("range.gap_bounds, in pairs,", range.gapBounds().size() / 2);
-    long previousBound = range.startOffset();
-    for (long bound : range.gapBounds()) {
-      if (bound < previousBound || bound > range.endOffset() || range.gapBounds().size() % 2 != 0) {
-        throw ServiceException.invalid(
-            "range.gap_bounds must be ascending pairs of offsets in the range");
-      }
-      previousBound = bound;
-    }
+
     if (range.partitionCount() > PipelineConfig.MAX_PARTITIONS_PER_SOURCE) {
       throw ServiceException.invalid(
           "range.partition_count must be at most %d, but is %d"
@@ -453,7 +401,7 @@ public final class LabelService {
               sourceIndex,
               batch.partition(),
               label.aliased(),
-              true,
+              batch.namedPartition() != null || batch.range() != null,
               label.labelId(),
               label.eventTime(),
               label.dateOnly()));

@@ -3,7 +3,7 @@ package labeljoin.node.api;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.WaitReason;
@@ -12,11 +12,12 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 
 /** Names the label sources whose missing or old watermarks hold back a frontier. */
-final class WatermarkWaits {
+public final class WatermarkWaits {
   /** A lag counts once it exceeds both of these. A smaller one is normal between two batches. */
   private static final int MIN_LAG_INTERVAL_COUNT = 4;
 
   private static final long MIN_LAG_WALL_MILLIS = 10_000;
+  private static final int MAX_NAMED_PARTITION_COUNT = 4;
 
   private WatermarkWaits() {}
 
@@ -33,55 +34,77 @@ final class WatermarkWaits {
   }
 
   private static boolean isWindowLagging(PipelineConfig config, CutSummary cut, int index) {
-    return cut.frontiers()[index]
-        < cut.time() - getNormalLagMillis(config) - config.windows().get(index).lengthMillis();
+    return cut.frontiers()[index] < getOldestCurrentFrontier(config, cut, index);
   }
 
-  /** Returns one sentence for each such source, which names the partitions of its slowest feed. */
-  static List<WaitReason> listReasons(PipelineConfig config, SourceStates sources, CutSummary cut) {
+  private static long getOldestCurrentFrontier(PipelineConfig config, CutSummary cut, int index) {
+    return cut.time() - getNormalLagMillis(config) - config.windows().get(index).lengthMillis();
+  }
+
+  /** Returns the partitions of a source that hold back a window, slowest first. */
+  public static List<Integer> listBlockingPartitions(
+      PipelineConfig config, SourceStates sources, CutSummary cut, int sourceIndex) {
+    if (listHeldWindows(config, cut, sourceIndex).isEmpty()) {
+      return List.of();
+    }
     long oldestCurrentTime = cut.time() - getNormalLagMillis(config);
+    return IntStream.range(0, sources.getSource(sourceIndex).getPartitionCount())
+        .filter(partition -> cut.getWatermark(config, sourceIndex, partition) < oldestCurrentTime)
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(partition -> cut.getWatermark(config, sourceIndex, partition)))
+        .toList();
+  }
+
+  /** Names the slowest few such partitions of each source, and the aliases if they lag. */
+  static List<WaitReason> listReasons(PipelineConfig config, SourceStates sources, CutSummary cut) {
     List<WaitReason> reasons = new ArrayList<>();
     for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
-      PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
-      int firstFeed = config.getFeedIndex(sourceIndex, 0);
-      int partition =
-          IntStream.range(0, source.partitionCount())
-              .boxed()
-              .min(Comparator.comparingLong(index -> cut.watermarks()[firstFeed + index]))
-              .orElseThrow();
-      long watermark = cut.watermarks()[firstFeed + partition];
-      List<String> windows = listLaggingWindows(config, cut, source);
-      if (watermark < oldestCurrentTime && !windows.isEmpty()) {
-        int partitionCount = sources.getSource(sourceIndex).getPartitionCount();
+      String name = config.labelSources().get(sourceIndex).name();
+      String windows = formatWindows(listHeldWindows(config, cut, sourceIndex));
+      List<Integer> partitions = listBlockingPartitions(config, sources, cut, sourceIndex);
+      for (int partition : partitions.stream().limit(MAX_NAMED_PARTITION_COUNT).toList()) {
+        long watermark = cut.getWatermark(config, sourceIndex, partition);
         reasons.add(
-            (watermark == Times.NONE
-                    ? WaitReason.Code.WATERMARK_MISSING
-                    : WaitReason.Code.WATERMARK_LAGGING)
-                .createReason(
-                    source.name(),
-                    IntStream.iterate(
-                            partition,
-                            next -> next < partitionCount,
-                            next -> next + source.partitionCount())
-                        .mapToObj(Integer::toString)
-                        .collect(Collectors.joining(" or ")),
-                    (windows.size() == 1 ? "window " : "windows ") + String.join(", ", windows),
-                    watermark == Times.NONE ? "" : Times.formatTime(watermark)));
+            watermark == Times.NONE
+                ? WaitReason.Code.WATERMARK_MISSING.createReason(name, partition, windows)
+                : WaitReason.Code.WATERMARK_LAGGING.createReason(
+                    name, partition, windows, Times.formatTime(watermark)));
       }
+    }
+    long aliasWatermark = cut.sourceProgress().aliasWatermark();
+    List<String> windows =
+        listLaggingWindows(
+            config,
+            cut,
+            index ->
+                cut.sourceProgress().getMaxFrontier(config, index)
+                    < getOldestCurrentFrontier(config, cut, index));
+    if (aliasWatermark != Times.NONE && !windows.isEmpty()) {
+      reasons.add(
+          WaitReason.Code.ALIAS_WATERMARK_LAGGING.createReason(
+              formatWindows(windows), Times.formatTime(aliasWatermark)));
     }
     return reasons;
   }
 
-  /** Returns the names of the windows that {@code source} counts for and whose frontier lags. */
+  /** Returns the names of the windows that a source counts for and whose frontier lags. */
+  private static List<String> listHeldWindows(
+      PipelineConfig config, CutSummary cut, int sourceIndex) {
+    long minDelayMillis = config.labelSources().get(sourceIndex).minDelayMillis();
+    return listLaggingWindows(
+        config, cut, index -> minDelayMillis < config.windows().get(index).lengthMillis());
+  }
+
   private static List<String> listLaggingWindows(
-      PipelineConfig config, CutSummary cut, PipelineConfig.LabelSource source) {
-    List<String> names = new ArrayList<>();
-    for (int index = 0; index < config.windows().size(); index++) {
-      PipelineConfig.Window window = config.windows().get(index);
-      if (source.minDelayMillis() < window.lengthMillis() && isWindowLagging(config, cut, index)) {
-        names.add(window.name());
-      }
-    }
-    return names;
+      PipelineConfig config, CutSummary cut, IntPredicate isSelected) {
+    return IntStream.range(0, config.windows().size())
+        .filter(index -> isSelected.test(index) && isWindowLagging(config, cut, index))
+        .mapToObj(index -> config.windows().get(index).name())
+        .toList();
+  }
+
+  private static String formatWindows(List<String> names) {
+    return (names.size() == 1 ? "window " : "windows ") + String.join(", ", names);
   }
 }

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import labeljoin.control.source.SourceRegistry;
+import labeljoin.control.source.SourceStorage;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
@@ -197,7 +197,7 @@ public final class BackupCoordinator implements LogCollector {
 
     void readPositions() {
       continueAfter(
-          term.read(SourceRegistry.KEY_PREFIX),
+          term.read(SourceStorage.KEY_PREFIX),
           values -> {
             earlierSourceValues = values;
             continueAfter(

@@ -10,7 +10,7 @@ import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.StoredHistory;
 import labeljoin.control.cut.CutStore;
 import labeljoin.control.membership.MemberRegistry;
-import labeljoin.control.source.SourceRegistry;
+import labeljoin.control.source.SourceStorage;
 import labeljoin.control.term.ElectionResult;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
@@ -72,11 +72,11 @@ public final class MetadataImport {
         .keySet()
         .removeIf(
             key ->
-                SourceRegistry.isPartitionKey(key)
+                SourceStorage.isProgressKey(key)
                     || OMITTED_KEY_PREFIXES.stream().anyMatch(key::startsWith));
     earlierSourceValues.forEach(
         (key, value) -> {
-          if (SourceRegistry.isPartitionKey(key)) {
+          if (SourceStorage.isProgressKey(key)) {
             selected.put(key, value);
           }
         });
@@ -138,7 +138,7 @@ public final class MetadataImport {
     Map<String, byte[]> values = new TreeMap<>(snapshot.metadata());
     CutStore.skipCuts(values, context, snapshot.cut(), nextCut);
     TrainingRestore.skipVersions(values, Math.toIntExact(highestVersion));
-    SourceRegistry.requireResend(values, cluster.config());
+    SourceStorage.requireResend(values, cluster.config());
     JoinBackup.restorePartitions(values, snapshot.partitions(), cluster.initialNodes());
     LOG.info("restoring the metadata of cut {}; the next cut is {}", snapshot.cut(), nextCut);
     // Writes are committed in order, and a failed one ends the term.

@@ -4,11 +4,15 @@ import static labeljoin.core.config.Times.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.SourceStates.PartitionCount;
+import labeljoin.core.cluster.SourceStates.SourceState;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import org.junit.jupiter.api.Test;
 
 class WatermarkWaitsTest {
@@ -43,11 +47,48 @@ class WatermarkWaitsTest {
     assertThat(listReasons(frontiers, watermark, watermark, watermark)).isEmpty();
   }
 
+  @Test
+  void namesOnlyTheSilentOnesAmongPartitionsThatShareAFeed() {
+    List<PartitionCount> counts = List.of(new PartitionCount(0, 1), new PartitionCount(1, 4));
+    SourceStates sources =
+        new SourceStates(
+            List.of(
+                new SourceState(counts, 0, List.of(), false, false),
+                SourceStates.createInitial(CONFIG).getSource(1)));
+    SourceProgress progress =
+        new SourceProgress(
+            Map.of(0, List.of(NOW, NOW, 92 * HOUR, 90 * HOUR)), Map.of(), NONE, List.of());
+    CutSummary cut =
+        createCut(new long[] {89 * HOUR, 80 * HOUR, 70 * HOUR}, progress, 90 * HOUR, NOW, NOW);
+    assertThat(WatermarkWaits.listBlockingPartitions(CONFIG, sources, cut, 0))
+        .containsExactly(3, 2);
+    assertThat(WaitReason.formatTexts(WatermarkWaits.listReasons(CONFIG, sources, cut)))
+        .containsExactly(
+            "Source customer partition 3 holds back windows 1h, 10h, 20h: its watermark is 1970-01-04T18:00:00Z.",
+            "Source customer partition 2 holds back windows 1h, 10h, 20h: its watermark is 1970-01-04T20:00:00Z.");
+  }
+
+  @Test
+  void namesTheAliasesForTheWindowsThatTheyLimit() {
+    SourceProgress progress = new SourceProgress(Map.of(), Map.of(), 85 * HOUR, List.of(1));
+    CutSummary cut =
+        createCut(new long[] {99 * HOUR, 85 * HOUR, 80 * HOUR}, progress, NOW, NOW, NOW);
+    assertThat(
+            WaitReason.formatTexts(
+                WatermarkWaits.listReasons(CONFIG, SourceStates.createInitial(CONFIG), cut)))
+        .containsExactly("Aliases hold back window 10h: their watermark is 1970-01-04T13:00:00Z.");
+  }
+
+  private static CutSummary createCut(
+      long[] frontiers, SourceProgress progress, long... watermarks) {
+    return new CutSummary(1, NOW, frontiers, new double[frontiers.length], watermarks, 0, progress);
+  }
+
   private static List<String> listReasons(long[] frontiers, long... watermarks) {
     return WaitReason.formatTexts(
         WatermarkWaits.listReasons(
             CONFIG,
             SourceStates.createInitial(CONFIG),
-            new CutSummary(1, NOW, frontiers, new double[frontiers.length], watermarks)));
+            createCut(frontiers, SourceProgress.NONE, watermarks)));
   }
 }

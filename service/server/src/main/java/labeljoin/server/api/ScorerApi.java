@@ -13,7 +13,6 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.log.ReplicaGroups;
-import labeljoin.core.record.Alias;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.NodeContext;
@@ -102,17 +101,9 @@ public final class ScorerApi {
     return appendThrottled(decoder, batch -> batch.labels().size(), labels::append);
   }
 
-  /**
-   * Completes once {@code change} of a source is committed, and the watermarks that it releases are
-   * durable.
-   */
-  public CompletableFuture<?> completeSourceChange(int sourceIndex, CompletableFuture<?> change) {
-    return change.thenCompose(_ -> labels.logReleasedWatermarks(sourceIndex));
-  }
-
   /** Like {@link #appendLabels}, whose limits it shares. Returns the number of aliases. */
-  public int appendAliases(Supplier<List<Alias>> decoder) {
-    return appendThrottled(decoder, List::size, labels::appendAliases);
+  public int appendAliases(Supplier<LabelService.AliasBatch> decoder) {
+    return appendThrottled(decoder, batch -> batch.aliases().size(), labels::appendAliases);
   }
 
   private <B, R> R appendThrottled(

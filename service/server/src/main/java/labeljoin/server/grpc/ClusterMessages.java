@@ -30,6 +30,7 @@ public final class ClusterMessages {
     PipelineConfig config = api.getConfig();
     Cut.Builder cut = Cut.newBuilder().setNumber(summary.number());
     setTime(summary.time(), cut::setTimeMs);
+    setTime(summary.sourceProgress().aliasWatermark(), cut::setAliasWatermarkMs);
     for (int index = 0; index < config.windows().size(); index++) {
       WindowState.Builder window =
           cut.addWindowsBuilder()
@@ -40,11 +41,13 @@ public final class ClusterMessages {
     }
     for (int index = 0; index < config.labelSources().size(); index++) {
       SourceState.Builder state =
-          cut.addSourcesBuilder().setName(config.labelSources().get(index).name());
+          cut.addSourcesBuilder()
+              .setName(config.labelSources().get(index).name())
+              .setRejectedCount(summary.sourceProgress().getRejectedCount(index));
       int partitionCount = api.getSources().getSource(index).getPartitionCountAt(summary.number());
       for (int partition = 0; partition < partitionCount; partition++) {
         setTime(
-            summary.watermarks()[config.getFeedIndex(index, partition)],
+            summary.getWatermark(config, index, partition),
             state.addPartitionsBuilder()::setWatermarkMs);
       }
     }

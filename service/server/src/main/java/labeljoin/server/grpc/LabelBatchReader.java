@@ -2,17 +2,19 @@ package labeljoin.server.grpc;
 
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.api.v1.AliasBatch;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.StreamRange;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Times;
+import labeljoin.core.record.Alias;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.request.RequestRules;
 import labeljoin.node.api.LabelService;
 
-/** Reads a {@link LabelBatch}. */
+/** Reads a {@link LabelBatch} or an {@link AliasBatch}. */
 final class LabelBatchReader {
   private LabelBatchReader() {}
 
@@ -28,11 +30,18 @@ final class LabelBatchReader {
     }
     return new LabelService.Batch(
         batch.getSource(),
-        batch.getPartition(),
+        batch.hasPartition() ? batch.getPartition() : null,
         labels,
         batch.hasWatermarkMs() ? batch.getWatermarkMs() : Times.NONE,
-        batch.hasRange() ? readRange(batch.getRange()) : null,
-        batch.getCoversOtherPartitions());
+        batch.hasRange() ? readRange(batch.getRange()) : null);
+  }
+
+  static LabelService.AliasBatch readAliasBatch(AliasBatch batch) {
+    return new LabelService.AliasBatch(
+        batch.getAliasesList().stream()
+            .map(alias -> new Alias(alias.getAlias(), alias.getRequestId()))
+            .toList(),
+        batch.hasWatermarkMs() ? batch.getWatermarkMs() : Times.NONE);
   }
 
   private static SourceProtocol.StreamRange readRange(StreamRange range) {
@@ -47,10 +56,9 @@ final class LabelBatchReader {
         range.getReplacesStream(),
         range.getTruncatesStream(),
         range.getGroup(),
-        List.copyOf(range.getGapBoundsList()),
         range.hasStartLeaderEpoch() ? range.getStartLeaderEpoch() : null,
         range.hasEndLeaderEpoch() ? range.getEndLeaderEpoch() : null,
-        List.copyOf(range.getRejectedFraudOffsetsList()));
+        range.getSkipsRejected());
   }
 
   private static LabelService.Label readLabel(Label label) {

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import labeljoin.api.v1.AliasBatch;
+import labeljoin.api.v1.AliasReceipt;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
@@ -18,6 +20,7 @@ import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.api.v1.StatusRequest;
+import labeljoin.control.source.SourceProtocol;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.Shard;
 import labeljoin.node.api.LabelService;
@@ -46,16 +49,29 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
           WorkerCalls.checkScope(Authorizer.getLabelScope(batch.getSource()));
           api.confirmGrant(WorkerCalls.getGrant());
           LabelService.Receipt receipt = api.appendLabels(() -> LabelBatchReader.readBatch(batch));
+          SourceProtocol.Outcome outcome = receipt.outcome();
           LabelReceipt.Builder reply =
               LabelReceipt.newBuilder()
                   .setAcceptedCount(receipt.acceptedCount())
-                  .setReplacesEarlierId(receipt.replacesEarlierId())
-                  .setAwaitsResend(receipt.awaitsResend());
-          Optional.ofNullable(receipt.resumeOffset()).ifPresent(reply::setResumeOffset);
-          Optional.ofNullable(receipt.resumeLeaderEpoch()).ifPresent(reply::setResumeLeaderEpoch);
-          Optional.ofNullable(receipt.knownStreamId()).ifPresent(reply::setKnownStreamId);
-          Optional.ofNullable(receipt.otherGroup()).ifPresent(reply::setOtherGroup);
+                  .setReplacesEarlierId(outcome.replacesEarlierId())
+                  .setAwaitsResend(outcome.awaitsResend());
+          Optional.ofNullable(outcome.resumeOffset()).ifPresent(reply::setResumeOffset);
+          Optional.ofNullable(outcome.resumeLeaderEpoch()).ifPresent(reply::setResumeLeaderEpoch);
+          Optional.ofNullable(outcome.knownStreamId()).ifPresent(reply::setKnownStreamId);
+          Optional.ofNullable(outcome.otherGroup()).ifPresent(reply::setOtherGroup);
           return reply.build();
+        });
+  }
+
+  @Override
+  public void sendAliases(AliasBatch batch, StreamObserver<AliasReceipt> observer) {
+    sendReply(
+        observer,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.ALIAS);
+          api.confirmGrant(WorkerCalls.getGrant());
+          int acceptedCount = api.appendAliases(() -> LabelBatchReader.readAliasBatch(batch));
+          return AliasReceipt.newBuilder().setAcceptedCount(acceptedCount).build();
         });
   }
 

@@ -38,7 +38,6 @@ final class AdminRoutes {
   /** A reproduction trains every round since a base checkpoint. */
   private static final Duration REPRODUCTION_TIMEOUT = Duration.ofHours(6);
 
-  private final ScorerApi api;
   private final PipelineConfig config;
   private final ClusterState state;
   private final ClusterClock clock;
@@ -50,7 +49,6 @@ final class AdminRoutes {
   private final ClusterWriter clusterWriter;
 
   AdminRoutes(ScorerApi api) {
-    this.api = api;
     NodeServices services = api.services;
     config = api.getConfig();
     state = services.state();
@@ -117,22 +115,18 @@ final class AdminRoutes {
         createCommand(
             "sources/{name}/resize",
             request ->
-                api.completeSourceChange(
-                    getSourceIndex(request),
-                    getAdmin(request)
-                        .resizeSource(
-                            getSourceIndex(request),
-                            JsonInput.readBody(request.body, AdminRoutes::readPartitionCount)))),
+                getAdmin(request)
+                    .resizeSource(
+                        getSourceIndex(request),
+                        JsonInput.readBody(request.body, AdminRoutes::readPartitionCount))),
         createCommand(
             "sources/{name}/resume",
             request ->
-                api.completeSourceChange(
-                    getSourceIndex(request),
-                    getAdmin(request)
-                        .resumeSource(
-                            getSourceIndex(request),
-                            request.getString("retire_topic"),
-                            request.getFlag("accept_rejected")))),
+                getAdmin(request)
+                    .resumeSource(
+                        getSourceIndex(request),
+                        request.getString("retire_topic"),
+                        request.getFlag("accept_rejected"))),
         createRoute("training/pause", request -> awaitPauseState(getModelAdmin(request).pause())),
         createRoute(
             "training/resume",

@@ -112,21 +112,13 @@ function renderWindows(status) {
   setChildren("windows", createTable(["Window", "Frontier (UTC)", "Lag beyond the window", "Completeness"], rows));
 }
 
-function listBlockingPartitions(status, sourceName) {
-  const prefix = `Source ${sourceName} partition `;
-  return status.wait_reasons
-    .filter((reason) => reason.startsWith(prefix))
-    .flatMap((reason) => reason.slice(prefix.length).split(" holds back")[0].split(" or ").map(Number));
-}
-
 /** Marks a partition that holds back a window, has no watermark, or lags its source's fastest by twice and by a training interval. */
 function renderSources(status) {
   const rows = Object.entries(status.sources).map(([name, { watermarks }]) => {
     const lags = watermarks.map((watermark) => getLagMillis(status, watermark));
-    const blockingPartitions = listBlockingPartitions(status, name);
+    const blockingPartitions = status.source_states[name].blocking_partitions;
     const badges = lags.map((lag, partition) => {
-      const isBlocked = status.wait_reasons.some((reason) => reason.startsWith(`source ${name} partition `) && reason.includes(` holds back partition ${partition},`));
-      const isBehind = !isBlocked && (blockingPartitions.includes(partition) || lag >= 2 * Math.min(...lags) + status.training_interval_ms);
+      const isBehind = blockingPartitions.includes(partition) || lag >= 2 * Math.min(...lags) + status.training_interval_ms;
       const text = `${partition}: ${watermarks[partition] ? formatDuration(lag) : "none"}`;
       return createBadge(text, isBehind ? "warning" : "primary", watermarks[partition] ?? "");
     });

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.Alias;
 import labeljoin.core.request.FieldNames;
@@ -12,28 +13,32 @@ import labeljoin.node.api.LabelService;
 
 /** Decodes the body of {@code /v1/aliases}. */
 public final class AliasBatchParser {
-  private static final FieldNames BATCH_FIELDS = new FieldNames(1, "aliases");
+  private static final FieldNames BATCH_FIELDS = new FieldNames(1, "aliases", "watermark");
   private static final FieldNames ALIAS_FIELDS = new FieldNames(2, "alias", "request_id");
 
   private AliasBatchParser() {}
 
-  public static List<Alias> parseBatch(ByteWriter body) {
+  public static LabelService.AliasBatch parseBatch(ByteWriter body) {
     return JsonInput.readBody(body, AliasBatchParser::readBatch);
   }
 
-  private static List<Alias> readBatch(JsonInput input) throws IOException {
+  private static LabelService.AliasBatch readBatch(JsonInput input) throws IOException {
     List<Alias> aliases = List.of();
+    long watermark = Times.NONE;
     int seenMask = 0;
     for (String name = input.nextMember(); name != null; name = input.nextMember()) {
       seenMask = BATCH_FIELDS.markSeen(seenMask, name);
-      if (name.equals("aliases")) {
-        aliases = readAliases(input);
-      } else {
-        input.skipValue();
+      switch (name) {
+        case "aliases" -> aliases = readAliases(input);
+        case "watermark" -> watermark = input.isNull() ? Times.NONE : input.readTime(name);
+        default -> input.skipValue();
       }
     }
-    BATCH_FIELDS.checkRequired(seenMask);
-    return aliases;
+    // As with labels, a watermark alone is a heartbeat.
+    if (watermark == Times.NONE) {
+      BATCH_FIELDS.checkRequired(seenMask);
+    }
+    return new LabelService.AliasBatch(aliases, watermark);
   }
 
   private static List<Alias> readAliases(JsonInput input) throws IOException {

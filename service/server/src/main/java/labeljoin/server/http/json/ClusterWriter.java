@@ -19,6 +19,7 @@ import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.Schema;
 import labeljoin.node.api.Stages;
 import labeljoin.node.api.StatusService;
+import labeljoin.node.api.WatermarkWaits;
 import labeljoin.server.api.ScorerApi;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,8 @@ public final class ClusterWriter {
     }
     json.writeEndObject();
     writeSources(json, cut);
+    JsonOutput.writeTime(
+        json, "alias_watermark", cut == null ? Times.NONE : cut.sourceProgress().aliasWatermark());
   }
 
   private void writeSources(JsonGenerator json, @Nullable CutSummary cut) throws IOException {
@@ -64,12 +67,13 @@ public final class ClusterWriter {
       json.writeArrayFieldStart("watermarks");
       for (int partition = 0; partition < partitionCount; partition++) {
         JsonOutput.writeTime(
-            json,
-            cut == null ? Times.NONE : cut.watermarks()[config.getFeedIndex(index, partition)]);
+            json, cut == null ? Times.NONE : cut.getWatermark(config, index, partition));
       }
       json.writeEndArray();
       json.writeNumberField("partitions", partitionCount);
       json.writeNumberField("min_delay_ms", source.minDelayMillis());
+      json.writeNumberField(
+          "rejected_count", cut == null ? 0 : cut.sourceProgress().getRejectedCount(index));
       json.writeEndObject();
     }
     json.writeEndObject();
@@ -120,7 +124,7 @@ public final class ClusterWriter {
     json.writeNumberField("dedupe_window_ms", config.dedupeWindowMillis());
     json.writeNumberField("training_interval_ms", config.trainingIntervalMillis());
     json.writeNumberField("completeness_threshold", config.completenessThreshold());
-    writeSourceStates(json);
+    writeSourceStates(json, status.cut());
     writeFeatures(json, status.schema());
     JsonOutput.writeObjects(json, "nodes", status.membership().members(), this::writeNode);
   }
@@ -136,20 +140,41 @@ public final class ClusterWriter {
     json.writeEndObject();
   }
 
-  private void writeSourceStates(JsonGenerator json) throws IOException {
+  private void writeSourceStates(JsonGenerator json, @Nullable CutSummary cut) throws IOException {
     json.writeObjectFieldStart("source_states");
     for (int index = 0; index < config.labelSources().size(); index++) {
       SourceStates.SourceState source = api.getSources().getSource(index);
       json.writeObjectFieldStart(config.labelSources().get(index).name());
       json.writeNumberField("partitions", source.getPartitionCount());
       json.writeNumberField("rejected_count", source.rejectedCount());
-      json.writeBooleanField("watermarks_held", source.held());
+      json.writeBooleanField("watermarks_held", source.isHeld());
+      JsonOutput.writeObjects(
+          json, "held_partitions", source.heldPartitions(), ClusterWriter::writeHeldPartition);
+      json.writeArrayFieldStart("blocking_partitions");
+      if (cut != null) {
+        for (int partition :
+            WatermarkWaits.listBlockingPartitions(config, api.getSources(), cut, index)) {
+          json.writeNumber(partition);
+        }
+      }
+      json.writeEndArray();
+      json.writeBooleanField("uses_aliases", source.usesAliases());
       if (source.awaitsResend()) {
         json.writeBooleanField("awaits_resend", true);
       }
       json.writeEndObject();
     }
     json.writeEndObject();
+  }
+
+  private static void writeHeldPartition(JsonGenerator json, SourceStates.HeldPartition held)
+      throws IOException {
+    json.writeNumberField("partition", held.partition());
+    Long offset = held.offset();
+    if (offset != null) {
+      json.writeStringField("topic", held.stream());
+      json.writeNumberField("offset", offset);
+    }
   }
 
   public static void writeFeatures(JsonGenerator json, Schema schema) throws IOException {

@@ -37,7 +37,7 @@ public final class LabelBatchParser {
 
   private static LabelService.Batch readBatch(JsonInput input) throws IOException {
     String source = "";
-    int partition = 0;
+    Integer partition = null;
     List<Label> labels = List.of();
     long watermark = Times.NONE;
     int seenMask = 0;
@@ -45,7 +45,7 @@ public final class LabelBatchParser {
       seenMask = BATCH_FIELDS.markSeen(seenMask, name);
       switch (name) {
         case "source" -> source = input.readString(name);
-        case "partition" -> partition = input.readOptionalCount(name);
+        case "partition" -> partition = input.isNull() ? null : input.readOptionalCount(name);
         case "labels" -> labels = input.isNull() ? List.of() : readLabels(input);
         case "watermark" -> watermark = input.isNull() ? Times.NONE : input.readTime(name);
         default -> input.skipValue();
