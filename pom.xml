@@ -36,6 +36,11 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- A module sets this if its tests use no wall time, port or static state. -->
+    <tests.areConcurrent>false</tests.areConcurrent>
+    <!-- Skips the tests of every module but system-tests. -->
+    <skipUnitTests>${skipTests}</skipUnitTests>
+    <skipTests>false</skipTests>
     <!-- Off: messages are records that carry byte arrays, enums index wire formats by ordinal, and
          a future whose failure does not matter is dropped on purpose. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -192,6 +197,11 @@
       </dependency>
       <dependency>
         <groupId>dev.labeljoin</groupId>
+        <artifactId>labeljoin-tools</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.labeljoin</groupId>
         <artifactId>labeljoin-evaluation</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -343,12 +353,16 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g -Dlabeljoin.home=${project.basedir}/../..</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx8g -Dlabeljoin.home=${project.basedir}/../..</argLine>
+          <skipTests>${skipUnitTests}</skipTests>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
               jqwik.database =
               jqwik.reporting.onlyfailures = true
+              junit.jupiter.execution.parallel.enabled = ${tests.areConcurrent}
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.375
             </configurationParameters>
           </properties>
         </configuration>

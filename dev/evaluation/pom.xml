@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-evaluation</artifactId>
   <description>Compares the learner with other treatments of delayed labels.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>

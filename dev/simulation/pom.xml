@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-simulation</artifactId>
   <description>Runs whole clusters of the production code in the seeded simulator. Not shipped.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>
@@ -36,13 +39,6 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- These tests take the longest, and use no wall time or port. One JVM per 10 cores. -->
-          <forkCount>0.1C</forkCount>
         </configuration>
       </plugin>
     </plugins>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>
-      <artifactId>labeljoin-cli</artifactId>
+      <artifactId>labeljoin-tools</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -44,8 +44,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Each test class runs a cluster of processes. -->
-          <forkCount>0.1C</forkCount>
+          <!-- Each test class runs a cluster of processes, so each gets five cores. -->
+          <forkCount>0.2C</forkCount>
+          <skipTests>${skipTests}</skipTests>
         </configuration>
       </plugin>
     </plugins>

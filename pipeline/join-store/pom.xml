@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-join-store</artifactId>
   <description>The storage engine of one join partition: column blocks, id index, label resolution and scans.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-join</artifactId>
   <description>The distributed join: partition placement, shuffle, checkpoints and queries.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>

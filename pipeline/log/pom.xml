@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-log</artifactId>
   <description>Replicated streams, the write-ahead log, catch-up and barriers.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>

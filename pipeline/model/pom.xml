@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-model</artifactId>
   <description>The model, its learner, delay correction and the publication gate. No I/O.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-control</artifactId>
   <description>Election, membership, cuts and completeness.</description>
+  <properties>
+    <tests.areConcurrent>true</tests.areConcurrent>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>

@@ -104,19 +104,17 @@ class RoleIsolationTest {
         .toList();
   }
 
-  /**
-   * The bugs go through the same build step as the roles' own code. Nodes get the test's class
-   * path.
-   */
+  /** The bugs go through the same build step as the roles' own code. */
   private static Path createAgent() throws IOException, InterruptedException {
     Path classes = Path.of("target/test-classes");
+    String agentDirectory = RunawayAgent.class.getPackageName().replace('.', '/');
     Process step =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 classes.toString(),
                 "../../bin/InsertAllocationChecks.java",
-                classes.resolve(RunawayAgent.class.getPackageName().replace('.', '/')).toString())
+                classes.resolve(agentDirectory).toString())
             .redirectErrorStream(true)
             .start();
     assertThat(new String(step.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).isEmpty();
@@ -127,7 +125,15 @@ class RoleIsolationTest {
     assertThat(
             ToolProvider.findFirst("jar")
                 .orElseThrow()
-                .run(System.out, System.err, "cfm", jar.toString(), manifest.toString()))
+                .run(
+                    System.out,
+                    System.err,
+                    "cfm",
+                    jar.toString(),
+                    manifest.toString(),
+                    "-C",
+                    classes.toString(),
+                    agentDirectory))
         .isZero();
     return jar;
   }
