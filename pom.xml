@@ -13,6 +13,7 @@
     <module>platform/runtime</module>
     <module>platform/zookeeper</module>
     <module>pipeline/scoring</module>
+    <module>pipeline/aggregates</module>
     <module>pipeline/log</module>
     <module>pipeline/join-store</module>
     <module>pipeline/join</module>
@@ -123,6 +124,11 @@
       <dependency>
         <groupId>dev.labeljoin</groupId>
         <artifactId>labeljoin-scoring</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.labeljoin</groupId>
+        <artifactId>labeljoin-aggregates</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

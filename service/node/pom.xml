@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>dev.labeljoin</groupId>
+      <artifactId>labeljoin-aggregates</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.labeljoin</groupId>
       <artifactId>labeljoin-training</artifactId>
     </dependency>
     <dependency>

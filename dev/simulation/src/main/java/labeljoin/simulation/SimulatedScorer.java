@@ -24,7 +24,8 @@ public record SimulatedScorer(
     NodeContext context = services.context();
     EventLoop loop = context.createLoop("client");
     ScoringService scoring =
-        new ScoringService(context, services.state(), services.log(), services.models());
+        new ScoringService(
+            context, services.state(), services.log(), services.models(), services.aggregates());
     StatusService status =
         new StatusService(context, services.state(), services.cuts(), services.models());
     return new SimulatedScorer(

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
+import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,6 +275,11 @@ public final class SimulatedDisk {
           .filter(link -> link.directory.equals(directory))
           .forEach(link -> link.applyTo(durableFiles));
       unsyncedLinks.removeIf(link -> link.directory.equals(directory));
+    }
+
+    @Override
+    public KeyValueStore openStore(String directory, long memoryBytes) {
+      return new SimulatedStore(this, directory);
     }
 
     @Override

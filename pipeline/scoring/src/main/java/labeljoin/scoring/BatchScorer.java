@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.format.ByteWriter;
@@ -18,6 +19,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.request.Failures;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.core.runtime.Lease;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +31,14 @@ import org.jspecify.annotations.Nullable;
  * Batches therefore grow with the load, no request waits for a timer, and the usual request
  * allocates nothing here.
  *
- * <p>Two kinds of request cannot be scored at once. Each is copied to a queue, so that it delays no
- * other:
+ * <p>Three kinds of request cannot be scored at once. Each is copied to a queue, so that it delays
+ * no other:
  *
  * <ul>
  *   <li>If the model schedule is stale, as after a pause, requests wait for one refresh. If no peer
  *       answers it they fail, as their append would.
  *   <li>If an old request's version is not in memory, it waits with the others of that version.
+ *   <li>If the cluster has aggregates, a current request waits for their values.
  * </ul>
  */
 public final class BatchScorer {
@@ -54,6 +57,8 @@ public final class BatchScorer {
   private record Deferred(
       byte[] record, ScoreListener listener, int row, int namedVersion, long retryUntilMillis) {}
 
+  private record Versioned(Deferred request, Version version) {}
+
   private final ScoringService service;
   private final Executor executor;
   private final MemoryPool.Account unloggedMemory;
@@ -65,6 +70,11 @@ public final class BatchScorer {
   private final BatchEntryWriter entryWriter;
   private final IdentityHashMap<CompletableFuture<Version>, List<Deferred>> awaitingVersion =
       new IdentityHashMap<>();
+  private final @Nullable AggregateQueue<Versioned> awaitingAggregates;
+
+  /** That of the aggregates of the rows that are being scored. */
+  private @Nullable Lease aggregateLease;
+
   private FeatureIndex features;
   private UnscoredRows unscored;
   private ScoredRows scoredRows = new ScoredRows(8);
@@ -81,6 +91,10 @@ public final class BatchScorer {
     entryWriter = new BatchEntryWriter(service.hasher, entries);
     unloggedMemory = service.memory.unloggedRecords;
     shedder = new LoadShedder(service.clock, LoadShedder.Policy.EVENT_LOOP, this::countRefusal);
+    awaitingAggregates =
+        service.aggregates == null
+            ? null
+            : new AggregateQueue<>(service.aggregates, executor, this::finishAggregates);
     features = FeatureIndex.createForNode(service.state);
     unscored = new UnscoredRows(features.getSchema(), this::log, executor);
   }
@@ -374,7 +388,25 @@ public final class BatchScorer {
     PredictionRecord request = unscored.getNextRecord();
     features.dropRetired(request, request.eventTime);
     scheduleEndOfIteration();
-    unscored.addNextRecord(version, listener, row);
+    if (awaitingAggregates == null || service.rules.isOld(request.eventTime)) {
+      unscored.addNextRecord(version, listener, row);
+    } else {
+      awaitingAggregates.addRequest(request, new Versioned(defer(request, listener, row), version));
+    }
+  }
+
+  private void finishAggregates(List<Versioned> requests, Aggregates.Batch values, Lease lease) {
+    aggregateLease = lease;
+    for (Versioned waiting : requests) {
+      PredictionRecord record = resume(waiting.request());
+      values.setNextValues(record);
+      features.dropRetired(record, record.eventTime);
+      unscored.addNextRecord(
+          waiting.version(), waiting.request().listener(), waiting.request().row());
+    }
+    unscored.scoreRecords();
+    aggregateLease = null;
+    scheduleEndOfIteration();
   }
 
   private void log(PredictionRecord[] scored, ScoreListener[] listeners, int[] rows, int count) {
@@ -384,6 +416,9 @@ public final class BatchScorer {
     for (int index = 0; index < count; ) {
       if (scoredRows.getCount() == 0) {
         appendStartNanos = service.clock.getMonotonicNanos();
+      }
+      if (aggregateLease != null) {
+        scoredRows.leases.add(aggregateLease);
       }
       for (int end = writeEntry(scored, index, count, scoredTime); index < end; index++) {
         scoredRows.add(
@@ -417,6 +452,9 @@ public final class BatchScorer {
   private void endIteration() {
     endScheduled = false;
     unscored.scoreRecords();
+    if (awaitingAggregates != null) {
+      awaitingAggregates.sendBatches();
+    }
     shedder.endBacklog();
     if (scoredRows.getCount() > 0) {
       startAppend();
@@ -442,9 +480,13 @@ public final class BatchScorer {
   private void finishAppend(
       ScoredRows rows, int byteCount, long startNanos, @Nullable Throwable failure) {
     unloggedMemory.release(byteCount);
-    if (failure != null) {
+    if (failure != null || !rows.leases.stream().allMatch(Lease::isValid)) {
       service.metrics.failedCount().accept(rows.getCount());
-      rows.fail(Failures.toUnconfirmed(failure));
+      rows.fail(
+          failure != null
+              ? Failures.toUnconfirmed(failure)
+              : ServiceException.unavailable(
+                  "the record was logged too long after its aggregates were read; retry on any scorer"));
       return;
     }
     service.loggedCount.addAndGet(rows.getCount());

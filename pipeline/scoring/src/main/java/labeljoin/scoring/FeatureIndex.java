@@ -106,6 +106,9 @@ public final class FeatureIndex {
           ? ServiceException.invalid(message)
           : ServiceException.unavailable(
               message + ", but this scorer's features may be outdated; retry on any scorer");
+    } else if (schema.features().get(index).aggregate() != null) {
+      throw ServiceException.invalid(
+          fieldNames[index] + " is an aggregate, which the cluster computes");
     }
     return index;
   }

@@ -1,7 +1,10 @@
 package labeljoin.scoring;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import labeljoin.core.ServiceException;
+import labeljoin.core.runtime.Lease;
 
 /** The answers that wait for one log append, in parallel arrays. */
 final class ScoredRows {
@@ -9,6 +12,9 @@ final class ScoredRows {
    * A client that sends 40,000 rows a second every 4 ms stays at one call, and so does not wait.
    */
   private static final int ROWS_PER_CALL = 100;
+
+  /** The rows may be acknowledged only while all of these are valid. */
+  final List<Lease> leases = new ArrayList<>();
 
   private ScoreListener[] listeners;
   private int[] rows;

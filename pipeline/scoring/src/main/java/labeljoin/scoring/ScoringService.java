@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels;
@@ -26,6 +27,7 @@ public final class ScoringService {
   final ClusterState state;
   final LogWriter log;
   final ServedModels models;
+  final @Nullable Aggregates aggregates;
   final RequestRules rules;
   final IdHasher hasher;
   final ScoringMetrics metrics;
@@ -42,8 +44,12 @@ public final class ScoringService {
   private volatile boolean stopping;
 
   public ScoringService(
-      NodeContext context, ClusterState state, LogWriter log, ServedModels models) {
-    this(context, state, log, models, ScoringMetrics.register(context, state));
+      NodeContext context,
+      ClusterState state,
+      LogWriter log,
+      ServedModels models,
+      @Nullable Aggregates aggregates) {
+    this(context, state, log, models, aggregates, ScoringMetrics.register(context, state));
     context
         .getMetrics()
         .addGauge(
@@ -57,11 +63,13 @@ public final class ScoringService {
       ClusterState state,
       LogWriter log,
       ServedModels models,
+      @Nullable Aggregates aggregates,
       ScoringMetrics metrics) {
     this.context = context;
     this.state = state;
     this.log = log;
     this.models = models;
+    this.aggregates = aggregates;
     this.metrics = metrics;
     dryRun = log instanceof DiscardingLog;
     clock = context.getClock();
@@ -80,7 +88,7 @@ public final class ScoringService {
 
   /** Returns whether a request can be scored and logged now, without waiting for a peer. */
   public boolean isReady() {
-    return log.isWritable() && models.isFresh();
+    return log.isWritable() && models.isFresh() && (aggregates == null || aggregates.isReady());
   }
 
   /**
@@ -106,7 +114,8 @@ public final class ScoringService {
 
   /** Returns a service for warm-up. It runs the same code, but logs and counts nothing. */
   public ScoringService createDryRun() {
-    return new ScoringService(context, state, new DiscardingLog(), models, ScoringMetrics.DISABLED);
+    return new ScoringService(
+        context, state, new DiscardingLog(), models, null, ScoringMetrics.DISABLED);
   }
 
   private static final class DiscardingLog implements LogWriter {

@@ -45,13 +45,14 @@ class ArchitectureTest {
     RUNTIME + ", core",
     "server.zookeeper, core control.agent " + RUNTIME,
     "log, core",
+    "aggregates, core",
     "join.store, core",
     "join.cluster, core storage join.store",
     MODEL + ", core",
     "learning.serving, core storage learning.model",
     "scoring, core",
     "learning.trainer, core learning.serving " + MODEL,
-    "node, core storage control log join.cluster learning.serving learning.trainer scoring",
+    "node, core storage control aggregates log join.cluster learning.serving learning.trainer scoring",
     "server, core storage control scoring join.cluster learning.trainer learning.importer node api client",
     "client api,",
     "adminclient,",
@@ -76,6 +77,7 @@ class ArchitectureTest {
     "org.apache.curator.., server.zookeeper",
     "org.apache.kafka.., connectors.kafka",
     "org.apache.parquet.., connectors.parquet",
+    "org.rocksdb.., server.runtime",
     "picocli.., cli"
   })
   void keepsALibraryInOnePackage(String library, String owner) {

@@ -2,6 +2,7 @@ package labeljoin.node;
 
 import java.util.List;
 import java.util.function.Function;
+import labeljoin.aggregates.AggregateService;
 import labeljoin.control.ClockSynchronizer;
 import labeljoin.control.ClusterAgent;
 import labeljoin.control.Controller;
@@ -69,6 +70,11 @@ public record Node(
       LogNode log = LogNode.start(context, state);
       supervisor.startRole(
           "shuffle", (role, roleState) -> ShuffleSource.start(role, roleState, log.getReader()));
+      AggregateService aggregates = AggregateService.create(context);
+      if (aggregates != null) {
+        supervisor.startRole(
+            "aggregates", (role, roleState) -> aggregates.startCopies(role, roleState, cuts, join));
+      }
       scorer =
           new NodeServices(
               context,
@@ -77,6 +83,7 @@ public record Node(
               cuts,
               join,
               ModelCache.start(context, state, archive),
+              aggregates,
               archive);
       ClusterMetrics.registerModelAge(context, scorer.models());
     }

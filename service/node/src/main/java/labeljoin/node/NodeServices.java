@@ -1,5 +1,6 @@
 package labeljoin.node;
 
+import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinReader;
@@ -7,6 +8,7 @@ import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
+import org.jspecify.annotations.Nullable;
 
 /** The components of a scorer that the public API uses. */
 public record NodeServices(
@@ -16,4 +18,5 @@ public record NodeServices(
     Cuts cuts,
     JoinReader join,
     ServedModels models,
+    @Nullable Aggregates aggregates,
     Archive archive) {}

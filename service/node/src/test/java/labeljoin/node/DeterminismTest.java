@@ -26,6 +26,7 @@ class DeterminismTest {
               "labeljoin.learning",
               "labeljoin.control",
               "labeljoin.scoring",
+              "labeljoin.aggregates",
               "labeljoin.node");
 
   private static final Pattern FORBIDDEN_TYPE =

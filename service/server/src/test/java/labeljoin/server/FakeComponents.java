@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
@@ -205,6 +206,11 @@ final class FakeComponents {
 
     @Override
     public CompletableFuture<JoinActivity> readActivity(long afterCut, long cut) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
       throw new UnsupportedOperationException();
     }
 

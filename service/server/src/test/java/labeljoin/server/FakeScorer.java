@@ -129,7 +129,7 @@ final class FakeScorer implements AutoCloseable {
     state.setValue(StateKeys.JOIN_PROGRESS, new JoinProgress(5, 3, 7, 11, 13));
     services =
         new NodeServices(
-            createContext(self, memoryBytes, network), state, log, cuts, join, models, null);
+            createContext(self, memoryBytes, network), state, log, cuts, join, models, null, null);
     resources = new ServerResources(thread, registry, null, authorizer);
     server = ApiServer.start(services, resources, requestTimeout, false);
   }

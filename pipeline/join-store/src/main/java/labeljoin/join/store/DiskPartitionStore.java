@@ -7,20 +7,24 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.Schema;
 import labeljoin.join.store.block.BlockReads;
 import labeljoin.join.store.query.ActivityCursor;
+import labeljoin.join.store.query.AggregateCursor;
 import labeljoin.join.store.query.ExampleChangeCursor;
 import labeljoin.join.store.query.ExampleCursor;
 import labeljoin.join.store.query.LabelEffectCursor;
@@ -228,6 +232,12 @@ final class DiskPartitionStore implements PartitionStore {
   public Cursor<JoinActivity> readActivity(long afterCut, long cut) {
     checkCuts(afterCut, cut);
     return new ActivityCursor(state, trainingMiniblocks, afterCut, cut);
+  }
+
+  @Override
+  public Cursor<KeyRows> readAggregateChanges(AggregateQuery query, FeatureType[] types) {
+    checkCuts(query.afterCut(), query.cut());
+    return new AggregateCursor(state, query, types);
   }
 
   @Override

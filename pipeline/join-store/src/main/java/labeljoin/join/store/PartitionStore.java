@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
@@ -14,6 +15,7 @@ import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.TrainingQuery;
@@ -21,6 +23,7 @@ import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.TrainingProgress;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.Schema;
@@ -215,6 +218,9 @@ public interface PartitionStore extends AutoCloseable {
 
   /** Returns a cursor whose items add up to the result. */
   Cursor<JoinActivity> readActivity(long afterCut, long cut);
+
+  /** {@code types} are those of a schema that has every feature of these cuts. */
+  Cursor<KeyRows> readAggregateChanges(AggregateQuery query, FeatureType[] types);
 
   Cursor<LabelEffect> readLabelEffects(long afterCut, long cut);
 

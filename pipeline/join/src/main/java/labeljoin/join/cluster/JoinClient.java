@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
@@ -78,7 +79,16 @@ public final class JoinClient implements JoinReader {
     var layout = ExampleColumns.Layout.of(state.getSchema(), omitFeatures);
     ScanQuery scan =
         new ScanQuery(
-            ScanKind.EXAMPLES, 0, query.cut(), query, null, layout, null, Times.NONE, Times.NONE);
+            ScanKind.EXAMPLES,
+            0,
+            query.cut(),
+            query,
+            null,
+            null,
+            layout,
+            null,
+            Times.NONE,
+            Times.NONE);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
 
@@ -91,6 +101,7 @@ public final class JoinClient implements JoinReader {
             ScanKind.EXAMPLE_CHANGES,
             afterCut,
             cut,
+            null,
             null,
             null,
             layout,
@@ -161,6 +172,26 @@ public final class JoinClient implements JoinReader {
             null,
             query,
             null,
+            null,
+            null,
+            Times.NONE,
+            Times.NONE),
+        null);
+  }
+
+  @Override
+  public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
+    var layout = ExampleColumns.Layout.of(state.getSchema(), false);
+    return openScan(
+        ScanType.AGGREGATE_CHANGES,
+        new ScanQuery(
+            ScanKind.AGGREGATE_CHANGES,
+            query.afterCut(),
+            query.cut(),
+            null,
+            null,
+            query,
+            layout,
             null,
             Times.NONE,
             Times.NONE),

@@ -56,7 +56,8 @@ final class QueryProtocol {
     TRAINING_CHANGES,
     ACTIVITY,
     LABEL_EFFECTS,
-    ALIAS_CONFLICTS;
+    ALIAS_CONFLICTS,
+    AGGREGATE_CHANGES;
 
     /** Returns whether API clients start such scans. */
     boolean isExport() {
@@ -75,12 +76,14 @@ final class QueryProtocol {
       long cut,
       JoinReader.@Nullable ExampleQuery examples,
       JoinReader.@Nullable TrainingQuery training,
+      JoinReader.@Nullable AggregateQuery aggregates,
       ExampleColumns.@Nullable Layout layout,
       @Nullable ChangeFilter changeFilter,
       long changesLiveFromTime,
       long changesMaxLiveFromTime) {
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
-      return new ScanQuery(kind, afterCut, cut, null, null, null, null, Times.NONE, Times.NONE);
+      return new ScanQuery(
+          kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.Codec;
@@ -13,6 +14,7 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.PartitionStore;
@@ -104,6 +106,17 @@ record ScanType<T>(
           (conflict, writer) -> ItemCodec.writeBytes(Codec.encode(conflict), writer),
           reader -> Codec.decode(ItemCodec.readBytes(reader), AliasConflict.class));
 
+  static final ScanType<KeyRows> AGGREGATE_CHANGES =
+      createForRows(
+          (store, query) ->
+              store.readAggregateChanges(
+                  Objects.requireNonNull(query.aggregates()),
+                  Objects.requireNonNull(query.layout())
+                      .featureTypes()
+                      .toArray(FeatureType[]::new)),
+          KeyRows::encode,
+          KeyRows::decode);
+
   static ScanType<?> of(QueryProtocol.ScanQuery query) {
     return switch (query.kind()) {
       case EXAMPLES, EXAMPLE_CHANGES -> createForExamples(query);
@@ -112,6 +125,7 @@ record ScanType<T>(
       case TRAINING_CHANGES -> TRAINING_CHANGES;
       case ACTIVITY -> ACTIVITY;
       case LABEL_EFFECTS -> LABEL_EFFECTS;
+      case AGGREGATE_CHANGES -> AGGREGATE_CHANGES;
       case ALIAS_CONFLICTS -> ALIAS_CONFLICTS;
     };
   }

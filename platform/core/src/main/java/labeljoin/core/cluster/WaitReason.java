@@ -53,6 +53,10 @@ public record WaitReason(Code code, List<String> arguments) {
     COPY_RECOVERING(
         "this copy of the data directories ignores watermarks until the scorers %s are started or removed"),
 
+    // Aggregates
+    AGGREGATES_UNSYNCED(
+        "the aggregates on node %s catch up, which needs the join and a scorer of another zone"),
+
     // Sources
     WATERMARK_LOWERED(
         "a scorer with a fast clock logged the watermark %s for source %s, partition %s; it was lowered to the cluster clock"),

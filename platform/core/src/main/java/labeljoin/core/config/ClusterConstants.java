@@ -7,6 +7,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import labeljoin.core.format.Sha256;
+import labeljoin.core.record.Aggregate;
+import labeljoin.core.record.Schema;
 
 /**
  * The fingerprint of what {@code init} fixed: a digest of each value, by the name of its field. It
@@ -38,6 +40,11 @@ public record ClusterConstants(Map<String, String> digestsByField) {
         joinItems(
             config.initialSchema().features(),
             feature -> List.of(feature.name(), feature.type().getPublicName())));
+    List<Schema.Feature> features = config.initialSchema().features();
+    if (features.stream().anyMatch(feature -> feature.logOnly() || feature.aggregate() != null)) {
+      values.put("features.log_only", joinItems(features, feature -> List.of(feature.logOnly())));
+      values.put("aggregates", joinItems(features, ClusterConstants::listAggregateValues));
+    }
     values.put(
         "label_sources",
         joinItems(
@@ -79,6 +86,17 @@ public record ClusterConstants(Map<String, String> digestsByField) {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  private static List<?> listAggregateValues(Schema.Feature feature) {
+    Aggregate aggregate = feature.aggregate();
+    return aggregate == null
+        ? List.of()
+        : List.of(
+            aggregate.keyIndex(),
+            aggregate.function().getPublicName(),
+            aggregate.inputIndex(),
+            aggregate.windowMillis());
   }
 
   private static <T> String joinItems(List<T> items, Function<T, List<?>> getValues) {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.PipelineConfig.LabelSource;
 import labeljoin.core.config.PipelineConfig.Window;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.storage.BucketLocation;
@@ -31,6 +32,7 @@ public final class ConfigParser {
             .checkKeys(
                 "clock",
                 "features",
+                "aggregates",
                 "label_sources",
                 "windows",
                 "retention",
@@ -50,7 +52,7 @@ public final class ConfigParser {
     return new PipelineConfig(
         origin.isPresent() ? origin.getTime() : null,
         clock.get("speed").getPositiveNumber(MAX_SPEED, 1),
-        parseSchema(root.get("features")),
+        parseSchema(root.get("features"), root.get("aggregates"), retention),
         parseSources(root.get("label_sources")),
         windows,
         retention,
@@ -98,18 +100,24 @@ public final class ConfigParser {
     return new DelayPrior(List.copyOf(points));
   }
 
-  private static Schema parseSchema(YamlField field) {
+  private static Schema parseSchema(YamlField field, YamlField aggregates, long retentionMillis) {
     Set<String> names = new HashSet<>();
-    return new Schema(
-        field.getList(0, Schema.MAX_FEATURE_COUNT).stream()
-            .map(item -> item.checkKeys("name", "type"))
-            .map(
-                item ->
-                    new Schema.Feature(
-                        item.get("name").getUniqueName(names),
-                        item.get("type").getEnum(FeatureType.class),
-                        false))
-            .toList());
+    List<Schema.Feature> features = new ArrayList<>();
+    for (YamlField item : field.getList(0, Schema.MAX_FEATURE_COUNT)) {
+      item.checkKeys("name", "type", "log_only");
+      features.add(
+          new Schema.Feature(
+              item.get("name").getUniqueName(names),
+              item.get("type").getEnum(FeatureType.class),
+              false,
+              item.get("log_only").getBoolean()));
+    }
+    if (aggregates.isPresent()) {
+      for (YamlField item : aggregates.getList(0, Aggregate.MAX_AGGREGATE_COUNT)) {
+        features.add(AggregateParser.parseAggregate(item, features, retentionMillis));
+      }
+    }
+    return new Schema(List.copyOf(features));
   }
 
   private static List<LabelSource> parseSources(YamlField field) {

@@ -115,6 +115,14 @@ public record YamlField(String path, JsonNode node) {
     return name;
   }
 
+  /** Returns false if this is absent. */
+  public boolean getBoolean() {
+    if (isPresent() && !node.isBoolean()) {
+      throw createError("must be true or false");
+    }
+    return node.booleanValue();
+  }
+
   public int getInteger(int min, int max) {
     if (!node.isIntegralNumber()
         || !node.canConvertToInt()

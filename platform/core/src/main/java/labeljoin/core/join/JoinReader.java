@@ -3,6 +3,8 @@ package labeljoin.core.join;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
@@ -31,6 +33,13 @@ public interface JoinReader {
 
   /** All that is known of one request id; {@code records} are encoded {@link PredictionRecord}s. */
   record History(List<byte[]> records, List<LabelEvent> labels, List<Example> examples) {}
+
+  /**
+   * Selects the keys in a range of {@link SeriesKey#getPosition positions}, and the rows that
+   * requests from {@code minRequestTime} on may read.
+   */
+  record AggregateQuery(
+      long afterCut, long cut, long fromPosition, long toPosition, long minRequestTime) {}
 
   /** Selects examples. */
   record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {}
@@ -72,4 +81,10 @@ public interface JoinReader {
   CompletableFuture<JoinActivity> readActivity(long afterCut, long cut);
 
   Pages<LabelEffect> readLabelEffects(long afterCut, long cut);
+
+  /**
+   * Returns rows that bring a copy of the aggregates from {@code afterCut} to {@code cut}, in no
+   * particular order. From cut 0, they are those of all retained predictions.
+   */
+  Pages<KeyRows> readAggregateChanges(AggregateQuery query);
 }

@@ -19,6 +19,9 @@ public enum MemoryBudget {
   /** The artifacts of the old versions that a scorer keeps loaded. */
   OLD_MODELS(64, 0, Long.MAX_VALUE),
 
+  /** A scorer's copies of aggregates: cached pages and recent batches. As much is off the heap. */
+  AGGREGATES(16, 0, Long.MAX_VALUE),
+
   /** Each queue of the log's writer and of the write-ahead log. */
   LOG_QUEUE(32, 4 << 20, 32 << 20),
 

@@ -166,15 +166,23 @@ public final class RequestRules {
     }
   }
 
+  /** An old request has no aggregates, and may name a version. */
+  public boolean isOld(long eventTime) {
+    return eventTime <= getLastOldTime();
+  }
+
+  private long getLastOldTime() {
+    return clock.getLatestPossibleTime() - ServedModels.getRetryHorizon(clock);
+  }
+
   /** Refuses the {@code model_version} of a request that is not old. */
   public void checkMayNameVersion(long eventTime) {
-    long oldUntil = clock.getLatestPossibleTime() - ServedModels.getRetryHorizon(clock);
-    if (eventTime > oldUntil) {
+    if (!isOld(eventTime)) {
       throw refuseTime(
           clock.getEventTime(),
           "",
           "model_version is only allowed in an old request, and event_time %s is after %s"
-              .formatted(Times.formatTime(eventTime), Times.formatTime(oldUntil)));
+              .formatted(Times.formatTime(eventTime), Times.formatTime(getLastOldTime())));
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import labeljoin.core.ServiceException;
+import labeljoin.core.storage.KeyValueStore;
 
 /**
  * A node's data directory. Paths are relative and use {@code /}. Calls block, are thread-safe, and
@@ -63,6 +64,11 @@ public interface Disk {
   void syncDirectory(String directory);
 
   long getUsableBytes();
+
+  /**
+   * Opens or creates the store that owns {@code directory}, with buffers of {@code memoryBytes}.
+   */
+  KeyValueStore openStore(String directory, long memoryBytes);
 
   default byte[] readAll(String path) {
     try (DiskFile file = open(path)) {

@@ -24,6 +24,8 @@ public enum Loop {
   LOG_READ(Priority.BACKGROUND),
   LOG_MAINTENANCE(Priority.BACKGROUND),
   SHUFFLE(Priority.BACKGROUND),
+  AGGREGATE_CALLS(Priority.SCORING),
+  AGGREGATES(Priority.INTERACTIVE),
   MODEL_GOSSIP(Priority.INTERACTIVE),
   /** Requests wait for a version that is effective and still loading. */
   MODEL_LOADER(Priority.INTERACTIVE),

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
+import labeljoin.core.storage.KeyValueStore;
 
 /** A {@link Disk} on a directory of the file system. */
 public final class FileDisk implements Disk {
@@ -134,6 +135,11 @@ public final class FileDisk implements Disk {
     try (DiskFile file = openFile(directory, StandardOpenOption.READ)) {
       file.sync();
     }
+  }
+
+  @Override
+  public KeyValueStore openStore(String directory, long memoryBytes) {
+    return new RocksStore(resolve(directory), memoryBytes);
   }
 
   @Override

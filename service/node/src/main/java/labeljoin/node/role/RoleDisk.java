@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
+import labeljoin.core.storage.KeyValueStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,7 @@ final class RoleDisk implements Disk {
 
   private final Disk disk;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+  private final Set<KeyValueStore> openStores = ConcurrentHashMap.newKeySet();
 
   RoleDisk(Disk disk) {
     this.disk = disk;
@@ -30,6 +32,8 @@ final class RoleDisk implements Disk {
       }
     }
     openFiles.clear();
+    openStores.forEach(KeyValueStore::close);
+    openStores.clear();
   }
 
   @Override
@@ -75,6 +79,13 @@ final class RoleDisk implements Disk {
   @Override
   public void syncDirectory(String directory) {
     disk.syncDirectory(directory);
+  }
+
+  @Override
+  public KeyValueStore openStore(String directory, long memoryBytes) {
+    KeyValueStore store = disk.openStore(directory, memoryBytes);
+    openStores.add(store);
+    return store;
   }
 
   @Override

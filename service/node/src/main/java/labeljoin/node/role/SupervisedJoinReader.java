@@ -2,6 +2,7 @@ package labeljoin.node.role;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
@@ -62,6 +63,11 @@ public final class SupervisedJoinReader implements JoinReader {
   @Override
   public CompletableFuture<JoinActivity> readActivity(long afterCut, long cut) {
     return client.call(join -> join.readActivity(afterCut, cut));
+  }
+
+  @Override
+  public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
+    return client.openPages(join -> join.readAggregateChanges(query));
   }
 
   @Override

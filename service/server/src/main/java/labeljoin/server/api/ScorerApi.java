@@ -59,7 +59,9 @@ public final class ScorerApi {
     this.services = services;
     this.tlsEnabled = tlsEnabled;
     NodeContext context = services.context();
-    scoring = new ScoringService(context, services.state(), services.log(), services.models());
+    scoring =
+        new ScoringService(
+            context, services.state(), services.log(), services.models(), services.aggregates());
     labels = new LabelService(context, services.state(), services.log());
     labelThrottle = new LabelThrottle(context.getClock(), scoring::getLoggedCount);
     status = new StatusService(context, services.state(), services.cuts(), services.models());

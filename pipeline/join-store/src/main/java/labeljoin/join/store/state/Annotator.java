@@ -53,6 +53,7 @@ final class Annotator {
     boolean highest = !late && RecordFields.getAttempt(record) > currentAttempt;
     state.annotations.addAttempt(
         row, prediction, state.attempts.addRecord(row, record, cut, highest));
+    recordAnnotation(row);
     if (highest) {
       recordRevision(row, prediction);
     }
@@ -107,6 +108,9 @@ final class Annotator {
         row, oldAttribution, prediction.getResolver().getFraudAttribution(event.sourceIndex()));
     recordWindowLabels(row, before, after);
     indexIfMovable(row, event, arrivalCut);
+    if (prediction.flagged) {
+      recordAnnotation(row);
+    }
   }
 
   /**
@@ -137,6 +141,7 @@ final class Annotator {
     }
     recordWindowLabels(row, outcomesBefore, prediction.resolveOutcomes(state.windowLengths));
     recordRevision(row, prediction);
+    recordAnnotation(row);
   }
 
   /** Notes the event times at which another use of the id would be the event's owner. */
@@ -195,6 +200,13 @@ final class Annotator {
             eventTime,
             0,
             0));
+  }
+
+  private void recordAnnotation(Row row) {
+    if (row.arrivalCut() < cut) {
+      int slot = HashRange.getSlot(row.idHash());
+      state.journal.addEntry(new JournalEntry(slot, JournalEntry.ANNOTATED, 0, 0, 0, 0, row.id()));
+    }
   }
 
   private void recordRevision(Row row, Prediction prediction) {

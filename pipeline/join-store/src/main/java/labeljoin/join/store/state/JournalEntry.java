@@ -65,11 +65,15 @@ public record JournalEntry(
    */
   public static final int ATTRIBUTED = 8192;
 
+  /** The earlier row {@code rowId} got a further record, or a change that may affect its fraud. */
+  public static final int ANNOTATED = 16384;
+
   /**
    * No entry has these flags, so in the flags' byte it says that wider flags follow as a varint.
    */
   private static final int WIDE_FLAGS_MARKER = 0;
 
+  private static final int ROW_ID_FLAGS = REVISION | ANNOTATED;
   private static final int EVENT_TIME_FLAGS = EFFECT | REVISION | WINDOW_LABELS | DATED;
 
   public boolean hasFlag(int flag) {
@@ -90,7 +94,7 @@ public record JournalEntry(
       Varints.writeSigned(writer, labelTime - eventTime);
       Varints.writeUnsigned(writer, windowMask);
     }
-    if (hasFlag(REVISION)) {
+    if (hasFlag(ROW_ID_FLAGS)) {
       Varints.writeUnsigned(writer, rowId);
     }
   }
@@ -104,7 +108,7 @@ public record JournalEntry(
     boolean matched = (flags & EVENT_TIME_FLAGS) != 0;
     long eventTime = matched ? labelTime - Varints.readSigned(reader) : 0;
     int windowMask = matched ? Varints.readUnsignedInt(reader) : 0;
-    long rowId = (flags & REVISION) != 0 ? Varints.readUnsigned(reader) : 0;
+    long rowId = (flags & ROW_ID_FLAGS) != 0 ? Varints.readUnsigned(reader) : 0;
     return new JournalEntry(slot, flags, feedIndex, labelTime, eventTime, windowMask, rowId);
   }
 }

@@ -288,6 +288,11 @@ public final class StoreState {
     return attempt == null ? null : attempts.readRecord(attempt);
   }
 
+  /** Returns the records of {@link Timeline#listAttempts}. */
+  public List<byte[]> readAttemptRecords(Timeline timeline, long afterCut, long cut) {
+    return timeline.listAttempts(afterCut, cut).stream().map(attempts::readRecord).toList();
+  }
+
   public Checkpoint writeCheckpoint() {
     List<PagedFile> files = new ArrayList<>();
     var overflow =

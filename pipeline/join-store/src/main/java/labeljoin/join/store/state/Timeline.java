@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.record.LabelEvent;
 import org.jspecify.annotations.Nullable;
 
 /** What a prediction's examples would say at each cut, from which their revisions follow. */
@@ -41,6 +42,7 @@ public final class Timeline {
 
   private final long[] windowLengths;
   private final long eventTime;
+  private final List<Annotation> annotations;
   private final List<Snapshot> snapshots = new ArrayList<>();
 
   /** They take precedence over the snapshots. */
@@ -50,6 +52,7 @@ public final class Timeline {
       long[] windowLengths, long eventTime, List<Annotation> annotations, Summaries summaries) {
     this.windowLengths = windowLengths;
     this.eventTime = eventTime;
+    this.annotations = annotations;
     this.summaries = summaries;
     Prediction prediction = new Prediction(eventTime);
     long cut = Long.MIN_VALUE;
@@ -75,6 +78,35 @@ public final class Timeline {
       index--;
     }
     return snapshots.get(index);
+  }
+
+  /** Returns the labels as of {@code cut}; once it has overflowed, only those that decide. */
+  public List<LabelEvent> listLabelEvents(long cut) {
+    SummaryTable.Summary summary = summaries.findSummary(cut);
+    if (summary != null) {
+      return summary.events();
+    }
+    Prediction prediction = new Prediction(eventTime);
+    annotations.stream().filter(item -> item.cut() <= cut).forEach(prediction::applyAnnotation);
+    return prediction.labels.values().stream().map(Annotation.Label::event).toList();
+  }
+
+  /** Returns the highest number among {@link #listAttempts} up to {@code cut}, or 0. */
+  public int getMaxAttempt(long cut) {
+    return listAttempts(0, cut).stream().mapToInt(Annotation.Attempt::number).max().orElse(0);
+  }
+
+  /** Returns the further records of {@code (afterCut, cut]}, but for those that have overflowed. */
+  List<Annotation.Attempt> listAttempts(long afterCut, long cut) {
+    List<Annotation.Attempt> attempts = new ArrayList<>();
+    for (Annotation annotation : annotations) {
+      if (annotation instanceof Annotation.Attempt attempt
+          && attempt.cut() > afterCut
+          && attempt.cut() <= cut) {
+        attempts.add(attempt);
+      }
+    }
+    return attempts;
   }
 
   /** Returns, as of {@code cut}, the example that was first emitted in {@code emissionCut}. */

@@ -1,0 +1,95 @@
+package labeljoin.simulation.aggregates;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import labeljoin.core.config.ConfigParser;
+import labeljoin.core.join.JoinReader;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import labeljoin.simulation.SimulatedCluster;
+import labeljoin.testkit.Simulator;
+import labeljoin.testkit.TestClusters;
+import labeljoin.workload.api.ScoreRequest;
+
+/** A simulated cluster with aggregates of every function. An hour lasts 10 s. */
+final class AggregateCluster {
+  static final long HOUR_MILLIS = 3_600_000;
+  static final int SPEED = 360;
+  static final long TIMEOUT_MILLIS = 60_000;
+
+  private static final String CONFIG_YAML =
+      """
+      clock: {origin: 2026-01-01T00:00:00Z, speed: 360}
+      features: [{name: amount, type: float32}, {name: card, type: string, log_only: true}]
+      aggregates:
+        - {name: card_count, key: card, function: count, window: 4h}
+        - {name: card_sum, key: card, function: sum, feature: amount, window: 1h}
+        - {name: card_mean, key: card, function: mean, feature: amount, window: 4h}
+        - {name: card_max, key: card, function: max, feature: amount, window: 4h}
+        - {name: card_ratio, key: card, function: ratio_to_mean, feature: amount, window: 4h}
+        - {name: card_merchants, key: card, function: distinct_count, feature: merchant_id, window: 4h}
+        - {name: card_frauds, key: card, function: fraud_count, window: 4h}
+        - {name: merchant_count, key: merchant_id, function: count, window: 4h}
+        - {name: merchant_cards, key: merchant_id, function: distinct_count, feature: card, window: 1h}
+      label_sources: [{name: customer}, {name: issuer}]
+      windows: [1h]
+      retention: 30d
+      dedupe_window: 4h
+      training: {interval: 1d}
+      """;
+
+  final Simulator simulator;
+  final SimulatedCluster cluster;
+  private final Schema schema;
+
+  AggregateCluster(long seed, int nodeCount) {
+    simulator =
+        new Simulator(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(CONFIG_YAML)));
+    schema = simulator.getCluster().config().initialSchema();
+    cluster = new SimulatedCluster(simulator);
+    waitUntilReplicated();
+  }
+
+  void waitUntilReplicated() {
+    simulator.runForMillis(2000);
+    cluster.waitForStatus(
+        "every copy is in sync",
+        status -> status.health().underReplicatedCount() == 0,
+        TIMEOUT_MILLIS);
+  }
+
+  /** Returns once the copies have applied all that was acknowledged. */
+  void applyCuts() {
+    cluster.flush();
+    simulator.runForMillis(1500);
+  }
+
+  static ScoreRequest createRequest(
+      String requestId, long eventTime, String merchantId, String card, float amount, int attempt) {
+    return new ScoreRequest(
+        requestId, eventTime, merchantId, Map.of("amount", amount, "card", card), attempt);
+  }
+
+  /** Returns the aggregates that each joined record of the id has, by name. */
+  List<Map<String, Double>> readAggregates(String requestId) {
+    return cluster
+        .callUntilAvailable(
+            scorer -> scorer.reads().readHistory(requestId, JoinReader.MAX_HISTORY_BYTES))
+        .records()
+        .stream()
+        .map(encoded -> listAggregates(new PredictionRecord(schema).decode(encoded)))
+        .toList();
+  }
+
+  private Map<String, Double> listAggregates(PredictionRecord record) {
+    Map<String, Double> values = new HashMap<>();
+    for (int index = 0; index < record.getFeatureCount(); index++) {
+      Schema.Feature feature = schema.features().get(index);
+      if (feature.aggregate() != null && record.isPresent(index)) {
+        values.put(feature.name(), record.getNumber(index));
+      }
+    }
+    return values;
+  }
+}

@@ -1,0 +1,172 @@
+package labeljoin.simulation.aggregates;
+
+import static labeljoin.simulation.aggregates.AggregateCluster.TIMEOUT_MILLIS;
+import static labeljoin.simulation.aggregates.AggregateCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.Role;
+import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.Simulator;
+import labeljoin.workload.api.ScoreReply;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No fault makes an aggregate wrong, and no single one makes it missing. */
+class AggregateFaultTest {
+  private AggregateCluster fixture;
+  private Simulator simulator;
+  private AggregateTraffic traffic;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 13})
+  void noValueIsMissingWhileEachZoneIsLostInTurn(int nodeCount) {
+    startCluster(1, nodeCount);
+    for (String zone : List.of("a", "b", "c")) {
+      List<SimulatedMachine> machines = listMachines(node -> node.zone().equals(zone));
+      simulator.runForMillis(4000);
+      machines.forEach(SimulatedMachine::losePower);
+      machines.forEach(machine -> machine.getDisk().wipe(""));
+      simulator.runForMillis(6000);
+      machines.forEach(machine -> fixture.cluster.start(machine.getId()));
+      fixture.waitUntilReplicated();
+    }
+
+    assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  @Test
+  void noValueIsMissingWithoutJoinersAndCoordinators() {
+    startCluster(2, 9);
+    List<SimulatedMachine> machines = listMachines(node -> !node.hasRole(Role.SCORER));
+    simulator.runForMillis(5000);
+    machines.forEach(SimulatedMachine::kill);
+    simulator.runForMillis(30_000);
+    SimulatedMachine scorer = listMachines(node -> node.hasRole(Role.SCORER)).getFirst();
+    scorer.kill();
+    simulator.runForMillis(20_000);
+    fixture.cluster.start(scorer.getId());
+    simulator.runForMillis(10_000);
+    machines.forEach(machine -> fixture.cluster.start(machine.getId()));
+
+    assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  /** Only a peer can give the copy those rows, and it answers for a large key by itself. */
+  @Test
+  void aCopyFetchesTheRowsOfAScorerThatCannotCallIt() {
+    startCluster(3, 9);
+    List<SimulatedMachine> machines = listMachines(node -> !node.hasRole(Role.SCORER));
+    List<SimulatedMachine> scorers = listMachines(node -> node.hasRole(Role.SCORER));
+    simulator.runForMillis(25_000);
+    machines.forEach(SimulatedMachine::kill);
+    simulator.getNetwork().blockCalls(scorers.get(0).getId(), scorers.get(1).getId());
+    simulator.runForMillis(10_000);
+    simulator.getNetwork().heal();
+    machines.forEach(machine -> fixture.cluster.start(machine.getId()));
+
+    assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  /** The copies that counted the payment are then gone or paused, and no cut has it yet. */
+  @ParameterizedTest
+  @ValueSource(longs = {1400, 5500})
+  void aRestartedCopyWaitsForAPaymentThatIsStillBeingLogged(long syncMillis) {
+    fixture = new AggregateCluster(4, 9);
+    simulator = fixture.simulator;
+    List<SimulatedMachine> scorers = listMachines(node -> node.hasRole(Role.SCORER));
+    SimulatedMachine writer = scorers.get(0);
+    SimulatedMachine restarted = scorers.get(1);
+    simulator.getNetwork().block(writer.getId(), scorers.get(2).getId());
+    writer.getDisk().setSyncMicros(syncMillis * 1000);
+    long time = simulator.getEventTime();
+    CompletableFuture<ScoreReply> slow =
+        fixture.cluster.score(writer.getId(), createRequest("slow", time, "m", "c", 1, 0), 10_000);
+    simulator.runForMillis(10);
+    fixture.cluster.start(restarted.getId());
+    simulator.waitUntil("the slow call ends", slow::isDone, TIMEOUT_MILLIS);
+    writer.setPaused(true);
+    simulator.await(
+        fixture.cluster.score(restarted.getId(), createRequest("next", time, "m", "c", 1, 0), 1000),
+        TIMEOUT_MILLIS);
+    writer.setPaused(false);
+    writer.getDisk().setSyncMicros(500);
+    simulator.getNetwork().heal();
+    fixture.applyCuts();
+
+    assertThat(slow.isCompletedExceptionally()).isEqualTo(syncMillis > 4000);
+    if (!slow.isCompletedExceptionally()) {
+      assertThat(fixture.readAggregates("next").getFirst()).doesNotContainEntry("card_count", 0.0);
+    }
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("labeljoin.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("labeljoin.seedCount", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noValueIsWrongUnderOverlappingFaults(long seed) {
+    startCluster(seed, seed % 2 == 0 ? 3 : 13);
+    SplittableRandom random = simulator.getRandom();
+    List<SimulatedMachine> scorers = listMachines(node -> node.hasRole(Role.SCORER));
+    for (int round = 0; round < 3; round++) {
+      for (int count = 0; count < 5; count++) {
+        injectFault(scorers.get(random.nextInt(scorers.size())), scorers);
+        simulator.runForMillis(random.nextInt(3000));
+      }
+      simulator.runForMillis(6000);
+      simulator.getNetwork().heal();
+      simulator.getNetwork().setFaults(0, 0, 0, 0);
+      traffic.settle();
+    }
+    long settledMillis = simulator.getNowMillis();
+    simulator.runForMillis(3000);
+
+    assertThat(traffic.checkRecords()).allMatch(sentMillis -> sentMillis < settledMillis);
+  }
+
+  private void injectFault(SimulatedMachine machine, List<SimulatedMachine> scorers) {
+    SplittableRandom random = simulator.getRandom();
+    long durationMillis = random.nextLong(6000);
+    String otherId = scorers.get(random.nextInt(scorers.size())).getId();
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        machine.kill();
+        simulator.scheduleMillis(durationMillis, () -> fixture.cluster.start(machine.getId()));
+      }
+      case 1 -> {
+        machine.kill();
+        machine.getDisk().wipe("aggregates/");
+        simulator.scheduleMillis(durationMillis, () -> fixture.cluster.start(machine.getId()));
+      }
+      case 2 -> {
+        machine.setPaused(true);
+        simulator.scheduleMillis(durationMillis, () -> machine.setPaused(false));
+      }
+      case 3 -> simulator.getNetwork().block(machine.getId(), otherId);
+      case 4 -> simulator.getNetwork().blockCalls(machine.getId(), otherId);
+      default -> simulator.getNetwork().setFaults(0.1, 0.1, 0.1, 20);
+    }
+  }
+
+  private void startCluster(long seed, int nodeCount) {
+    fixture = new AggregateCluster(seed, nodeCount);
+    simulator = fixture.simulator;
+    traffic = new AggregateTraffic(fixture);
+  }
+
+  private List<SimulatedMachine> listMachines(Predicate<NodeSpec> filter) {
+    return simulator.getMachines().stream()
+        .filter(machine -> filter.test(machine.getSpec()))
+        .toList();
+  }
+}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.labeljoin</groupId>
+    <artifactId>labeljoin</artifactId>
+    <version>0.4.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>labeljoin-aggregates</artifactId>
+  <description>Computes the aggregates of each key from the copies on the scorers.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.labeljoin</groupId>
+      <artifactId>labeljoin-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.labeljoin</groupId>
+      <artifactId>labeljoin-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,120 @@
+package labeljoin.aggregates.copy;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
+import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
+import labeljoin.core.cut.Cuts;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.Lease;
+import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RetryPolicy;
+
+/**
+ * Fetches the batches that one peer has and this copy lacks. An acknowledged request reached two of
+ * the three copies, so a copy that has all of one peer's batches lacks none.
+ *
+ * <p>At first, and after the peer has restarted or dropped a batch, there is a gap. Each
+ * acknowledged request in it is durable {@link AggregateProtocol#LEASE_MILLIS} later, so the gap is
+ * closed once this copy has applied the cut of a flush from then.
+ */
+final class PeerLink {
+  private static final long PERIOD_MILLIS = 100;
+
+  /** A large key's values may lack the last second after a failure. */
+  private static final long MAX_LAG_MILLIS = 900;
+
+  /** Allows for clocks that run at slightly different rates. */
+  private static final long GAP_DELAY_MILLIS = AggregateProtocol.LEASE_MILLIS + 50;
+
+  private static final long FLUSH_TIMEOUT_MILLIS = 5000;
+  private static final long UNKNOWN_CUT = Long.MAX_VALUE;
+
+  private final NodeContext context;
+  private final EventLoop loop;
+  private final Cuts cuts;
+  private final SlotCopy copy;
+  private final String peerId;
+
+  /** Starts with the last request after whose reply nothing was missing. */
+  private final Lease lease;
+
+  private final LongArrayList missingIds = new LongArrayList();
+  private Lease.Start listingStart;
+  private long peerIncarnation;
+  private long position;
+  private long gapCount;
+  private long requiredCut = UNKNOWN_CUT;
+
+  PeerLink(NodeContext context, EventLoop loop, Cuts cuts, SlotCopy copy, String peerId) {
+    this.context = context;
+    this.loop = loop;
+    this.cuts = cuts;
+    this.copy = copy;
+    this.peerId = peerId;
+    lease = new Lease(context.getClock(), MAX_LAG_MILLIS);
+    listingStart = lease.readStart();
+  }
+
+  boolean isInSync(long appliedCut) {
+    return appliedCut >= requiredCut && lease.isValid();
+  }
+
+  void sendRequest() {
+    // Most listed batches were only on their way here.
+    missingIds.removeIf(copy::containsBatch);
+    Lease.Start start = lease.readStart();
+    SyncRequest request =
+        new SyncRequest(
+            copy.getSlot().index(), peerIncarnation, position, missingIds.toLongArray());
+    loop.onComplete(
+        context.getNetwork().call(peerId, AggregateProtocol.SYNC, request, MAX_LAG_MILLIS, loop),
+        reply -> handleReply(start, reply),
+        _ -> loop.scheduleMillis(PERIOD_MILLIS, this::sendRequest));
+  }
+
+  private void handleReply(Lease.Start start, SyncReply reply) {
+    if (reply.hasGap()) {
+      missingIds.clear();
+      requiredCut = UNKNOWN_CUT;
+      long gapNumber = ++gapCount;
+      loop.scheduleMillis(GAP_DELAY_MILLIS, () -> findRequiredCut(gapNumber));
+    }
+    for (int index = 0; index < reply.contents().size(); index++) {
+      copy.repairBatch(missingIds.getLong(index), reply.contents().get(index));
+    }
+    missingIds.removeElements(0, reply.contents().size());
+    boolean isBehind = !missingIds.isEmpty();
+    if (!isBehind) {
+      lease.renewFrom(listingStart);
+    }
+    for (long id : reply.receivedIds()) {
+      if (!copy.containsBatch(id)) {
+        missingIds.add(id);
+      }
+    }
+    peerIncarnation = reply.incarnation();
+    position = reply.position();
+    listingStart = start;
+    if (missingIds.isEmpty()) {
+      lease.renewFrom(start);
+    }
+    loop.scheduleMillis(isBehind ? 0 : PERIOD_MILLIS, this::sendRequest);
+  }
+
+  private void findRequiredCut(long gapNumber) {
+    if (gapNumber != gapCount) {
+      return;
+    }
+    loop.onComplete(
+        cuts.flush(FLUSH_TIMEOUT_MILLIS),
+        cut -> {
+          if (gapNumber == gapCount) {
+            requiredCut = cut.number();
+            copy.followCut(cut.number());
+          }
+        },
+        _ ->
+            loop.scheduleMillis(
+                RetryPolicy.CALL.maxDelayMillis(), () -> findRequiredCut(gapNumber)));
+  }
+}

@@ -1,0 +1,151 @@
+package labeljoin.aggregates.copy;
+
+import java.util.List;
+import labeljoin.aggregates.copy.AggregateProtocol.Answers;
+import labeljoin.aggregates.copy.AggregateProtocol.Batch;
+import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
+import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
+import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.cut.Cuts;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.join.JoinReader;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.storage.KeyValueStore;
+
+/**
+ * One incarnation of a slot's copy on this scorer. Its state is derived, so nothing is synced
+ * before a reply. Rows come from three sources, all idempotent: the scorers, the {@link PeerLink
+ * peers} and the {@link CutFollower cuts}. It answers only while it is in sync with a peer.
+ */
+final class SlotCopy {
+  /** Bounds the cuts that a restart applies again. */
+  private static final long SYNC_PERIOD_MILLIS = 30_000;
+
+  /** Half of the wall time by which a large key's rows may be later than a request. */
+  private static final long SLACK_WALL_MILLIS = 500;
+
+  private static final long SWEEP_STEP_MILLIS = 20;
+  private static final int PAGES_PER_SWEEP_STEP = 64;
+
+  /** Expired rows are deleted this often in the shortest of the series' longest windows. */
+  private static final int SWEEPS_PER_WINDOW = 16;
+
+  private static final long MIN_SWEEP_PERIOD_MILLIS = 5000;
+
+  private final NodeContext context;
+  private final EventLoop loop;
+  private final Slot slot;
+  private final SeriesIndex index;
+  private final BatchHistory history;
+  private final CutFollower follower;
+  private final List<PeerLink> links;
+  private final long sweepPeriodMillis;
+
+  SlotCopy(
+      NodeContext context,
+      EventLoop loop,
+      Cuts cuts,
+      JoinReader join,
+      Slot slot,
+      List<Series> allSeries,
+      KeyValueStore store,
+      SeriesIndex.Shape shape,
+      long memoryBytes,
+      Runnable onObsolete) {
+    this.context = context;
+    this.loop = loop;
+    this.slot = slot;
+    index =
+        new SeriesIndex(
+            store,
+            allSeries,
+            shape,
+            memoryBytes / 4 * 3,
+            context.getCluster().config().dedupeWindowMillis(),
+            context.getClusterClock().toEventDuration(SLACK_WALL_MILLIS));
+    history = new BatchHistory(context.createRandom().nextLong() | 1, memoryBytes / 4);
+    follower = new CutFollower(context, loop, cuts, join, slot, index, onObsolete);
+    links =
+        slot.nodeIds().stream()
+            .filter(nodeId -> !nodeId.equals(context.getSelf().id()))
+            .map(nodeId -> new PeerLink(context, loop, cuts, this, nodeId))
+            .toList();
+    long windowMillis =
+        allSeries.stream().mapToLong(Series::getLongestWindowMillis).min().orElseThrow();
+    sweepPeriodMillis =
+        Math.max(
+            MIN_SWEEP_PERIOD_MILLIS,
+            (long) (windowMillis / context.getCluster().config().clockSpeed() / SWEEPS_PER_WINDOW));
+    loop.repeatMillis(SYNC_PERIOD_MILLIS, store::startSync);
+  }
+
+  void start() {
+    follower.start();
+    links.forEach(PeerLink::sendRequest);
+    loop.scheduleMillis(MIN_SWEEP_PERIOD_MILLIS, () -> deleteExpiredRows(SeriesIndex.FIRST_KEY));
+  }
+
+  Slot getSlot() {
+    return slot;
+  }
+
+  long getAppliedCut() {
+    return follower.getAppliedCut();
+  }
+
+  boolean isInSync() {
+    return links.stream().anyMatch(link -> link.isInSync(getAppliedCut()));
+  }
+
+  /** Returns whether this copy would stay in sync without either peer. */
+  boolean isInSyncWithAllPeers() {
+    return links.stream().allMatch(link -> link.isInSync(getAppliedCut()));
+  }
+
+  Answers answerBatch(Batch batch) {
+    if (!isInSync()) {
+      repairBatch(batch.id(), batch.requests());
+      throw ServiceException.unavailable(
+          "the aggregates of node " + context.getSelf().id() + " are not in sync");
+    }
+    history.addBatch(batch.id(), batch.requests(), context.getClock().getMonotonicMillis());
+    ByteWriter answers = new ByteWriter(2 * batch.requests().length);
+    for (ByteReader reader = new ByteReader(batch.requests()); reader.getRemaining() > 0; ) {
+      index.answerAndCount(KeyRows.decode(reader)).encode(answers);
+    }
+    return new Answers(getAppliedCut(), answers.toByteArray());
+  }
+
+  void repairBatch(long id, byte[] requests) {
+    history.addBatch(id, requests, context.getClock().getMonotonicMillis());
+    for (ByteReader reader = new ByteReader(requests); reader.getRemaining() > 0; ) {
+      index.countRequest(KeyRows.decode(reader));
+    }
+  }
+
+  boolean containsBatch(long id) {
+    return history.containsBatch(id);
+  }
+
+  SyncReply answerPeer(SyncRequest request) {
+    history.dropOldBatches(context.getClock().getMonotonicMillis());
+    return history.createReply(request);
+  }
+
+  void followCut(long joinedCut) {
+    follower.followCut(joinedCut);
+  }
+
+  private void deleteExpiredRows(SeriesKey fromKey) {
+    SeriesKey nextKey = index.deleteExpiredRows(fromKey, PAGES_PER_SWEEP_STEP);
+    loop.scheduleMillis(
+        nextKey == null ? sweepPeriodMillis : SWEEP_STEP_MILLIS,
+        () -> deleteExpiredRows(nextKey == null ? SeriesIndex.FIRST_KEY : nextKey));
+  }
+}

@@ -1,0 +1,168 @@
+package labeljoin.aggregates.index;
+
+import java.util.Arrays;
+import java.util.List;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.Rows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.storage.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of many keys, in a store and a bounded cache. Not thread-safe. */
+public final class SeriesIndex {
+  /** The sizes at which a key changes its form. Tests use small ones. */
+  public record Shape(int maxSmallKeyRowCount, int maxRowCount, int maxChildCount) {
+    public static final Shape DEFAULT = new Shape(256, 64, 32);
+  }
+
+  /** Begins after every key of a page. */
+  private static final byte[] METADATA_KEY = {2};
+
+  public static final SeriesKey FIRST_KEY = new SeriesKey(0, 0);
+
+  private final KeyValueStore store;
+  private final List<Series> allSeries;
+  private final Shape shape;
+  private final PageCache cache;
+  private final long dedupeWindowMillis;
+  private final long slackMillis;
+
+  /** Requests before this time have no values, since rows of their windows may be deleted. */
+  private long minRequestTime = Long.MIN_VALUE / 2;
+
+  /** A large key's distinct count may include rows up to {@code slackMillis} after a request. */
+  public SeriesIndex(
+      KeyValueStore store,
+      List<Series> allSeries,
+      Shape shape,
+      long cacheBytes,
+      long dedupeWindowMillis,
+      long slackMillis) {
+    this.store = store;
+    this.allSeries = allSeries;
+    this.shape = shape;
+    this.dedupeWindowMillis = dedupeWindowMillis;
+    this.slackMillis = slackMillis;
+    cache = new PageCache(store, allSeries, cacheBytes);
+  }
+
+  /** Answers the request whose row {@code request} has, and stores that row. */
+  public Answer answerAndCount(KeyRows request) {
+    SeriesTree tree = openTree(request.seriesIndex(), request.key());
+    Answer answer = computeAnswer(tree, new Query(tree.series, request.rows(), dedupeWindowMillis));
+    countRequest(tree, request);
+    return answer;
+  }
+
+  /** Stores the row of a request that needs no answer. */
+  public void countRequest(KeyRows request) {
+    countRequest(openTree(request.seriesIndex(), request.key()), request);
+  }
+
+  private void countRequest(SeriesTree tree, KeyRows request) {
+    if (!tree.series.isFraud()) {
+      putRows(tree, request.rows());
+    }
+    cache.enforceLimits();
+  }
+
+  /** Stores rows from the join. Repeating it changes nothing. */
+  public void applyChange(KeyRows change) {
+    putRows(openTree(change.seriesIndex(), change.key()), change.rows());
+    cache.enforceLimits();
+  }
+
+  private void putRows(SeriesTree tree, Rows rows) {
+    for (int row = 0; row < rows.getCount(); row++) {
+      if (rows.getTime(row) > tree.series.getExpiryTime(minRequestTime)) {
+        tree.putRow(rows, row);
+      }
+    }
+  }
+
+  private Answer computeAnswer(SeriesTree tree, Query query) {
+    long time = query.getTime();
+    if (time < minRequestTime) {
+      double[] missing = new double[tree.series.getOutputs().size()];
+      Arrays.fill(missing, Double.NaN);
+      return new Answer.Values(missing);
+    }
+    TreeWindow window = new TreeWindow(tree, query, slackMillis);
+    long longestMillis = tree.series.getLongestWindowMillis();
+    if (tree.series.isFraud()
+        || (!tree.root.isLeaf()
+            && window.computeTotals(longestMillis).rowCount > shape.maxSmallKeyRowCount)) {
+      Answer answer = new Answer.Values(query.computeValues(window));
+      cache.chargePage(tree.root);
+      return answer;
+    }
+    Rows listed = tree.series.createRows();
+    tree.visitRange(
+        time - longestMillis,
+        time,
+        new SeriesTree.Visitor() {
+          @Override
+          public boolean takeChild(Page parent, int index) {
+            return false;
+          }
+
+          @Override
+          public void visitRow(Rows rows, int row) {
+            listed.insertRow(listed.getCount(), rows, row);
+          }
+        });
+    return new Answer.RowList(listed);
+  }
+
+  /** Lets the rows go that no request from {@code time} on needs. It never goes back. */
+  public void raiseMinRequestTime(long time) {
+    minRequestTime = Math.max(minRequestTime, time);
+  }
+
+  public long getMinRequestTime() {
+    return minRequestTime;
+  }
+
+  /**
+   * Deletes expired rows of the keys from {@code fromKey} on, in at most {@code maxPageCount} keys
+   * and as many further leaves.
+   *
+   * @return the key to go on from, or null after the last
+   */
+  public @Nullable SeriesKey deleteExpiredRows(SeriesKey fromKey, int maxPageCount) {
+    List<Page> roots = cache.listRoots(fromKey, maxPageCount + 1);
+    int leafCount = 0;
+    for (Page root : roots.subList(0, Math.min(roots.size(), maxPageCount))) {
+      long expiryTime = root.series.getExpiryTime(minRequestTime);
+      if (SeriesTree.getMinTime(root) <= expiryTime) {
+        SeriesTree tree = openTree(root.series.getIndex(), root.id.key());
+        while (leafCount < maxPageCount && tree.deleteOldestRows(expiryTime)) {
+          leafCount++;
+        }
+        cache.enforceLimits();
+        if (leafCount == maxPageCount) {
+          return root.id.key();
+        }
+      }
+    }
+    return roots.size() > maxPageCount ? roots.getLast().id.key() : null;
+  }
+
+  /** Writes {@code metadata} together with every earlier change. */
+  public void writeMetadata(byte[] metadata) {
+    cache.writePages(List.of(new KeyValueStore.Entry(METADATA_KEY, metadata)));
+  }
+
+  public byte @Nullable [] readMetadata() {
+    return store.get(METADATA_KEY);
+  }
+
+  public long getCacheBytes() {
+    return cache.getByteCount();
+  }
+
+  private SeriesTree openTree(int seriesIndex, SeriesKey key) {
+    return new SeriesTree(cache, shape, allSeries.get(seriesIndex), key);
+  }
+}

@@ -1,0 +1,105 @@
+package labeljoin.join.store.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.join.JoinReader.AggregateQuery;
+import labeljoin.core.record.FeatureType;
+import labeljoin.join.store.Cursor;
+import labeljoin.join.store.state.Journal;
+import labeljoin.join.store.state.JournalEntry;
+import labeljoin.join.store.state.StoreState;
+
+/**
+ * What a range of cuts changes in the series of aggregates. It makes one pass for the series of
+ * payments, and one for those of frauds, which reads only the rows that have had a fraud label.
+ */
+public final class AggregateCursor implements Cursor<KeyRows> {
+  private final StoreState state;
+  private final AggregateQuery query;
+  private final List<Pass> passes = new ArrayList<>();
+
+  public AggregateCursor(StoreState state, AggregateQuery query, FeatureType[] types) {
+    this.state = state;
+    this.query = query;
+    List<Series> allSeries =
+        Series.listSeries(state.options.config().initialSchema(), state.options.hasher());
+    for (boolean fraud : new boolean[] {false, true}) {
+      List<Series> series = allSeries.stream().filter(item -> item.isFraud() == fraud).toList();
+      if (!series.isEmpty()) {
+        passes.add(new Pass(new SeriesChanges(state, query, series, types), series, fraud));
+      }
+    }
+  }
+
+  @Override
+  public boolean readPage(List<KeyRows> output) {
+    if (query.afterCut() > 0) {
+      CutRange.checkCutIsKept(state, query.afterCut());
+    }
+    if (!passes.isEmpty() && !passes.getFirst().readPage(output)) {
+      passes.removeFirst();
+    }
+    return !passes.isEmpty();
+  }
+
+  private final class Pass {
+    private final SeriesChanges changes;
+    private final long afterTime;
+    private final RowScanner rows;
+    private Journal.Scan journal;
+
+    Pass(SeriesChanges changes, List<Series> series, boolean fraud) {
+      this.changes = changes;
+      // A prediction of any age may get a fraud label.
+      afterTime =
+          fraud
+              ? Long.MIN_VALUE
+              : series.stream()
+                  .mapToLong(item -> item.getExpiryTime(query.minRequestTime()))
+                  .min()
+                  .orElseThrow();
+      rows =
+          new RowScanner(
+              state, fraud ? RowScanner.Mode.SAMPLED_OR_FLAGGED_ROWS : RowScanner.Mode.ALL_ROWS);
+      rows.planLazily(
+          extent ->
+              extent.maxCut() > query.afterCut()
+                  && extent.minCut() <= query.cut()
+                  && extent.maxTime() > afterTime,
+          rows::planBlock);
+      journal = startJournalScan();
+    }
+
+    /** From cut 0, every row is new, so the journal names no further one. */
+    private Journal.Scan startJournalScan() {
+      return state.journal.startScan(
+          query.afterCut() == 0 ? query.cut() : query.afterCut(), query.cut());
+    }
+
+    boolean readPage(List<KeyRows> output) {
+      if (!journal.isComplete()) {
+        journal.readPage(
+            entry -> {
+              if (entry.hasFlag(JournalEntry.ANNOTATED)) {
+                rows.planRow(entry.rowId());
+              }
+            });
+      }
+      if (!journal.isComplete() || rows.scanPage(row -> visitRow(row, output))) {
+        return true;
+      }
+      journal = startJournalScan();
+      return rows.startNextPass();
+    }
+
+    private int visitRow(ScannedRow row, List<KeyRows> output) {
+      boolean mayHaveChanged =
+          row.arrivalCut <= query.cut()
+              && row.eventTime > afterTime
+              && (row.arrivalCut > query.afterCut() || row.isAnnotatedAfter(query.afterCut()));
+      return mayHaveChanged && row.isOwned() ? changes.addChanges(row, output) : 0;
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package labeljoin.core.aggregate;
+
+import java.util.concurrent.CompletableFuture;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.runtime.Lease;
+
+/** Counts current requests under their keys, and reads their aggregates. Thread-safe. */
+public interface Aggregates {
+  /** Requests that are sent together. One thread uses it at a time. */
+  interface Batch {
+    /** Reads what it needs of {@code record}, which may then be reused. */
+    void addRecord(PredictionRecord record);
+
+    /**
+     * Completes on any thread, within a deadline, and never fails. A request that has values may be
+     * acknowledged only if its record is durable before the returned lease ends: a copy that has
+     * restarted relies on finding it in a cut from then on.
+     */
+    CompletableFuture<Lease> send();
+
+    /** Sets the aggregates that could be had. Call it for each request, in their order. */
+    void setNextValues(PredictionRecord record);
+  }
+
+  Batch createBatch();
+
+  /** Returns false while this scorer's copies catch up after its start, for a limited time. */
+  boolean isReady();
+}

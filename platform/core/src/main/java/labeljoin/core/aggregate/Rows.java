@@ -1,0 +1,166 @@
+package labeljoin.core.aggregate;
+
+import java.util.Arrays;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.CorruptDataException;
+
+/**
+ * Rows of one {@link Series}, packed in an array of 64-bit words. Not thread-safe.
+ *
+ * <pre>
+ * time | id | attempt * 2 + removed | cut | values
+ * </pre>
+ *
+ * <p>Time and id identify a row. Attempt and cut are its version: the cut is 0 in a row from a
+ * scorer, so the join's row replaces it, unless the scorer has seen a higher attempt. A removed row
+ * is a tombstone, which keeps an earlier version from counting again.
+ */
+public final class Rows {
+  private static final int TIME = 0;
+  private static final int ID = 1;
+  private static final int FIRST_VALUE = 4;
+  private static final int STATE = 2;
+  private static final int CUT = 3;
+
+  private final int width;
+  private long[] words;
+  private int count;
+
+  public Rows(int valueCount) {
+    this(FIRST_VALUE + valueCount, new long[FIRST_VALUE + valueCount], 0);
+  }
+
+  private Rows(int width, long[] words, int count) {
+    this.width = width;
+    this.words = words;
+    this.count = count;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public long getByteCount() {
+    return (long) Long.BYTES * words.length;
+  }
+
+  public long getTime(int row) {
+    return words[row * width + TIME];
+  }
+
+  public long getId(int row) {
+    return words[row * width + ID];
+  }
+
+  public boolean isRemoved(int row) {
+    return (words[row * width + STATE] & 1) != 0;
+  }
+
+  public long getValue(int row, int column) {
+    return words[row * width + FIRST_VALUE + column];
+  }
+
+  public void setValue(int row, int column, long value) {
+    words[row * width + FIRST_VALUE + column] = value;
+  }
+
+  /** Appends a row whose values are 0, and returns its index. */
+  public int addRow(long time, long id, int attempt, long cut, boolean removed) {
+    int offset = openRow(count);
+    Arrays.fill(words, offset, offset + width, 0);
+    words[offset + TIME] = time;
+    words[offset + ID] = id;
+    words[offset + STATE] = 2L * attempt + (removed ? 1 : 0);
+    words[offset + CUT] = cut;
+    return count - 1;
+  }
+
+  public void insertRow(int row, Rows source, int sourceRow) {
+    openRow(row);
+    setRow(row, source, sourceRow);
+  }
+
+  public void setRow(int row, Rows source, int sourceRow) {
+    System.arraycopy(source.words, sourceRow * width, words, row * width, width);
+  }
+
+  /** Removes the rows in {@code [fromRow, toRow)}, and returns them. */
+  public Rows removeRows(int fromRow, int toRow) {
+    long[] removed = Arrays.copyOfRange(words, fromRow * width, toRow * width);
+    System.arraycopy(words, toRow * width, words, fromRow * width, (count - toRow) * width);
+    count -= toRow - fromRow;
+    return new Rows(width, removed, toRow - fromRow);
+  }
+
+  /** Returns whether {@code row} is a later version than {@code otherRow} of {@code other}. */
+  public boolean supersedes(int row, Rows other, int otherRow) {
+    int order = Long.compare(getAttempt(row), other.getAttempt(otherRow));
+    return order == 0 ? getCut(row) > other.getCut(otherRow) : order > 0;
+  }
+
+  /** Returns 0 if the row is from a scorer. */
+  public long getCut(int row) {
+    return words[row * width + CUT];
+  }
+
+  /** Searches rows that are sorted by time and id, and returns as {@link Arrays#binarySearch}. */
+  public int findRow(long time, long id) {
+    int low = 0;
+    for (int high = count - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      int order = comparePositions(getTime(middle), getId(middle), time, id);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -low - 1;
+  }
+
+  /** Returns the index of the first of the sorted rows whose time is after {@code time}. */
+  public int findFirstRowAfter(long time) {
+    int row = findRow(time, Long.MAX_VALUE);
+    return row >= 0 ? row + 1 : -row - 1;
+  }
+
+  public static int comparePositions(long time, long id, long otherTime, long otherId) {
+    return time == otherTime ? Long.compare(id, otherId) : Long.compare(time, otherTime);
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeShort(width);
+    writer.writeInt(count);
+    for (int index = 0; index < count * width; index++) {
+      writer.writeLong(words[index]);
+    }
+  }
+
+  public static Rows decode(ByteReader reader) {
+    int width = reader.readUnsignedShort();
+    int count = reader.readInt();
+    if (width < FIRST_VALUE || count < 0 || count > reader.getRemaining() / Long.BYTES / width) {
+      throw new CorruptDataException("cannot read " + count + " rows of " + width + " words");
+    }
+    long[] words = new long[count * width];
+    Arrays.setAll(words, _ -> reader.readLong());
+    return new Rows(width, words, count);
+  }
+
+  private long getAttempt(int row) {
+    return words[row * width + STATE] >> 1;
+  }
+
+  /** Makes room for a row at index {@code row}, and returns its offset. */
+  private int openRow(int row) {
+    if ((count + 1) * width > words.length) {
+      words = Arrays.copyOf(words, (count + 1 + count / 2) * width);
+    }
+    System.arraycopy(words, row * width, words, (row + 1) * width, (count - row) * width);
+    count++;
+    return row * width;
+  }
+}

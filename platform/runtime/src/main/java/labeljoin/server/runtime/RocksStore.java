@@ -1,0 +1,181 @@
+package labeljoin.server.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import labeljoin.core.storage.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link KeyValueStore} on RocksDB. It has no write-ahead log: with one column family, the
+ * flushed tables are always a prefix of the writes.
+ */
+final class RocksStore implements KeyValueStore {
+  private static final int FILTER_BITS_PER_KEY = 10;
+
+  /** Files are rewritten at this age, so that deleted values leave the disk. */
+  private static final Duration MAX_FILE_AGE = Duration.ofDays(1);
+
+  /** In the order of their creation. A call on a closed one would crash the process. */
+  private final List<AbstractNativeReference> resources = new ArrayList<>();
+
+  private final Path damageMarker;
+  private final RocksDB database;
+  private final WriteOptions writeOptions;
+  private final FlushOptions flushOptions;
+
+  /** {@code memoryBytes} is for the write buffers and the block cache, outside the heap. */
+  RocksStore(Path directory, long memoryBytes) {
+    damageMarker = directory.resolve("damaged");
+    try {
+      Files.createDirectories(directory);
+      // By default, each process that is killed would leave a copy in the temporary directory.
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      RocksDB.loadLibrary();
+      Options options =
+          register(new Options())
+              .setCreateIfMissing(true)
+              .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+              .setKeepLogFileNum(2)
+              .setCompressionType(CompressionType.LZ4_COMPRESSION)
+              .setWriteBufferSize(memoryBytes / 4)
+              .setPeriodicCompactionSeconds(MAX_FILE_AGE.toSeconds())
+              .setTableFormatConfig(
+                  new BlockBasedTableConfig()
+                      .setBlockCache(register(new LRUCache(memoryBytes / 2)))
+                      .setFilterPolicy(register(new BloomFilter(FILTER_BITS_PER_KEY))));
+      writeOptions = register(new WriteOptions()).setDisableWAL(true);
+      flushOptions = register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
+      if (Files.exists(damageMarker)) {
+        RocksDB.destroyDB(directory.toString(), options);
+        Files.delete(damageMarker);
+      }
+      database = register(RocksDB.open(options, directory.toString()));
+    } catch (IOException | RocksDBException e) {
+      close();
+      throw handleFailure(e);
+    }
+  }
+
+  /** Only a full disk leaves the store in place: any other failure could repeat forever. */
+  private UncheckedIOException handleFailure(Exception cause) {
+    IOException failure =
+        new IOException(damageMarker.getParent() + ": " + cause.getMessage(), cause);
+    if (cause instanceof RocksDBException rocks
+        && (rocks.getStatus() == null
+            || rocks.getStatus().getSubCode() != Status.SubCode.NoSpace)) {
+      try {
+        Files.write(damageMarker, new byte[0]);
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    return new UncheckedIOException(failure);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return call(() -> database.get(key));
+  }
+
+  @Override
+  public List<Entry> listEntries(byte[] fromKey, int maxCount) {
+    List<Entry> entries = new ArrayList<>();
+    run(
+        () -> {
+          try (RocksIterator iterator = database.newIterator()) {
+            for (iterator.seek(fromKey);
+                iterator.isValid() && entries.size() < maxCount;
+                iterator.next()) {
+              entries.add(new Entry(iterator.key(), iterator.value()));
+            }
+            iterator.status();
+          }
+        });
+    return entries;
+  }
+
+  @Override
+  public void write(List<Entry> entries) {
+    run(
+        () -> {
+          try (WriteBatch batch = new WriteBatch()) {
+            for (Entry entry : entries) {
+              if (entry.value() == null) {
+                batch.delete(entry.key());
+              } else {
+                batch.put(entry.key(), entry.value());
+              }
+            }
+            database.write(writeOptions, batch);
+          }
+        });
+  }
+
+  @Override
+  public void clear() {
+    run(() -> database.deleteRange(writeOptions, new byte[0], new byte[] {-1}));
+  }
+
+  @Override
+  public void startSync() {
+    run(() -> database.flush(flushOptions));
+  }
+
+  @Override
+  public synchronized void close() {
+    resources.reversed().forEach(AbstractNativeReference::close);
+    resources.clear();
+  }
+
+  private <T extends AbstractNativeReference> T register(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  private void run(Action action) {
+    call(
+        () -> {
+          action.run();
+          return null;
+        });
+  }
+
+  private synchronized byte @Nullable [] call(Read read) {
+    if (resources.isEmpty()) {
+      throw new IllegalStateException("the store is closed");
+    }
+    try {
+      return read.run();
+    } catch (RocksDBException e) {
+      throw handleFailure(e);
+    }
+  }
+
+  private interface Action {
+    void run() throws RocksDBException;
+  }
+
+  private interface Read {
+    byte @Nullable [] run() throws RocksDBException;
+  }
+}

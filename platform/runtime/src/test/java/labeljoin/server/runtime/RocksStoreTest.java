@@ -1,0 +1,79 @@
+package labeljoin.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.storage.KeyValueStore.Entry;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+  private static final byte[] LOW_KEY = {1};
+  private static final byte[] HIGH_KEY = {-2};
+
+  @TempDir private Path directory;
+
+  @Test
+  void keepsItsEntriesInUnsignedOrderUntilTheyAreDeleted() {
+    writeEntries();
+    try (KeyValueStore store = openStore()) {
+      assertThat(store.listEntries(new byte[0], 5))
+          .extracting(Entry::key)
+          .containsExactly(LOW_KEY, HIGH_KEY);
+      assertThat(store.listEntries(new byte[] {2}, 5)).hasSize(1);
+      store.write(List.of(new Entry(LOW_KEY, null)));
+      assertThat(store.get(LOW_KEY)).isNull();
+      assertThat(store.get(HIGH_KEY)).containsExactly(8);
+      store.clear();
+      assertThat(store.listEntries(new byte[0], 5)).isEmpty();
+    }
+  }
+
+  @Test
+  void aDamagedStoreFailsOnceAndIsThenEmpty() throws IOException {
+    writeEntries();
+    try (Stream<Path> files = Files.list(directory)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findAny().orElseThrow();
+      byte[] content = Files.readAllBytes(table);
+      content[3] ^= 1;
+      Files.write(table, content);
+    }
+
+    assertThatThrownBy(
+            () -> {
+              try (KeyValueStore store = openStore()) {
+                store.get(LOW_KEY);
+              }
+            })
+        .isInstanceOf(UncheckedIOException.class);
+    try (KeyValueStore store = openStore()) {
+      assertThat(store.listEntries(new byte[0], 5)).isEmpty();
+    }
+  }
+
+  @Test
+  void aClosedStoreRefusesCalls() {
+    KeyValueStore store = openStore();
+    store.close();
+    store.close();
+
+    assertThatThrownBy(() -> store.get(LOW_KEY)).isInstanceOf(IllegalStateException.class);
+  }
+
+  private void writeEntries() {
+    try (KeyValueStore store = openStore()) {
+      store.write(List.of(new Entry(HIGH_KEY, new byte[] {8}), new Entry(LOW_KEY, new byte[] {7})));
+    }
+  }
+
+  private KeyValueStore openStore() {
+    return new RocksStore(directory, 1 << 20);
+  }
+}
