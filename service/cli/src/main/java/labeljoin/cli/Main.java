@@ -12,6 +12,7 @@ import labeljoin.cli.cluster.ClusterCommand;
 import labeljoin.cli.cluster.InitCommand;
 import labeljoin.cli.cluster.NodeCommand;
 import labeljoin.cli.cluster.RestoreCommand;
+import labeljoin.cli.connector.AliasesCommand;
 import labeljoin.cli.connector.ExamplesCommand;
 import labeljoin.cli.connector.LabelsCommand;
 import labeljoin.cli.connector.PaymentsCommand;
@@ -60,6 +61,7 @@ public final class Main {
           DeclareDataLostCommand.class,
           PaymentsCommand.class,
           LabelsCommand.class,
+          AliasesCommand.class,
           ExamplesCommand.class);
 
   private Main() {}

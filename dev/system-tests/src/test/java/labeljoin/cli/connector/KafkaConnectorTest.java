@@ -19,8 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -34,9 +32,8 @@ import labeljoin.cli.api.ApiCaller;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.kafka.KafkaConnector;
-import labeljoin.connectors.kafka.TopicReaderRunner;
+import labeljoin.connectors.kafka.LabelTarget;
 import labeljoin.connectors.label.LabelMapping;
-import labeljoin.connectors.label.LabelSink;
 import labeljoin.server.runtime.LoopbackPorts;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -44,7 +41,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -52,7 +48,6 @@ import org.apache.kafka.clients.producer.RoundRobinPartitioner;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -60,19 +55,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs connectors between a real broker and a real cluster. Each test has its own topic and source,
- * of the same name.
+ * of the same name. {@code TopicReaderTest} has the cases that do not depend on a broker's
+ * behaviour.
  */
 class KafkaConnectorTest {
   private static final String CONFIG =
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: expired, partitions: 2}, {name: grown, partitions: 2}, {name: recreated, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: replaced, partitions: 2}, {name: rejected, partitions: 2}, {name: early, partitions: 2}, {name: upgraded, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: truncated, partitions: 2}, {name: frozen}, {name: reference, partitions: 2}, {name: outage, partitions: 2}, {name: marked, partitions: 2}, {name: unavailable, partitions: 2}, {name: accepted, partitions: 2}, {name: trusted, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: added, partitions: 2}, {name: outdated, partitions: 2}, {name: grouped, partitions: 2}]
+      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: grown, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: rejected, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: frozen}, {name: reference, partitions: 2}, {name: marked, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: transactional}, {name: refilled, partitions: 2}, {name: unread}, {name: grouped, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -90,8 +84,7 @@ class KafkaConnectorTest {
     }
   }
 
-  private String acceptedTopicId;
-  private LabelSink sink;
+  private String sourceName;
   private boolean skipsRejected;
   private String groupSuffix = "";
   private LabelMapping mapping;
@@ -114,28 +107,16 @@ class KafkaConnectorTest {
                     "idle",
                     "deleted",
                     "aborted",
-                    "expired",
                     "grown",
-                    "recreated",
                     "removed",
                     "restored",
-                    "replaced",
                     "rejected",
-                    "early",
                     "mapped",
                     "epoch",
                     "grouped",
                     "marked",
                     "reference",
-                    "outage",
-                    "truncated",
-                    "unavailable",
-                    "accepted",
-                    "trusted",
-                    "transactional",
-                    "outdated",
-                    "added",
-                    "upgraded")
+                    "transactional")
                 .map(name -> new NewTopic(name, 2, (short) 1))
                 .toList())
         .all()
@@ -300,28 +281,6 @@ class KafkaConnectorTest {
     sendWatermarks("deleted", TIME);
   }
 
-  /** Deleting a group leaves the broker in the same state as the expiry of its offsets does. */
-  @Test
-  void stopsWhenMessagesWereDeletedAfterTheOffsetsExpired() throws Exception {
-    TopicPartition partition = new TopicPartition("expired", 0);
-    Running first = startConnector("expired", null);
-    sendWatermarks("expired", TIME);
-    first.stop();
-    long heldBefore = countHeldLabels();
-    sendLabels("expired", 0, 10);
-    admin.deleteConsumerGroups(List.of("expired")).all().get();
-    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3))).all().get();
-
-    assertStops(startConnector("expired", 0L), "offsets have expired", "0=3");
-    assertStops(startConnector("expired", 0L, Map.of(0, 2L)), "offsets have expired", "0=3");
-    api.flush();
-    assertThat(readWatermark("expired", 0)).isEqualTo(TIME);
-
-    startConnector("expired", null, Map.of(0, 5L));
-    sendWatermarks("expired", TIME.plusSeconds(1));
-    assertThat(countHeldLabels()).as("all but the two deleted labels").isEqualTo(heldBefore + 8);
-  }
-
   private static void assertStops(Running running, String cause, String startOffsets) {
     assertThatThrownBy(() -> running.result.get(90, TimeUnit.SECONDS))
         .cause()
@@ -362,47 +321,6 @@ class KafkaConnectorTest {
   }
 
   @Test
-  void readsARecreatedTopicOnlyOnceItsIdIsAccepted() throws Exception {
-    Running first = startConnector("recreated", null);
-    sendLabels("recreated", 0, 10);
-    sendWatermarks("recreated", TIME);
-    first.stop();
-    long heldBefore = countHeldLabels();
-    admin.deleteTopics(List.of("recreated")).all().get();
-    String newId =
-        admin
-            .createTopics(List.of(new NewTopic("recreated", 2, (short) 1)))
-            .topicId("recreated")
-            .get()
-            .toString();
-    try (KafkaProducer<String, String> fresh = createProducer(broker.getProperties())) {
-      for (int index = 10; index < 30; index++) {
-        fresh.send(
-            new ProducerRecord<>(
-                "recreated", index % 2, null, formatLabel("recreated" + index, TIME)));
-      }
-    }
-    assertFails(startConnector("recreated", 0L), "--accept-topic-id=" + newId);
-    api.flush();
-    assertThat(readWatermark("recreated", 0)).isEqualTo(TIME);
-
-    // A connector that was paused meanwhile can commit the old topic's offsets to the new one.
-    admin
-        .alterConsumerGroupOffsets(
-            "recreated", Map.of(new TopicPartition("recreated", 0), new OffsetAndMetadata(6)))
-        .all()
-        .get();
-    acceptedTopicId = newId;
-    startConnector("recreated", 0L);
-    waitUntil(
-        "the watermarks advance",
-        () ->
-            readWatermark("recreated", 0).isAfter(TIME)
-                && readWatermark("recreated", 1).isAfter(TIME));
-    assertThat(countHeldLabels()).isEqualTo(heldBefore + 20);
-  }
-
-  @Test
   void stopsWhenItsTopicIsDeletedAndDoesNotCreateIt() throws Exception {
     Running running = startConnector("removed", 0L);
     waitUntil("a watermark arrives", () -> readWatermark("removed", 0).isAfter(TIME));
@@ -423,91 +341,7 @@ class KafkaConnectorTest {
   }
 
   @Test
-  void readsAgainWhatAClusterFromABackupLacks(@TempDir Path backup) throws Exception {
-    startConnector("replaced", 0L);
-    waitUntil("a watermark arrives", () -> readWatermark("replaced", 0).isAfter(TIME));
-    CommandRunner.runCommand(
-        List.of("backup", "--to=" + backup, "--url=" + cluster.get().getScorerUrls().getFirst()));
-    Instant time = sendCurrentLabel(broker.getProperties(), "replaced", 0);
-    assertArrivesBeforeItsWatermark("replaced", time, 0);
-    cluster.replaceByRestore("--from=" + backup, "--insecure");
-    resumeAllSources();
-    assertArrivesBeforeItsWatermark("replaced", time, 0);
-  }
-
-  @Test
-  void aDeletionThatWasAcceptedBeforeARestoreStopsTheConnectorAfterIt(@TempDir Path backup)
-      throws Exception {
-    Running running = startConnector("outdated", null, Map.of(0, 5L));
-    sendWatermarks("outdated", TIME);
-    CommandRunner.runCommand(
-        List.of("backup", "--to=" + backup, "--url=" + cluster.get().getScorerUrls().getFirst()));
-    sendLabels("outdated", 0, 10);
-    sendWatermarks("outdated", TIME.plusSeconds(1));
-    join(
-        admin
-            .deleteRecords(
-                Map.of(new TopicPartition("outdated", 0), RecordsToDelete.beforeOffset(5)))
-            .all());
-    cluster.replaceByRestore("--from=" + backup, "--insecure");
-    try {
-      assertFails(running, "which the restored cluster may lack");
-      sendLabels("added", 0, 4);
-      join(
-          admin
-              .deleteRecords(
-                  Map.of(new TopicPartition("added", 1), RecordsToDelete.beforeOffset(1)))
-              .all());
-      assertFails(startConnector("added", null), "which the restored cluster may lack");
-    } finally {
-      resumeAllSources();
-    }
-    client
-        .sendLabels(
-            LabelBatch.newBuilder()
-                .setSource("added")
-                .setWatermarkMs(TIME.toEpochMilli())
-                .setRange(StreamRange.newBuilder().setStream("other").setStreamId("other"))
-                .build())
-        .join();
-    api.flush();
-    assertThat(readWatermark("added", 0))
-        .as("held by the stopped connector's topic")
-        .isEqualTo(Instant.MIN);
-
-    startConnector("outdated", null, Map.of(0, 5L));
-    sendWatermarks("outdated", TIME.plusSeconds(2));
-  }
-
-  /** The other tests share the restored cluster. */
-  private static void resumeAllSources() {
-    api.flush();
-    api.get("/v1/status")
-        .get("sources")
-        .fieldNames()
-        .forEachRemaining(
-            name ->
-                api.post("/v1/admin/sources/" + name + "/resume?accept_rejected=true", Map.of()));
-  }
-
-  @Test
-  void continuesFromTheOffsetsOfAnEarlierRelease() throws Exception {
-    TopicPartition partition = new TopicPartition("upgraded", 0);
-    long heldBefore = countHeldLabels();
-    sendLabels("upgraded", 0, 10);
-    admin
-        .alterConsumerGroupOffsets("upgraded", Map.of(partition, new OffsetAndMetadata(3)))
-        .all()
-        .get();
-    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(2))).all().get();
-    assertStops(startConnector("upgraded", null), "has not read", "0=2");
-    startConnector("upgraded", null, Map.of(0, 2L));
-    sendWatermarks("upgraded", TIME);
-    assertThat(countHeldLabels()).as("all but the two deleted labels").isEqualTo(heldBefore + 8);
-  }
-
-  @Test
-  void manyRejectedMessagesHoldTheWatermarksUntilAnOperatorResumes() throws Exception {
+  void rejectedMessagesHoldTheirPartitionUntilAnOperatorResumes() throws Exception {
     startConnector("rejected", null);
     sendWatermarks("rejected", TIME);
     for (int index = 0; index < 12; index++) {
@@ -526,25 +360,17 @@ class KafkaConnectorTest {
             api.get("/v1/status")
                 .get("wait_reasons")
                 .toString()
-                .contains("sources resume rejected"));
-    assertThat(runCommand("sources", "list")).containsPattern("rejected +2 +12 +held");
+                .contains("rejected partition 0 is held, since the message at offset 1 of topic"));
+    assertThat(runCommand("sources", "list"))
+        .containsPattern("rejected +2 +12 +held in partition 0 at offset 1 of rejected");
     assertThat(api.getText("/metrics"))
-        .contains("labeljoin_rejected_messages{source=\"rejected\"} 12");
+        .contains(
+            "labeljoin_rejected_messages{source=\"rejected\"} 12",
+            "labeljoin_held_offset{source=\"rejected\"} 1");
+    assertThat(api.flush().at("/sources/rejected/rejected_count").asInt()).isEqualTo(12);
 
     runCommand("sources", "resume", "rejected");
     waitUntil("the held watermark is applied", () -> readWatermark("rejected", 0).isAfter(TIME));
-  }
-
-  @Test
-  void retriesALabelThatIsSlightlyEarly() throws Exception {
-    startConnector("early", null);
-    sendWatermarks("early", TIME);
-    producer.send(
-        new ProducerRecord<>(
-            "early", 0, null, formatLabel("early", readClusterTime().plusSeconds(64))));
-    sendWatermarks("early", TIME.plusSeconds(1));
-    assertThat(api.get("/v1/predictions/early").get("labels")).hasSize(1);
-    assertThat(api.get("/v1/status").at("/source_states/early/rejected_count").asInt(-1)).isZero();
   }
 
   @Test
@@ -594,95 +420,6 @@ class KafkaConnectorTest {
   }
 
   @Test
-  void anAcceptedDeletionDoesNotOutliveItsTopic() throws Exception {
-    Running first = startConnector("accepted", null, Map.of(0, 80L));
-    sendWatermarks("accepted", TIME);
-    first.stop();
-    admin.deleteTopics(List.of("accepted")).all().get();
-    acceptedTopicId =
-        admin
-            .createTopics(List.of(new NewTopic("accepted", 2, (short) 1)))
-            .topicId("accepted")
-            .get()
-            .toString();
-    sendCurrentLabel(broker.getProperties(), "accepted", 0);
-    admin
-        .deleteRecords(Map.of(new TopicPartition("accepted", 0), RecordsToDelete.beforeOffset(1)))
-        .all()
-        .get();
-
-    Running second = startConnector("accepted", 0L, Map.of(0, 80L));
-    assertStops(second, "it is new", "0=1");
-    api.flush();
-    assertThat(readWatermark("accepted", 0)).isEqualTo(TIME);
-
-    startConnector("accepted", null, Map.of(0, 1L));
-    sendWatermarks("accepted", TIME.plusSeconds(1));
-  }
-
-  /** The cluster is given an earlier id of the topic, as after a restore and its resume. */
-  @Test
-  void aDeletionThatWasAcceptedBeforeTheTopicIdStopsTheConnector() throws Exception {
-    acceptedTopicId =
-        join(admin.createTopics(List.of(new NewTopic("renewed", 2, (short) 1))).topicId("renewed"))
-            .toString();
-    waitUntil(
-        "the broker has the topic",
-        () -> broker.hasPartition("renewed", 0) && broker.hasPartition("renewed", 1));
-    sendLabels("renewed", 0, 4);
-    join(
-        admin
-            .deleteRecords(
-                Map.of(new TopicPartition("renewed", 1), RecordsToDelete.beforeOffset(1)))
-            .all());
-    // CONFIG has the most sources that are allowed, so this one is shared until the topic is
-    // retired.
-    sink = new LabelSink(client, "epoch");
-    for (int partition = 0; partition < 2; partition++) {
-      client
-          .sendLabels(
-              LabelBatch.newBuilder()
-                  .setSource(sink.source())
-                  .setPartition(partition)
-                  .setRange(StreamRange.newBuilder().setStream("renewed").setStreamId("earlier"))
-                  .build())
-          .join();
-    }
-    try {
-      for (int start = 0; start < 2; start++) {
-        Running running = startConnector("renewed", null, Map.of(1, 1L));
-        waitUntil(
-            "the connector stops or reads",
-            () -> running.result.isDone() || readCommittedOffsets("renewed").contains(2L));
-        assertThat(readCommittedOffsets("renewed")).isEmpty();
-        assertFails(running, "--accept-deleted-before is outdated");
-      }
-      assertStops(startConnector("renewed", null), "it is new", "1=1");
-
-      Running running = startConnector("renewed", null, Map.of(1, 1L));
-      waitUntil(
-          "both partitions are read",
-          () -> readCommittedOffsets("renewed").equals(List.of(2L, 2L)));
-      running.stop();
-    } finally {
-      api.post("/v1/admin/sources/epoch/resume?retire_topic=renewed", Map.of());
-    }
-  }
-
-  @Test
-  void noWatermarkPassesTheUnreadMessagesBeforeAnUnmarkedOffset() throws Exception {
-    sendLabels("trusted", 0, 2);
-    admin
-        .alterConsumerGroupOffsets(
-            "trusted", Map.of(new TopicPartition("trusted", 0), new OffsetAndMetadata(1)))
-        .all()
-        .get();
-    startConnector("trusted", null);
-    sendWatermarks("trusted", TIME);
-    assertThat(api.send("/v1/predictions/trusted0", null).statusCode()).isEqualTo(200);
-  }
-
-  @Test
   void commitsTheLeaderEpochAfterATransaction() {
     TopicPartition partition = new TopicPartition("marked", 0);
     Map<String, Object> properties = new HashMap<>(broker.getProperties());
@@ -708,7 +445,7 @@ class KafkaConnectorTest {
   }
 
   @Test
-  void transactionMarkersDoNotSplitARunOfRejections() {
+  void countsRejectionsButNoTransactionMarkers() {
     Map<String, Object> properties = new HashMap<>(broker.getProperties());
     properties.put("transactional.id", "transactional");
     try (KafkaProducer<String, String> writer = createProducer(properties)) {
@@ -727,113 +464,14 @@ class KafkaConnectorTest {
       }
     }
     producer.flush();
-    // CONFIG has the most sources that are allowed, and no other test sends to this one.
-    sink = new LabelSink(client, "compacted");
+
     startConnector("transactional", null);
     waitUntil(
         "all rejections are counted",
-        () -> api.get("/v1/status").at("/source_states/compacted/rejected_count").asInt() == 10);
-    assertThat(api.get("/v1/status").at("/source_states/compacted/watermarks_held").asBoolean())
+        () ->
+            api.get("/v1/status").at("/source_states/transactional/rejected_count").asInt() == 10);
+    assertThat(api.get("/v1/status").at("/source_states/transactional/watermarks_held").asBoolean())
         .isTrue();
-  }
-
-  /** The cluster and the group are given offsets that the topic lacks, as after its truncation. */
-  @Test
-  void countsTheRejectionsAtOffsetsThatATruncationFreed() throws Exception {
-    skipsRejected = true;
-    TopicPartition partition = new TopicPartition("truncated", 0);
-    String topicId =
-        join(admin.describeTopics(List.of("truncated")).allTopicNames())
-            .get("truncated")
-            .topicId()
-            .toString();
-    client
-        .sendLabelsForReceipt(
-            LabelBatch.newBuilder()
-                .setSource("truncated")
-                .setRange(
-                    StreamRange.newBuilder()
-                        .setStream("truncated")
-                        .setStreamId(topicId)
-                        .setEndOffset(200))
-                .build())
-        .join();
-    join(
-        admin
-            .alterConsumerGroupOffsets("truncated", Map.of(partition, new OffsetAndMetadata(200)))
-            .all());
-    assertFails(startConnector("truncated", null), "Kafka has lost messages");
-
-    join(
-        admin
-            .alterConsumerGroupOffsets("truncated", Map.of(partition, new OffsetAndMetadata(0)))
-            .all());
-    producer.send(new ProducerRecord<>("truncated", 0, null, "not json"));
-    startConnector("truncated", null);
-    sendWatermarks("truncated", TIME);
-    assertThat(api.get("/v1/status").at("/source_states/truncated/rejected_count").asInt())
-        .isEqualTo(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, 0, 200", "true, 0, 200", "true, 1, 200", "false, 1, 1"})
-  void countsTheRejectionsOfEveryTruncatedPartition(
-      boolean isResetBeforeTheStart, long resetOffset, long secondStoredOffset) throws Exception {
-    String topic = "tails-" + isResetBeforeTheStart + resetOffset + secondStoredOffset;
-    String topicId =
-        join(admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1))).topicId(topic))
-            .toString();
-    waitUntil(
-        "the broker has the topic",
-        () -> broker.hasPartition(topic, 0) && broker.hasPartition(topic, 1));
-    try (TestCluster ownCluster = TestCluster.start(CONFIG, 3);
-        LabeljoinClient ownClient =
-            LabeljoinClient.builder(List.of(ownCluster.get().getNode("n1").grpcAddress()))
-                .connect()) {
-      sink = new LabelSink(ownClient, "truncated");
-      ApiCaller ownApi = new ApiCaller(ownCluster.get());
-      for (int partition = 0; partition < 2; partition++) {
-        ownClient
-            .sendLabelsForReceipt(
-                LabelBatch.newBuilder()
-                    .setSource("truncated")
-                    .setPartition(partition)
-                    .setRange(
-                        StreamRange.newBuilder()
-                            .setStream(topic)
-                            .setStreamId(topicId)
-                            .setEndOffset(partition == 0 ? 200 : secondStoredOffset))
-                    .build())
-            .join();
-      }
-      producer.send(new ProducerRecord<>(topic, 0, null, "not json"));
-      producer.send(new ProducerRecord<>(topic, 1, null, "not json"));
-      producer.flush();
-      if (!isResetBeforeTheStart) {
-        setGroupOffsets(topic, 200, secondStoredOffset);
-        assertFails(startConnector(topic, null), "Kafka has lost messages");
-      }
-      setGroupOffsets(topic, resetOffset, resetOffset);
-      Running running = startConnector(topic, null);
-      producer.send(new ProducerRecord<>(topic, 0, null, formatLabel("last", TIME)));
-      producer.send(new ProducerRecord<>(topic, 1, null, formatLabel("last", TIME)));
-      waitUntil(
-          "both partitions are read",
-          () ->
-              join(admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata())
-                  .values()
-                  .stream()
-                  .allMatch(position -> position.offset() == 2));
-      ownApi.flush();
-      assertThat(ownApi.get("/v1/status").at("/source_states/truncated/rejected_count").asInt())
-          .isEqualTo(2);
-      running.stop();
-    }
-  }
-
-  @Test
-  void detectsATruncationAfterAResetAndNewMessages() throws Exception {
-    countsTheRejectionsOfEveryTruncatedPartition(/* isResetBeforeTheStart= */ true, 1, 1);
   }
 
   /**
@@ -859,64 +497,58 @@ class KafkaConnectorTest {
                   index < 2 ? "not json" : formatLabel(topic + index, TIME)))
           .get();
     }
-    try (TestCluster ownCluster = TestCluster.start(CONFIG, 3);
-        LabeljoinClient ownClient =
-            LabeljoinClient.builder(List.of(ownCluster.get().getNode("n1").grpcAddress()))
-                .connect()) {
-      ApiCaller ownApi = new ApiCaller(ownCluster.get());
-      sink = new LabelSink(ownClient, "truncated");
-      IntSupplier readRejectedCount =
-          () -> {
-            ownApi.flush();
-            return ownApi.get("/v1/status").at("/source_states/truncated/rejected_count").asInt();
-          };
-      setGroupOffsets(topic, 0, 0);
-      appendAndReadLabels(topic);
-      int expectedCount = 2;
-      assertThat(readRejectedCount.getAsInt()).isEqualTo(expectedCount);
-      OffsetAndMetadata committed =
-          join(admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata())
-              .get(new TopicPartition(topic, 0));
 
-      record Case(long storedOffset, OffsetAndMetadata groupOffset) {}
-      for (Case truncation :
-          List.of(
-              new Case(3, new OffsetAndMetadata(0)),
-              new Case(3, new OffsetAndMetadata(2)),
-              new Case(3, new OffsetAndMetadata(4)),
-              new Case(4, new OffsetAndMetadata(4)),
-              // As after a restore, these offsets have their epoch.
-              new Case(3, committed),
-              new Case(4, committed))) {
-        ownClient
-            .sendLabels(
-                LabelBatch.newBuilder()
-                    .setSource("truncated")
-                    .setRange(
-                        StreamRange.newBuilder()
-                            .setStream(topic)
-                            .setStreamId(topicId)
-                            .setStartOffset(truncation.storedOffset)
-                            .setEndOffset(truncation.storedOffset)
-                            .setEndLeaderEpoch(0)
-                            .setTruncatesStream(true))
-                    .build())
-            .join();
-        join(
-            admin
-                .alterConsumerGroupOffsets(
-                    topic,
-                    Map.of(
-                        new TopicPartition(topic, 0),
-                        truncation.groupOffset,
-                        new TopicPartition(topic, 1),
-                        new OffsetAndMetadata(2)))
-                .all());
-        appendAndReadLabels(topic);
-        assertThat(readRejectedCount.getAsInt())
-            .as("partition 0 alone is read again after %s", truncation)
-            .isEqualTo(++expectedCount);
-      }
+    IntSupplier readRejectedCount =
+        () -> {
+          api.flush();
+          return api.get("/v1/status").at("/source_states/refilled/rejected_count").asInt();
+        };
+    setGroupOffsets(topic, 0, 0);
+    appendAndReadLabels(topic);
+    int expectedCount = 2;
+    assertThat(readRejectedCount.getAsInt()).isEqualTo(expectedCount);
+    OffsetAndMetadata committed =
+        join(admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata())
+            .get(new TopicPartition(topic, 0));
+
+    record Case(long storedOffset, OffsetAndMetadata groupOffset) {}
+    for (Case truncation :
+        List.of(
+            new Case(3, new OffsetAndMetadata(0)),
+            new Case(3, new OffsetAndMetadata(2)),
+            new Case(3, new OffsetAndMetadata(4)),
+            new Case(4, new OffsetAndMetadata(4)),
+            // As after a restore, these offsets have their epoch.
+            new Case(3, committed),
+            new Case(4, committed))) {
+      client
+          .sendLabels(
+              LabelBatch.newBuilder()
+                  .setSource(topic)
+                  .setRange(
+                      StreamRange.newBuilder()
+                          .setStream(topic)
+                          .setStreamId(topicId)
+                          .setStartOffset(truncation.storedOffset)
+                          .setEndOffset(truncation.storedOffset)
+                          .setEndLeaderEpoch(0)
+                          .setTruncatesStream(true))
+                  .build())
+          .join();
+      join(
+          admin
+              .alterConsumerGroupOffsets(
+                  topic,
+                  Map.of(
+                      new TopicPartition(topic, 0),
+                      truncation.groupOffset,
+                      new TopicPartition(topic, 1),
+                      new OffsetAndMetadata(2)))
+              .all());
+      appendAndReadLabels(topic);
+      assertThat(readRejectedCount.getAsInt())
+          .as("partition 0 alone is read again after %s", truncation)
+          .isEqualTo(++expectedCount);
     }
   }
 
@@ -939,42 +571,6 @@ class KafkaConnectorTest {
       waitUntil("the connector reads", isRead);
     }
     connectors.getLast().stop();
-  }
-
-  /** The consumer throws from whichever call receives the result of its validation. */
-  @Test
-  void reportsATruncationThatTheConsumerFindsOutsideAPoll() {
-    String topic = "positioned";
-    join(admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all());
-    waitUntil("the broker has the topic", () -> broker.hasPartition(topic, 0));
-    Map<String, Object> properties = new HashMap<>(kafkaProperties);
-    properties.putAll(
-        Map.of("group.id", topic, "auto.offset.reset", "none", "enable.auto.commit", false));
-    KafkaConnector.Settings settings =
-        new KafkaConnector.Settings(
-            kafkaProperties, topic, topic, topic + ".rejected", null, Map.of(), null, null, false);
-    AtomicInteger failureCount = new AtomicInteger();
-    try (KafkaConsumer<byte[], byte[]> consumer =
-        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
-          @Override
-          public long position(TopicPartition partition, Duration timeout) {
-            failureCount.incrementAndGet();
-            throw new LogTruncationException("truncated", Map.of(partition, 200L), Map.of());
-          }
-        }) {
-      assertThatThrownBy(
-              () ->
-                  TopicReaderRunner.runReader(
-                      settings,
-                      new LabelSink(client, "epoch"),
-                      admin,
-                      consumer,
-                      () -> failureCount.get() > 10))
-          .isInstanceOf(ConnectorException.class)
-          .hasMessageContaining("Kafka has lost messages");
-    } finally {
-      api.post("/v1/admin/sources/epoch/resume?retire_topic=" + topic, Map.of());
-    }
   }
 
   private static void setGroupOffsets(String topic, long firstOffset, long secondOffset) {
@@ -1001,28 +597,6 @@ class KafkaConnectorTest {
         .get();
     waitUntil("the broker has the topic", () -> broker.hasPartition("compacted", 0));
     assertFails(startConnector("compacted", 0L), "cleanup.policy");
-  }
-
-  @Test
-  void validLabelsContinueWhileTheRejectedTopicIsUnavailable(@TempDir Path directory)
-      throws Exception {
-    skipsRejected = true;
-    createTopicAndStopSecondBroker(
-        directory, new NewTopic("unavailable.rejected", Map.of(0, List.of(2))));
-    producer.send(new ProducerRecord<>("unavailable", 0, null, "not json")).get();
-    startConnector("unavailable", null);
-    waitUntil(
-        "the message is rejected",
-        () -> api.get("/v1/status").at("/source_states/unavailable/rejected_count").asInt() == 1);
-
-    sendLabels("unavailable", 0, 2);
-    sendWatermarks("unavailable", TIME);
-    assertThat(api.get("/v1/predictions/unavailable0").get("labels")).hasSize(1);
-    assertThat(
-            join(admin.listConsumerGroupOffsets("unavailable").partitionsToOffsetAndMetadata())
-                .getOrDefault(new TopicPartition("unavailable", 0), new OffsetAndMetadata(0))
-                .offset())
-        .isZero();
   }
 
   @Test
@@ -1163,65 +737,43 @@ class KafkaConnectorTest {
   }
 
   @Test
-  void waitsForAClusterThatIsDownAtItsStart() throws Exception {
-    cluster.get().stop();
-    try {
-      Running running = startConnector("outage", null);
-      // The client gives a call up after 30 s.
-      assertThatThrownBy(() -> running.result.get(35, TimeUnit.SECONDS))
-          .isInstanceOf(TimeoutException.class);
-    } finally {
-      cluster.get().startAll();
-      api.flush();
-    }
-    sendWatermarks("outage", TIME);
-  }
-
-  @Test
   void aTopicWhoseBrokersAreDownAtTheFirstStartHoldsItsSource() throws Exception {
-    try (TestCluster ownCluster = TestCluster.start(CONFIG, 3);
-        LabeljoinClient ownClient =
-            LabeljoinClient.builder(List.of(ownCluster.get().getNode("n1").grpcAddress()))
-                .connect()) {
-      sink = new LabelSink(ownClient, "ordered");
-      ApiCaller ownApi = new ApiCaller(ownCluster.get());
-      LabelBatch.Builder otherTopic =
-          LabelBatch.newBuilder()
-              .setSource("ordered")
-              .setRange(
-                  StreamRange.newBuilder()
-                      .setStream("other")
-                      .setStreamId("other")
-                      .setPartitionCount(1));
-      assertFails(startConnector("mistyped", null), "does not exist");
-      assertFails(startConnector("first,second", null), "cannot read topic");
-      ownClient.sendLabelsForReceipt(otherTopic.setWatermarkMs(TIME.toEpochMilli()).build()).join();
+    sourceName = "unread";
 
-      kafkaProperties =
-          Map.of("bootstrap.servers", "127.0.0.1:" + LoopbackPorts.reserveBasePort(1));
-      Running unreachable = startConnector("unreachable", null);
-      waitUntil(
-          "the status names the topic",
-          () -> ownApi.get("/v1/status").toString().contains("topic unreachable holds back"));
-      ownClient
-          .sendLabelsForReceipt(otherTopic.setWatermarkMs(TIME.toEpochMilli() + 1).build())
-          .join();
-      assertThat(
-              Instant.parse(
-                  ownApi
-                      .get("/v1/cuts/" + ownApi.flush().get("cut"))
-                      .at("/sources/ordered/watermarks/0")
-                      .asText()))
-          .isEqualTo(TIME);
-      unreachable.stop();
+    LabelBatch.Builder otherTopic =
+        LabelBatch.newBuilder()
+            .setSource("unread")
+            .setRange(
+                StreamRange.newBuilder()
+                    .setStream("other")
+                    .setStreamId("other")
+                    .setPartitionCount(1));
+    assertFails(startConnector("mistyped", null), "does not exist");
+    assertFails(startConnector("first,second", null), "cannot read topic");
+    client.sendLabelsForReceipt(otherTopic.setWatermarkMs(TIME.toEpochMilli()).build()).join();
 
-      ownApi.post("/v1/admin/sources/ordered/resume?retire_topic=unreachable", Map.of());
-      kafkaProperties = Map.of("bootstrap.servers", "127.0.0.1");
-      assertFails(startConnector("misconfigured", null), "cannot read topic");
-      waitUntil(
-          "the status names the topic whose connector has failed",
-          () -> ownApi.get("/v1/status").toString().contains("topic misconfigured holds back"));
-    }
+    kafkaProperties = Map.of("bootstrap.servers", "127.0.0.1:" + LoopbackPorts.reserveBasePort(1));
+    Running unreachable = startConnector("unreachable", null);
+    waitUntil(
+        "the status names the topic",
+        () -> api.get("/v1/status").toString().contains("topic unreachable holds back"));
+    client.sendLabelsForReceipt(otherTopic.setWatermarkMs(TIME.toEpochMilli() + 1).build()).join();
+    assertThat(
+            Instant.parse(
+                api.get("/v1/cuts/" + api.flush().get("cut"))
+                    .at("/sources/unread/watermarks/0")
+                    .asText()))
+        .isEqualTo(TIME);
+    // It would wait a minute for the brokers.
+    unreachable.connector.stop();
+    unreachable.result.cancel(/* mayInterruptIfRunning= */ true);
+
+    api.post("/v1/admin/sources/unread/resume?retire_topic=unreachable", Map.of());
+    kafkaProperties = Map.of("bootstrap.servers", "127.0.0.1");
+    assertFails(startConnector("misconfigured", null), "cannot read topic");
+    waitUntil(
+        "the status names the topic whose connector has failed",
+        () -> api.get("/v1/status").toString().contains("topic misconfigured holds back"));
   }
 
   private static void createTopicAndStopSecondBroker(Path directory, NewTopic topic)
@@ -1308,15 +860,16 @@ class KafkaConnectorTest {
         new KafkaConnector(
             new KafkaConnector.Settings(
                 kafkaProperties,
+                sourceName == null ? name : sourceName,
                 name,
                 name + groupSuffix,
                 name + ".rejected",
                 maxLatenessMillis,
                 acceptedStartOffsets,
-                acceptedTopicId,
+                /* acceptedTopicId= */ null,
                 mapping,
                 skipsRejected),
-            sink == null ? new LabelSink(client, name) : sink);
+            LabelTarget.wrapClient(client));
     connectors.add(
         new Running(
             connector,

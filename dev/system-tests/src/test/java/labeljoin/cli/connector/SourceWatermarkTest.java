@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -155,6 +156,36 @@ class SourceWatermarkTest {
     assertThat(example.get("revision").asInt()).isEqualTo(1);
     assertThat(api.send("/v1/aliases", Map.of("watermark", "2030-01-01T00:00:00Z")).statusCode())
         .isEqualTo(400);
+  }
+
+  @Test
+  void importsAliasesOnlyFromAFileWhoseRowsAreAllValid(@TempDir Path directory) throws Exception {
+    try (TestCluster ownCluster = TestCluster.start(CONFIG, 3)) {
+      ApiCaller api = new ApiCaller(ownCluster.get());
+      api.score("pay-1", TIME, Map.of());
+      api.sendLabels(
+          "aliased",
+          List.of(Map.of("alias", "007", "label_time", TIME.toString(), "label", "fraud")));
+      Path file = directory.resolve("aliases.csv");
+      List<String> command =
+          List.of(
+              "aliases",
+              "import",
+              file.toString(),
+              "--alias-column=ARN",
+              "--watermark=" + TIME,
+              "--url=" + ownCluster.get().getScorerUrls().getFirst());
+      Files.writeString(file, "ARN;Request ID\n007;pay-1\n7,4E+22;pay-2\n");
+      assertThatThrownBy(() -> CommandRunner.runCommand(command))
+          .hasMessageContaining("line 3, column ARN");
+      assertThat(api.flush().get("alias_watermark").isNull()).isTrue();
+      assertThat(api.get("/v1/predictions/pay-1").get("labels")).isEmpty();
+
+      Files.writeString(file, "ARN;Request ID\n007;pay-1\n");
+      CommandRunner.runCommand(command);
+      assertThat(Instant.parse(api.flush().get("alias_watermark").asText())).isEqualTo(TIME);
+      assertThat(api.get("/v1/predictions/pay-1").get("labels")).hasSize(1);
+    }
   }
 
   private static LabelBatch.Builder createBatch(

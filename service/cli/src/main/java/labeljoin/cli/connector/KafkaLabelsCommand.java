@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.LabeljoinException;
 import labeljoin.connectors.kafka.KafkaConnector;
+import labeljoin.connectors.kafka.LabelTarget;
 import labeljoin.connectors.label.LabelMapping;
-import labeljoin.connectors.label.LabelSink;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -115,6 +115,7 @@ final class KafkaLabelsCommand extends ConnectorCommand {
     KafkaConnector.Settings settings =
         new KafkaConnector.Settings(
             readKafkaProperties(),
+            source,
             topic,
             Objects.requireNonNullElse(groupId, "labeljoin-" + source),
             Objects.requireNonNullElse(rejectedTopic, topic + ".rejected"),
@@ -125,7 +126,7 @@ final class KafkaLabelsCommand extends ConnectorCommand {
             onRejected == RejectionPolicy.SKIP);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     try (LabeljoinClient client = connectWithRetries()) {
-      KafkaConnector connector = new KafkaConnector(settings, new LabelSink(client, source));
+      KafkaConnector connector = new KafkaConnector(settings, LabelTarget.wrapClient(client));
       // Leaving the group in order hands the partitions to another connector at once.
       Runtime.getRuntime()
           .addShutdownHook(

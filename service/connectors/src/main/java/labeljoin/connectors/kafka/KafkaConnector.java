@@ -60,6 +60,7 @@ public final class KafkaConnector {
    */
   public record Settings(
       Map<String, Object> kafkaProperties,
+      String source,
       String topic,
       String groupId,
       String rejectedTopic,
@@ -70,12 +71,12 @@ public final class KafkaConnector {
       boolean skipsRejected) {}
 
   private final Settings settings;
-  private final LabelSink sink;
+  private final LabelTarget target;
   private volatile boolean stopped;
 
-  public KafkaConnector(Settings settings, LabelSink sink) {
+  public KafkaConnector(Settings settings, LabelTarget target) {
     this.settings = settings;
-    this.sink = sink;
+    this.target = target;
   }
 
   /** Makes {@link #run} return after its current batch. Thread-safe. */
@@ -143,27 +144,35 @@ public final class KafkaConnector {
     StreamRange.Builder range =
         StreamRange.newBuilder().setStream(settings.topic).setTruncatesStream(isWithdrawn);
     LabelSink.await(
-        sink.client()
-            .sendLabelsForReceipt(
-                LabelBatch.newBuilder().setSource(sink.source()).setRange(range).build()));
+        target.sendBatch(
+            LabelBatch.newBuilder().setSource(settings.source()).setRange(range).build()));
   }
 
   /** Returns the brokers through which to connect again, if any. */
   private List<Node> readTopic(Map<String, Object> kafkaProperties) throws InterruptedException {
-    sink.checkPartition(0);
+
     announceTopic(/* isWithdrawn= */ false);
     try (Admin admin = Admin.create(kafkaProperties)) {
       TopicWatcher topic = new TopicWatcher(admin, settings.topic);
       try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(kafkaProperties);
           RejectedMessages rejected =
-              new RejectedMessages(
+              RejectedMessages.open(
                   settings.rejectedTopic, kafkaProperties, admin, topic.getReplicationFactor());
           LatenessWatermarks watermarks =
               settings.maxLatenessMillis == null
                   ? null
                   : new LatenessWatermarks(
-                      topic, kafkaProperties, sink.client(), settings.maxLatenessMillis)) {
-        new TopicReader(settings, sink, topic, consumer, rejected, watermarks, () -> stopped).run();
+                      topic, kafkaProperties, target, settings.maxLatenessMillis)) {
+        new TopicReader(
+                settings,
+                target,
+                topic,
+                consumer,
+                rejected,
+                watermarks,
+                System::nanoTime,
+                () -> stopped)
+            .run();
         return watermarks == null ? List.of() : watermarks.getCurrentBrokers();
       }
     } catch (ExecutionException | KafkaException e) {

@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import labeljoin.api.v1.Discovery;
-import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.kafka.ConfirmedLeaders.Leadership;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -42,7 +41,7 @@ final class LatenessWatermarks implements AutoCloseable {
   record Probe(long watermark, long endOffset, int partitionCount, int leaderEpoch) {}
 
   private final TopicWatcher topic;
-  private final LabeljoinClient client;
+  private final LabelTarget target;
   private final long maxLatenessMillis;
   private final BrokerCalls calls;
   private final Map<Integer, Probe> probes = new ConcurrentHashMap<>();
@@ -57,10 +56,10 @@ final class LatenessWatermarks implements AutoCloseable {
   LatenessWatermarks(
       TopicWatcher topic,
       Map<String, Object> kafkaProperties,
-      LabeljoinClient client,
+      LabelTarget target,
       long maxLatenessMillis) {
     this.topic = topic;
-    this.client = client;
+    this.target = target;
     this.maxLatenessMillis = maxLatenessMillis;
     calls = new BrokerCalls(kafkaProperties);
   }
@@ -105,7 +104,7 @@ final class LatenessWatermarks implements AutoCloseable {
   }
 
   private void probePartitions() {
-    Discovery cluster = client.getDiscovery().join();
+    Discovery cluster = target.getDiscovery().join();
     if (cluster.getClockUnconfirmed()) {
       return;
     }

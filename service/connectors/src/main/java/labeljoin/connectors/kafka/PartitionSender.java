@@ -59,7 +59,7 @@ final class PartitionSender {
   private final int partition;
   private final KafkaConnector.Settings settings;
   private final TopicWatcher topic;
-  private final LabelSink sink;
+  private final LabelTarget target;
   private final RejectedMessages rejected;
   private final BooleanSupplier isStopped;
   private long nextOffset;
@@ -76,13 +76,13 @@ final class PartitionSender {
       Optional<Integer> startLeaderEpoch,
       KafkaConnector.Settings settings,
       TopicWatcher topic,
-      LabelSink sink,
+      LabelTarget target,
       RejectedMessages rejected,
       BooleanSupplier isStopped) {
     this.partition = partition;
     this.settings = settings;
     this.topic = topic;
-    this.sink = sink;
+    this.target = target;
     this.rejected = rejected;
     this.isStopped = isStopped;
     nextOffset = startOffset;
@@ -147,7 +147,7 @@ final class PartitionSender {
       return false;
     }
     batch.getRangeBuilder().setReplacesStream(false);
-    LabelReceipt receipt = callWithRetries(() -> sink.client().sendLabelsForReceipt(batch.build()));
+    LabelReceipt receipt = callWithRetries(() -> target.sendBatch(batch.build()));
     if (receipt.hasKnownStreamId() && !receipt.getAwaitsResend()) {
       return true;
     }
@@ -224,7 +224,7 @@ final class PartitionSender {
 
   /** Returns when the cluster will accept a message that is slightly early, and otherwise null. */
   private @Nullable Duration findRetryDelay(LabelMessage message) throws StoppedException {
-    Discovery cluster = callWithRetries(sink.client()::getDiscovery);
+    Discovery cluster = callWithRetries(target::getDiscovery);
     long time =
         Math.max(
             message.labels().stream().mapToLong(Label::getLabelTimeMs).max().orElse(Times.NONE),
@@ -250,7 +250,7 @@ final class PartitionSender {
             .setSkipsRejected(settings.skipsRejected())
             .setReplacesStream(topic.getId().toString().equals(settings.acceptedTopicId()));
     LabelBatch.Builder batch =
-        LabelBatch.newBuilder().setSource(sink.source()).setPartition(partition);
+        LabelBatch.newBuilder().setSource(settings.source()).setPartition(partition);
 
     for (Message message : messages) {
 
@@ -271,7 +271,7 @@ final class PartitionSender {
   }
 
   private LabelReceipt fetchReceipt(LabelBatch batch) throws StoppedException {
-    LabelReceipt receipt = callWithRetries(() -> sink.client().sendLabelsForReceipt(batch));
+    LabelReceipt receipt = callWithRetries(() -> target.sendBatch(batch));
     checkReceipt(receipt);
     return receipt;
   }
@@ -280,14 +280,14 @@ final class PartitionSender {
     if (receipt.hasKnownStreamId() && receipt.getAwaitsResend()) {
       throw new ConnectorException(
           "topic %s was created again after the backup. Import the earlier topic's labels since the backup from a file, remove any --accept-deleted-before, run `labeljoin sources resume %s`, and start the connector again with --accept-topic-id %s"
-              .formatted(topic.getName(), sink.source(), topic.getId()));
+              .formatted(topic.getName(), settings.source(), topic.getId()));
     } else if (receipt.hasKnownStreamId()) {
       throw topic.createRecreationFailure(topic.getId());
     } else if (receipt.hasOtherGroup()) {
       throw new ConnectorException(
           "group %s already reads topic %s for source %s; stop its connectors, or give group %s a source or a topic of its own"
               .formatted(
-                  receipt.getOtherGroup(), topic.getName(), sink.source(), settings.groupId()));
+                  receipt.getOtherGroup(), topic.getName(), settings.source(), settings.groupId()));
     }
   }
 

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.TopicConfig;
@@ -40,7 +41,7 @@ final class RejectedMessages implements AutoCloseable {
   private static final long CONFIRM_TIMEOUT_MILLIS = 1000;
 
   private final String topic;
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final Producer<byte[], byte[]> producer;
 
   /** {@code send} blocks while the topic is absent, which must not stop the valid labels. */
   private final ExecutorService sendExecutor = Executors.newSingleThreadExecutor();
@@ -51,13 +52,17 @@ final class RejectedMessages implements AutoCloseable {
   /** The sends that last outlasted a wait. There is no further wait until they have completed. */
   private CompletableFuture<?> delayed = CompletableFuture.completedFuture(true);
 
+  RejectedMessages(String topic, Producer<byte[], byte[]> producer) {
+    this.topic = topic;
+    this.producer = producer;
+  }
+
   /** Creates {@code topic}, without expiry, unless it exists. */
-  RejectedMessages(
+  static RejectedMessages open(
       String topic, Map<String, Object> kafkaProperties, Admin admin, short replicationFactor)
       throws InterruptedException, ExecutionException {
-    this.topic = topic;
     if (!admin.listTopics().names().get().contains(topic)) {
-      createTopic(admin, replicationFactor);
+      createTopic(topic, admin, replicationFactor);
     }
     Map<String, Object> properties = new HashMap<>(kafkaProperties);
     properties.put(ProducerConfig.ACKS_CONFIG, "all");
@@ -68,11 +73,12 @@ final class RejectedMessages implements AutoCloseable {
     // The defaults fail a send after a broker outage of one or two minutes.
     properties.putIfAbsent(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     properties.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, (long) Integer.MAX_VALUE);
-    producer =
-        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    return new RejectedMessages(
+        topic,
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
-  private void createTopic(Admin admin, short replicationFactor)
+  private static void createTopic(String topic, Admin admin, short replicationFactor)
       throws InterruptedException, ExecutionException {
     Map<String, String> settings =
         Map.of(

@@ -13,15 +13,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.connectors.ConnectorException;
-import labeljoin.connectors.label.LabelSink;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -45,11 +45,12 @@ final class TopicReader implements ConsumerRebalanceListener {
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(2);
 
   private final KafkaConnector.Settings settings;
-  private final LabelSink sink;
+  private final LabelTarget target;
   private final TopicWatcher topic;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Consumer<byte[], byte[]> consumer;
   private final RejectedMessages rejected;
   private final @Nullable LatenessWatermarks watermarks;
+  private final LongSupplier nanoClock;
   private final BooleanSupplier isStopped;
   private final Map<TopicPartition, PartitionSender> senders = new HashMap<>();
 
@@ -65,23 +66,26 @@ final class TopicReader implements ConsumerRebalanceListener {
   /** The cluster's offset and leader epoch in each partition, as of the start of its sender. */
   private final Map<TopicPartition, LabelReceipt> storedPositions = new HashMap<>();
 
-  private long nextCommitNanos = System.nanoTime();
+  private long nextCommitNanos;
 
   TopicReader(
       KafkaConnector.Settings settings,
-      LabelSink sink,
+      LabelTarget target,
       TopicWatcher topic,
-      KafkaConsumer<byte[], byte[]> consumer,
+      Consumer<byte[], byte[]> consumer,
       RejectedMessages rejected,
       @Nullable LatenessWatermarks watermarks,
+      LongSupplier nanoClock,
       BooleanSupplier isStopped) {
     this.settings = settings;
-    this.sink = sink;
+    this.target = target;
     this.topic = topic;
     this.consumer = consumer;
     this.rejected = rejected;
     this.watermarks = watermarks;
+    this.nanoClock = nanoClock;
     this.isStopped = isStopped;
+    nextCommitNanos = nanoClock.getAsLong();
   }
 
   /**
@@ -159,7 +163,7 @@ final class TopicReader implements ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    nextCommitNanos = System.nanoTime();
+    nextCommitNanos = nanoClock.getAsLong();
   }
 
   private void copyMessages()
@@ -176,7 +180,7 @@ final class TopicReader implements ConsumerRebalanceListener {
     }
 
     epochPositions.putAll(records.nextOffsets());
-    boolean isCommitDue = System.nanoTime() - nextCommitNanos >= 0;
+    boolean isCommitDue = nanoClock.getAsLong() - nextCommitNanos >= 0;
     if (records.isEmpty() && !isCommitDue) {
       return;
     }
@@ -196,7 +200,7 @@ final class TopicReader implements ConsumerRebalanceListener {
       return;
     }
     if (isCommitDue) {
-      nextCommitNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
+      nextCommitNanos = nanoClock.getAsLong() + COMMIT_INTERVAL.toNanos();
     }
     for (TopicPartition partition : isCommitDue ? consumer.assignment() : records.partitions()) {
       sendRecords(partition, records.records(partition));
@@ -300,7 +304,7 @@ final class TopicReader implements ConsumerRebalanceListener {
         start.leaderEpoch(),
         settings,
         topic,
-        sink,
+        target,
         rejected,
         isStopped);
   }
@@ -373,13 +377,13 @@ final class TopicReader implements ConsumerRebalanceListener {
           partition,
           rewind.delay().toSeconds());
       consumer.pause(List.of(partition));
-      resumeNanosByPartition.put(partition, System.nanoTime() + rewind.delay().toNanos());
+      resumeNanosByPartition.put(partition, nanoClock.getAsLong() + rewind.delay().toNanos());
     }
   }
 
   private void resumeDuePartitions() {
     for (Map.Entry<TopicPartition, Long> entry : Map.copyOf(resumeNanosByPartition).entrySet()) {
-      if (System.nanoTime() - entry.getValue() >= 0) {
+      if (nanoClock.getAsLong() - entry.getValue() >= 0) {
         consumer.resume(List.of(entry.getKey()));
         resumeNanosByPartition.remove(entry.getKey());
       }
@@ -480,7 +484,7 @@ final class TopicReader implements ConsumerRebalanceListener {
       // The accepted offset may be from before the restore, when fewer messages were missing.
       throw new ConnectorException(
           "Kafka has deleted the messages of %s before offset %d, which the restored cluster may lack. Import any labels among them since the backup from a file, for every partition, run `labeljoin sources resume %s`, and start the connector again with --accept-deleted-before"
-              .formatted(partition, startOffset, sink.source()));
+              .formatted(partition, startOffset, settings.source()));
     }
     return startOffset == acceptedOffset
         || (startOffset < acceptedOffset
