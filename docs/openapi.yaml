@@ -661,8 +661,8 @@ components:
               watermarks: {type: array, items: {$ref: "#/components/schemas/OptionalTime"}}
               partitions: {type: integer}
               min_delay_ms: {type: integer}
-              rejected_count: {type: integer, description: Messages that connectors had rejected by this cut.}
-        alias_watermark: {$ref: "#/components/schemas/OptionalTime"}
+              rejected_count: {type: integer, description: "Messages that connectors had rejected by this cut, if any."}
+        alias_watermark: {$ref: "#/components/schemas/Time", description: Absent before the first one.}
     Manifest:
       type: object
       required: [version, parent_version, cut, effective_from, sha256, completeness_threshold, windows, notes]

@@ -178,7 +178,7 @@ class SourceWatermarkTest {
       Files.writeString(file, "ARN;Request ID\n007;pay-1\n7,4E+22;pay-2\n");
       assertThatThrownBy(() -> CommandRunner.runCommand(command))
           .hasMessageContaining("line 3, column ARN");
-      assertThat(api.flush().get("alias_watermark").isNull()).isTrue();
+      assertThat(api.flush().has("alias_watermark")).isFalse();
       assertThat(api.get("/v1/predictions/pay-1").get("labels")).isEmpty();
 
       Files.writeString(file, "ARN;Request ID\n007;pay-1\n");

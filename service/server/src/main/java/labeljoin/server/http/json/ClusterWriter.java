@@ -72,8 +72,10 @@ public final class ClusterWriter {
       json.writeEndArray();
       json.writeNumberField("partitions", partitionCount);
       json.writeNumberField("min_delay_ms", source.minDelayMillis());
-      json.writeNumberField(
-          "rejected_count", cut == null ? 0 : cut.sourceProgress().getRejectedCount(index));
+      // The cuts of earlier releases have no count, which is not the same as 0.
+      if (cut != null && cut.sourceProgress().getRejectedCount(index) > 0) {
+        json.writeNumberField("rejected_count", cut.sourceProgress().getRejectedCount(index));
+      }
       json.writeEndObject();
     }
     json.writeEndObject();
