@@ -51,8 +51,9 @@ public final class ClusterWriter {
     }
     json.writeEndObject();
     writeSources(json, cut);
-    JsonOutput.writeTime(
-        json, "alias_watermark", cut == null ? Times.NONE : cut.sourceProgress().aliasWatermark());
+    if (cut != null && cut.sourceProgress().aliasWatermark() != Times.NONE) {
+      JsonOutput.writeTime(json, "alias_watermark", cut.sourceProgress().aliasWatermark());
+    }
   }
 
   private void writeSources(JsonGenerator json, @Nullable CutSummary cut) throws IOException {
