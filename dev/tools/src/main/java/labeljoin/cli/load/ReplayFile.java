@@ -85,7 +85,10 @@ record ReplayFile(
     if (delays.getCount() == 0) {
       throw new TableException(table.getPath() + " has no fraud label");
     }
-    return new ReplayFile(features, payments, delays.getMin(), delays.getMax());
+    // A date alone enters no window that is shorter than a day.
+    long minLongestWindow = payments.stream().anyMatch(PastPayment::dateOnly) ? Pipeline.DAY : 0;
+    return new ReplayFile(
+        features, payments, delays.getMin(), Math.max(delays.getMax(), minLongestWindow));
   }
 
   private static void checkUniqueId(
@@ -111,6 +114,7 @@ record ReplayFile(
             0),
         payment.label() == LabelValue.LABEL_VALUE_FRAUD,
         payment.label() == LabelValue.LABEL_VALUE_DECLINED,
-        delayMillis == null ? payment.labelTime() : payment.eventTime() + delayMillis);
+        delayMillis == null ? payment.labelTime() : payment.eventTime() + delayMillis,
+        payment.dateOnly());
   }
 }

@@ -112,7 +112,10 @@ public final class Replay {
         payment.request().requestId(),
         labelTime + timeShift,
         payment.isFraud() ? Label.Value.FRAUD : Label.Value.DECLINED,
-        0);
+        0,
+        null,
+        null,
+        payment.isFraud() && payment.dateOnly());
   }
 
   /** Returns a configuration under which {@code payments} need no shift in time. */

@@ -58,6 +58,12 @@ final class NdjsonRow implements NamedRow {
 
   @Override
   public Cell getCell(int columnIndex) {
+    Cell cell = getStringCell(columnIndex);
+    return new Cell(cell.text().strip(), file, lineNumber, cell.column(), cell.isExact());
+  }
+
+  @Override
+  public Cell getStringCell(int columnIndex) {
     JsonNode value = object.get(names.get(columnIndex));
     String text =
         value.isNull() ? "" : value.isContainerNode() ? value.toString() : formatScalar(value);

@@ -24,10 +24,10 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
   private static final Set<String> MISSING_MARKERS =
       Set.of("", "na", "n/a", "#n/a", "nan", "null", "\\n");
-  private static final Set<String> TRUE_SPELLINGS =
-      Set.of("1", "1.0", "1,0", "true", "t", "yes", "y");
-  private static final Set<String> FALSE_SPELLINGS =
-      Set.of("0", "0.0", "0,0", "false", "f", "no", "n");
+  private static final Set<String> TRUE_SPELLINGS = Set.of("1", "true", "t", "yes", "y");
+  private static final Set<String> FALSE_SPELLINGS = Set.of("0", "false", "f", "no", "n");
+  private static final Pattern FLOATING_POINT_BIT =
+      Pattern.compile("[01](?:[.,]0+)?(?:[eE][-+]?0+)?");
 
   /** Creates a cell whose text is exact. */
   public Cell(String text, Path file, long lineNumber, String column) {
@@ -81,7 +81,10 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
 
   /** Returns the boolean that the cell spells, if any. */
   public Optional<Boolean> findBoolean() {
-    String spelling = text.toLowerCase(Locale.ROOT);
+    String spelling =
+        text.length() > 1 && FLOATING_POINT_BIT.matcher(text).matches()
+            ? text.substring(0, 1)
+            : text.toLowerCase(Locale.ROOT);
     return TRUE_SPELLINGS.contains(spelling) || FALSE_SPELLINGS.contains(spelling)
         ? Optional.of(TRUE_SPELLINGS.contains(spelling))
         : Optional.empty();

@@ -84,8 +84,8 @@ public final class LineReader extends Reader {
     char character = buffer[position++];
     if (character == UNDECODABLE || character == 0) {
       throw createError(
-          "is not %s text; save the file as \"CSV UTF-8\", or pass --encoding, such as windows-1252"
-              .formatted(encoding));
+          "is not %s text%s; save the file as \"CSV UTF-8\", or pass --encoding, such as windows-1252"
+              .formatted(encoding, character == 0 ? ", since it has a NUL" : ""));
     } else if (character == '\r' || (character == '\n' && !followsCarriageReturn)) {
       lineBreakCount++;
     }

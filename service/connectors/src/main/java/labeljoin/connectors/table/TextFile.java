@@ -12,7 +12,8 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.zip.GZIPInputStream;
+import java.util.HexFormat;
+import java.util.Map;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -25,6 +26,16 @@ import org.apache.commons.io.input.BoundedInputStream;
  */
 public final class TextFile implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final Map<String, String> BINARY_FORMATS_BY_MAGIC =
+      Map.of(
+          "50415231",
+          "a Parquet file",
+          "504b0304",
+          "a workbook or ZIP archive",
+          "d0cf11e0",
+          "a workbook",
+          "28b52ffd",
+          "a Zstandard file");
 
   private final Path path;
   private final Charset encoding;
@@ -85,9 +96,14 @@ public final class TextFile implements Closeable {
                 .setPropagateClose(false)
                 .get(),
             BUFFER_BYTES);
-    bytes.mark(2);
-    boolean isGzip = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+    bytes.mark(Integer.BYTES);
+    byte[] magic = bytes.readNBytes(Integer.BYTES);
     bytes.reset();
+    String binaryFormat = BINARY_FORMATS_BY_MAGIC.get(HexFormat.of().formatHex(magic));
+    if (binaryFormat != null) {
+      throw new TableException(path + " is " + binaryFormat + "; convert it to CSV, plain or gzip");
+    }
+    boolean isGzip = GzipCompressorInputStream.matches(magic, magic.length);
     try {
       BOMInputStream content =
           BOMInputStream.builder()

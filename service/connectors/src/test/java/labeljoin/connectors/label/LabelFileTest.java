@@ -107,6 +107,8 @@ class LabelFileTest {
   @ValueSource(
       strings = {
         HEADER + "8800001,202603140930,fraud",
+        HEADER + "8800001,\" 202603140930 \",1.000000e+00",
+        "{\"request_id\": \"8800001\", \"label_time\": \"2026-03-14 09:30 \", \"label\": \" fraud\"}",
         HEADER + "=\"8800001\",2026-03-14 02:30:00 America/Los_Angeles,1",
         "request_id,label_time,tz,label\n8800001,2026-03-14 09:30,UTC,Fraud",
         "{\"requestId\": 8800001, \"label_time\": 1.7734806e9, \"label\": true, \"revision\": 0.0}"
@@ -155,6 +157,7 @@ class LabelFileTest {
   void jsonIdIsExactOnlyAsAStringOrAnInteger() throws IOException {
     String line = "{\"request_id\": %s, \"label_time\": \"2026-03-14\", \"label\": \"fraud\"}";
     assertThat(readLabels(line.formatted("\"4.0\"")).getFirst().getRequestId()).isEqualTo("4.0");
+    assertThat(readLabels(line.formatted("\" a \"")).getFirst().getRequestId()).isEqualTo(" a ");
     for (String id : List.of("4400003.0", "{\"id\": 1}", "true")) {
       assertThatThrownBy(() -> readLabels(line.formatted(id)))
           .hasMessageContaining("must be a string or an integer");

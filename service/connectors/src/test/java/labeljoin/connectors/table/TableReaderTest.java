@@ -97,6 +97,12 @@ class TableReaderTest {
   }
 
   @Test
+  void namesTheFormatOfABinaryFile() {
+    assertThatThrownBy(() -> readRows("PK\3\4\24\0")).hasMessageContaining("is a workbook or ZIP");
+    assertThatThrownBy(() -> readRows("PAR1\25\0")).hasMessageContaining("is a Parquet file");
+  }
+
+  @Test
   void readsOtherEncodingsByMarkOrOption() throws IOException {
     String text = "request_id,name\n1,\u00e9\n";
     assertThat(readRows(("\ufeff" + text).getBytes(StandardCharsets.UTF_16LE)))
@@ -119,7 +125,8 @@ class TableReaderTest {
   void quoteErrorsNameTheLineWhereTheRowStarts() throws IOException {
     String start = "title\r\nrequest_id,name\r\n1,\"a\r\nb\"\r\n\r\n";
     assertThatThrownBy(() -> readRows(start + "2,\"c\r\n3,d\r\n"))
-        .hasMessageContainingAll("line 6: has a quote that is not closed", "--literal-quotes");
+        .hasMessageContaining("line 6: has a quote that is not closed")
+        .hasMessageEndingWith("If the file quotes no values, pass --literal-quotes");
     String escaped = start + "2,\"say \\\"c\\\"\"\r\n";
     assertThatThrownBy(() -> readRows(escaped))
         .hasMessageContainingAll("line 6:", "--backslash-escapes");
