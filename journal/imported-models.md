@@ -21,6 +21,10 @@ beside `paused` that stops publishing and not rounds. The price is that no curre
 **Wrong guesses.** We expected every XGBoost model to hold its category names: those before 3.1 do not. An earlier revision of its Python source counts a name's length in characters and stores
 bytes, which would corrupt names beyond ASCII. They are accepted only from 3.4.2 on, which we tested. That release also writes a DART model as `gbtree`, with `weight_drop`.
 
+**Float32 features.** A LightGBM model of float64 amounts has thresholds one double above an amount, such as 12.34. The float32 of that amount is often on the other side: a tester,
+which is a model, found 11 of 219 such amounts scored differently. Reading every float32 as its decimal would break models that were trained on float32 values, and a warning fixes nothing.
+So only a threshold that is itself a float32's shortest decimal moves, to put that float32 on the decimal's side. Values with more digits than a float32 holds still need `float64`.
+
 ## Accuracy on release 0.3.0
 
 The table gives the largest difference from the library's own probability, for 500 trees of depth 6 on 100,000 generated rows. The rows have missing values and categories, and

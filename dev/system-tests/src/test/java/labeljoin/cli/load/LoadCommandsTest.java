@@ -185,6 +185,20 @@ class LoadCommandsTest {
   }
 
   @Test
+  void replayOfLabelDatesHasAWindowThatTheyEnter() throws IOException {
+    Path input =
+        Files.writeString(
+            directory.resolve("dates.csv"),
+            "time,x,fraud,reported\n2026-01-01 09:00,1,0,\n2026-01-02 09:00,2,1,2026-01-02\n");
+    assertThat(
+            runCommand(
+                "replay",
+                input
+                    + " --time-column time --label-column fraud --label-time-column reported --print-config"))
+        .contains("1441m");
+  }
+
+  @Test
   void replayInfersTypesThatKeepCodesDistinct() throws IOException {
     Path input =
         Files.writeString(

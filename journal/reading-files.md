@@ -1,0 +1,41 @@
+# Reading files without guessing
+
+## Problem
+
+Independent testers, which are models, found files that imported with exit code 0 and lost data. In most, the watermark then gave the frauds label 0.
+
+| Bug | File | What happened |
+|---|---|---|
+| clients-113b, last-2 | Rows before the header, as after a sort | They were skipped as titles |
+| clients-103b, outside-1 | `26/07/21` with its year first, or `07142026`, and `--skip-expired` | They were read as 2021 or 1970, and skipped |
+| clients-104b | `"ACME1   "` | The padding was removed, so the history differed from live payments |
+| clients-114 | A Parquet double for a retired string feature | `5411.0` was logged |
+
+Two earlier fixes had counted lines that look like rows: over two lines, of three or more columns, with the shape of a time. Each was followed by a file that passed the count.
+
+## Decision
+
+Input is skipped or changed only if no valid reading makes it data. Otherwise the command fails before it sends anything, and names the option.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Titles | The first row is the header, or `--skip-rows`: reports with a title would stop working | A record before the header with the header's width, an id, a time in any format and a label is an error. Others are printed. The cost: `Created,2026-03-01` above a file of two columns needs `--title-rows` |
+| Date order | ISO 8601 or a pattern only; refusing every year of two digits. Both refuse ordinary files | An expired date is an error if it is current in another order under which the whole column is valid and past |
+| Expired numbers | A list of digit dates to test: `2026195` showed that it has no end | One is skipped only if the format was given, or a current epoch time of the same length is in the column |
+| Padding | Keeping it changes the ids of earlier imports; removing it was the bug | An error inside the quotes of an id or string, until `--padding` says which |
+| A double for a retired string | An error blocks the import for a feature that nothing reads; `5411` guesses the text | Missing |
+
+Left: `26/03/25` is read day first where that is within the retention, and always in `replay`, which has no range to test it against.
+
+## Libraries
+
+FastCSV replaced Jackson's CSV parser, since it says whether a value was quoted and keeps control characters. Commons Compress replaced a check of the gzip trailer.
+
+- We planned on FastCSV 4.1, which accepts an unclosed quote at the end of a file. That would have swallowed every later row, so 4.4 is used with `allowUnclosedQuote(false)`.
+- It has no backslash escapes, so `BackslashReader` stays. Its errors have no codes, so one message lists the three causes of a malformed record.
+- Splitting 600,000 rows of 43 columns took 1,481, 1,820 and 1,554 ms of CPU, against 1,615, 1,954 and 1,928 ms before. The runs alternated on a busy machine, and each is a third pass.
+
+## Other spellings
+
+About 320 generated spellings of four small files went through `labels import`, `payments import` and `replay` on a running cluster. None was misread. Two ordinary ones were refused,
+and are now read: a label of `1E+00`, and padding around a label in NDJSON. Strings in another Unicode normal form stay different, as they do in the API.
