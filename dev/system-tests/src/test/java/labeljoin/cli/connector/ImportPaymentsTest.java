@@ -18,6 +18,13 @@ import labeljoin.api.v1.SourceInfo;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.api.ApiCaller;
+import labeljoin.connectors.parquet.ParquetTable;
+import labeljoin.connectors.payment.PaymentTable;
+import labeljoin.connectors.table.NumberParser;
+import labeljoin.connectors.table.TimeColumns;
+import labeljoin.connectors.table.TimeParser;
+import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.Schema;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -252,7 +259,7 @@ class ImportPaymentsTest {
   }
 
   @Test
-  void aFloatingPointNumberOfARetiredStringFeatureIsMissing() throws SQLException {
+  void aFloatingPointNumberOfARetiredStringFeatureIsMissing() throws SQLException, IOException {
     api.post("/v1/admin/features", Map.of("name", "mcc", "type", "string"));
     api.post("/v1/admin/features/mcc/retire", Map.of());
     importPayments(
@@ -264,6 +271,27 @@ class ImportPaymentsTest {
     JsonNode features = api.get("/v1/predictions/retired-double").at("/records/0/features");
     assertThat(features.get("country").asText()).isEqualTo("DE");
     assertThat(features.hasNonNull("mcc")).isFalse();
+
+    // The scorer drops a retired value too, unless the payment is just before the retirement.
+    var times = new TimeColumns(List.of("event_time"), TimeParser.Format.AUTO, null);
+    var mapping =
+        new PaymentTable.Mapping(
+            times,
+            null,
+            null,
+            "label",
+            null,
+            null,
+            List.of(),
+            List.of(),
+            NumberParser.DecimalMark.AUTO);
+    try (ParquetTable table = new ParquetTable(directory.resolve("retired.parquet"))) {
+      var retired = List.of(new Schema.Feature("mcc", FeatureType.STRING, true));
+      var payments =
+          new PaymentTable(
+              table, mapping, retired, payment -> assertThat(payment.values()).containsOnlyNulls());
+      assertThat(payments.getRowCount()).isOne();
+    }
   }
 
   @Test
