@@ -102,10 +102,33 @@ class ImportPaymentsTest {
             directory.resolve("late.csv"),
             HEADER + "before,2026-01-30 12:00,m0,1,,,\nafter,2026-01-31 12:00,m0,1,0,,\n"));
     api.flush();
-    assertThat(api.get("/v1/predictions/before").at("/records/0/derived_features").valueStream())
-        .allMatch(JsonNode::isNull);
-    assertThat(api.get("/v1/predictions/after").at("/records/0/derived_features").valueStream())
-        .anyMatch(JsonNode::isNumber);
+    for (String requestId : List.of("before", "after")) {
+      JsonNode record = api.get("/v1/predictions/" + requestId).at("/records/0");
+      assertThat(record.get("model_version").asInt()).isZero();
+      assertThat(record.get("derived_features").valueStream()).allMatch(JsonNode::isNull);
+    }
+    ApiCaller.waitUntil(
+        "a current payment has merchant statistics",
+        () -> {
+          String now = api.get("/v1/status").get("now").asText();
+          api.post(
+              "/v1/score",
+              Map.of(
+                  "request_id",
+                  "current",
+                  "event_time",
+                  now,
+                  "merchant_id",
+                  "m0",
+                  "features",
+                  Map.of()));
+          api.flush();
+          return api.get("/v1/predictions/current")
+              .get("records")
+              .valueStream()
+              .flatMap(record -> record.get("derived_features").valueStream())
+              .anyMatch(JsonNode::isNumber);
+        });
   }
 
   @Test
