@@ -70,8 +70,8 @@ public final class TestCluster implements AutoCloseable {
     copyDirectory(backup.resolve("data"), directory.resolve("data"));
     for (LocalNode node : cluster.getNodes()) {
       Path identity = cluster.getDirectory().getIdentityDirectory(node.id()).path();
-      Files.write(identity.resolve("metadata-position"), new byte[0]);
-      Files.deleteIfExists(identity.resolve("log-position"));
+      CommandRunner.runCommand(
+          List.of("recover-copy", "--identity=" + identity, "--data-dir=" + node.dataDir()));
     }
     cluster.startAll();
   }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * unless a subclass overrides {@link #callController}. Thread-safe.
  */
 public class FakeClusterState implements ClusterState {
-  private volatile boolean metadataServerFaulty;
   private final Map<String, Object> values = new ConcurrentHashMap<>();
   private final Map<String, List<Runnable>> listeners = new ConcurrentHashMap<>();
   private volatile boolean current = true;
@@ -100,15 +99,6 @@ public class FakeClusterState implements ClusterState {
     return current
         ? CompletableFuture.completedFuture(true)
         : CompletableFuture.failedFuture(ServiceException.unavailable("no peer answers"));
-  }
-
-  @Override
-  public final void setMetadataServerFaulty(boolean faulty) {
-    metadataServerFaulty = faulty;
-  }
-
-  public final boolean isMetadataServerFaulty() {
-    return metadataServerFaulty;
   }
 
   @Override

@@ -4,6 +4,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.LogWriter;
+import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
@@ -52,6 +53,11 @@ public final class LogNode {
           writer.runPeriodicTasks();
         });
     return new LogNode(writer, replica.getReader());
+  }
+
+  /** Deletes the position that exposes the log of a stopped node as an older one. */
+  public static void forgetPosition(Disk identityDisk) {
+    identityDisk.delete(Replica.POSITION_NAME);
   }
 
   public LogWriter getWriter() {

@@ -83,7 +83,6 @@ public final class ClusterAgent implements ClusterState {
 
   private boolean searching;
   private volatile boolean controllerDown;
-  private volatile boolean metadataServerFaulty;
 
   /** False in a restored cluster while this node has only the initial features or sources. */
   private volatile boolean hasRestoredState;
@@ -100,7 +99,7 @@ public final class ClusterAgent implements ClusterState {
     incarnation = random.nextLong(1, Long.MAX_VALUE);
     storage = new AgentStorage(context);
     calls = new ControllerCalls(context, loop);
-    lease = new StateLease(context, loop, this, this::probeAndFetch, () -> metadataServerFaulty);
+    lease = new StateLease(context, loop, this, this::probeAndFetch);
     addressedNodes = new HashSet<>(context.getCluster().initialNodes());
     lastReplyMillis = context.getClock().getMonotonicMillis();
   }
@@ -171,16 +170,6 @@ public final class ClusterAgent implements ClusterState {
   }
 
   @Override
-  public boolean isElectionPossible() {
-    return lease.hasReachedMajority();
-  }
-
-  @Override
-  public void setMetadataServerFaulty(boolean faulty) {
-    metadataServerFaulty = faulty;
-  }
-
-  @Override
   public boolean hasDiscardedPeerState() {
     return storage.hasDiscardedPeerState();
   }
@@ -190,9 +179,9 @@ public final class ClusterAgent implements ClusterState {
     health.putReport(component, report);
   }
 
-  /** Returns whether the node's position file is empty, and it has heard of no controller since. */
-  public boolean isPositionEmptied() {
-    return storage.isPositionEmptied();
+  /** Returns whether this is a copy that has heard of no controller since {@code recover-copy}. */
+  public boolean isNewCopy() {
+    return storage.isNewCopy();
   }
 
   /** Sets {@link StateKeys#NODE_STOPPING}. */
@@ -224,6 +213,9 @@ public final class ClusterAgent implements ClusterState {
                 .map(node -> new Membership.Member(node, true, false, 0))
                 .toList()));
     stateEntries.setLocalValue(StateKeys.METADATA_HISTORY, storage.getHistory());
+    if (context.isCopy()) {
+      stateEntries.setLocalValue(StateKeys.DISK_CONFIRMED, true);
+    }
     stateEntries.applyValues(storage.loadStateEntries());
     updateRestoredState();
     addAddresses(getMembership());
@@ -264,7 +256,7 @@ public final class ClusterAgent implements ClusterState {
         loop,
         (sender, request) ->
             CompletableFuture.completedFuture(
-                new Probe(getSilenceMillis(), storage.getPosition(), metadataServerFaulty)));
+                new Probe(getSilenceMillis(), storage.getPosition())));
   }
 
   private CompletableFuture<Empty> handleAnnouncement(Announcement announcement) {

@@ -11,6 +11,8 @@ import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.format.PositionFile;
+import labeljoin.core.runtime.Disk;
+import labeljoin.core.runtime.NodeContext;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -40,7 +42,7 @@ class AgentStorageTest {
       machine.getDisk().wipe("");
     }
 
-    machine.start().getIdentityDisk().writeAtomically(AgentStorage.POSITION_PATH, new byte[0]);
+    markCopy();
 
     assertThat(new AgentStorage(machine.start()).loadStateEntries())
         .extracting(StateEntry::name)
@@ -90,11 +92,15 @@ class AgentStorageTest {
     machine.start();
 
     assertThat(isPositionMissing()).isTrue();
+    machine.start().getIdentityDisk().writeAtomically(AgentStorage.POSITION_PATH, new byte[0]);
+    assertThat(isPositionMissing()).isTrue();
+    markCopy();
+    assertThat(isPositionMissing()).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anEmptiedPositionUndoesOnlyTheHistoryThatNoControllerConfirmed(boolean reachesController) {
+  void aNewCopyUndoesOnlyTheHistoryThatNoControllerConfirmed(boolean reachesController) {
     MetadataHistory copied = MetadataHistory.NONE.addCommit(7);
     MetadataHistory later = copied.addCommit(8);
     storeHistory(copied, true);
@@ -102,7 +108,7 @@ class AgentStorageTest {
     later = later.addCommit(8);
     storeHistory(later, reachesController);
     assertThat(new AgentStorage(machine.start()).getHistory()).isEqualTo(later);
-    machine.start().getIdentityDisk().writeAtomically(AgentStorage.POSITION_PATH, new byte[0]);
+    markCopy();
 
     for (int round = 0; round < 2; round++) {
       AgentStorage storage = new AgentStorage(machine.start());
@@ -122,6 +128,12 @@ class AgentStorageTest {
         List.of(
             new StateEntry(StateKeys.REPLICA_GROUPS.name(), new Version(9, 1), true, new byte[1])));
     simulator.runForMillis(1000);
+  }
+
+  private void markCopy() {
+    Disk identityDisk = machine.start().getIdentityDisk();
+    identityDisk.writeAtomically(NodeContext.COPY_MARKER, new byte[0]);
+    PositionFile.clearFile(identityDisk, AgentStorage.POSITION_PATH);
   }
 
   private boolean isPositionMissing() {

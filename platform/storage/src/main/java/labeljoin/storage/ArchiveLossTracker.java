@@ -8,6 +8,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.format.PositionFile;
+import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.NodeContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,13 +43,17 @@ final class ArchiveLossTracker {
   ArchiveLossTracker(NodeContext context, ArchiveIndex index) {
     this.context = context;
     this.index = index;
-    file =
-        new PositionFile<>(
-            context.getIdentityDisk(),
-            PATH,
-            ENVELOPE,
-            Position.class,
-            Comparator.comparingLong(Position::sequence));
+    file = openFile(context.getIdentityDisk());
+  }
+
+  static void resetPosition(Disk identityDisk, boolean isIntact) {
+    PositionFile.clearFile(identityDisk, PATH);
+    openFile(identityDisk).save(new Position(1, "", !isIntact));
+  }
+
+  private static PositionFile<Position> openFile(Disk identityDisk) {
+    return new PositionFile<>(
+        identityDisk, PATH, ENVELOPE, Position.class, Comparator.comparingLong(Position::sequence));
   }
 
   /** Compares the position with the index. Call it once the index is loaded. */

@@ -14,6 +14,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
@@ -55,6 +56,11 @@ public final class ArchiveNode implements Archive {
     ArchiveNode node = new ArchiveNode(context, state);
     node.transfer.serveOffers(node.offeredContents::get);
     return node;
+  }
+
+  /** States whether the archive of a stopped node has every file that its cluster expects there. */
+  public static void resetPosition(Disk identityDisk, boolean isIntact) {
+    ArchiveLossTracker.resetPosition(identityDisk, isIntact);
   }
 
   @Override

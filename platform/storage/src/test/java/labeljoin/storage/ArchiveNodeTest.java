@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveNodeTest {
   private static final long TIMEOUT_MILLIS = 60_000;
@@ -312,9 +311,6 @@ class ArchiveNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "log-71b: an empty archive without a position looks like a wiped one",
-      withExceptions = AssertionError.class)
   void aCopyWithAnEmptyArchiveIsListedWithoutItsThirdCoordinator() {
     startCopyWithoutThirdCoordinator();
 
@@ -331,11 +327,22 @@ class ArchiveNodeTest {
     assertThat(listFiles()).isEmpty();
   }
 
+  @Test
+  void aCoordinatorThatACopyLacksCountsInNoListingUntilItIsRefilled() {
+    startCopyWithoutThirdCoordinator();
+    killCoordinator(1);
+    startNode(coordinatorIds.get(2));
+    simulator.runForMillis(10_000);
+
+    assertFails(this::listFiles, ErrorCode.UNAVAILABLE);
+  }
+
   private void startCopyWithoutThirdCoordinator() {
     simulator.runForMillis(1000);
     for (String nodeId : coordinatorIds) {
+      boolean isIntact = !nodeId.equals(coordinatorIds.get(2));
+      ArchiveNode.resetPosition(simulator.getMachine(nodeId).start().getIdentityDisk(), isIntact);
       simulator.getMachine(nodeId).kill();
-      simulator.getMachine(nodeId).getIdentityDisk().wipe("archive-position");
     }
     coordinatorIds.subList(0, 2).forEach(this::startNode);
     simulator.runForMillis(10_000);

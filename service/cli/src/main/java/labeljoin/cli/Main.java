@@ -11,6 +11,7 @@ import labeljoin.adminclient.ClusterException;
 import labeljoin.cli.cluster.ClusterCommand;
 import labeljoin.cli.cluster.InitCommand;
 import labeljoin.cli.cluster.NodeCommand;
+import labeljoin.cli.cluster.RecoverCopyCommand;
 import labeljoin.cli.cluster.RestoreCommand;
 import labeljoin.cli.connector.AliasesCommand;
 import labeljoin.cli.connector.ExamplesCommand;
@@ -58,6 +59,7 @@ public final class Main {
           ColdStorageCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          RecoverCopyCommand.class,
           DeclareDataLostCommand.class,
           PaymentsCommand.class,
           LabelsCommand.class,

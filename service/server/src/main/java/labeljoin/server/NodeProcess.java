@@ -29,7 +29,6 @@ import labeljoin.server.runtime.Posix;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.ProcessMetrics;
 import labeljoin.server.runtime.PrometheusMetrics;
-import labeljoin.server.runtime.RuntimeDirectory;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.NodeCertificates;
 import labeljoin.server.security.TlsFiles;
@@ -97,7 +96,6 @@ public final class NodeProcess implements AutoCloseable {
     ClusterSpec cluster = identity.toClusterSpec();
     IdentityGuard guard =
         new IdentityGuard(identityDirectory, self, cluster, dataDirectory, logParent);
-    RestoreDownload.downloadFiles(identityDirectory, dataDirectory);
     String recoveryTokenHash = identityDirectory.readRecoveryTokenHash();
     TlsFiles tls = identity.usesTls() ? identityDirectory.getTlsFiles() : null;
     int processorCount = Runtime.getRuntime().availableProcessors();
@@ -110,6 +108,8 @@ public final class NodeProcess implements AutoCloseable {
     guard.getExitReason().thenAccept(onRefusal);
     FirstStartCheck firstStartCheck =
         new FirstStartCheck(identityDirectory, cluster, self, network);
+    RestoreDownload.downloadFiles(
+        identityDirectory, dataDirectory, firstStartCheck::hasClusterPassedItsBackup);
     NodeContext context =
         new ProcessContext(
             cluster,
@@ -117,7 +117,7 @@ public final class NodeProcess implements AutoCloseable {
             identityDirectory.path(),
             dataDirectory,
             logDirectory,
-            RuntimeDirectory.open(identityDirectory.path(), identity.clusterId() + "/" + self.id()),
+            identityDirectory.openRuntimeStore(),
             network,
             metrics,
             firstStartCheck.confirmFirstStart(dataDirectory, logParent));

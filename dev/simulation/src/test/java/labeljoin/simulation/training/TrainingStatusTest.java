@@ -2,9 +2,11 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import labeljoin.control.AdminClient;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.node.api.Stages;
+import labeljoin.simulation.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
 class TrainingStatusTest {
@@ -35,6 +37,33 @@ class TrainingStatusTest {
     assertThat(WaitReason.formatTexts(fixture.cluster.readStatus().waitReasons()))
         .anyMatch(
             reason -> reason.matches("Source customer partition (0 or 2|1 or 3) holds back.*"));
+  }
+
+  @Test
+  void everyManifestAfterADeclaredLossSaysThatItsCountsAreInexact() {
+    fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+    assertThat(readNewestNotes()).doesNotContainKey("data_lost_until_cut");
+    long cut = fixture.cluster.flush().number();
+
+    fixture.cluster.callUntilAvailable(
+        scorer ->
+            new AdminClient(scorer.services().context(), scorer.services().state())
+                .declareDataLost());
+
+    fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
+    fixture.waitForVersions(
+        fixture.cluster.readStatus().modelVersion() + 3, TrainingFixture.TIMEOUT_MILLIS);
+    assertThat(Long.parseLong(readNewestNotes().get("data_lost_until_cut")))
+        .isGreaterThanOrEqualTo(cut);
+  }
+
+  private Map<String, String> readNewestNotes() {
+    return fixture
+        .cluster
+        .callUntilAvailable(
+            scorer -> SimulatedCluster.readAll(scorer.services().models().readManifests(0)))
+        .getLast()
+        .notes();
   }
 
   private Stages.State readTrainingState() {

@@ -24,10 +24,12 @@ import labeljoin.adminclient.HttpCalls;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.cluster.ClusterDirectory;
+import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.core.format.Codec;
 import labeljoin.node.backup.BackupProtocol;
 import labeljoin.server.backup.BackupLocation;
 import labeljoin.server.backup.BackupReader;
+import labeljoin.server.identity.IdentityDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +58,8 @@ class BackupRestoreTest {
       List<JsonNode> expectedExamples = api.getLines(examplesPath);
       assertThat(expectedExamples).anyMatch(example -> example.path("label").asInt() == 1);
       JsonNode firstManifest = listManifests().getFirst();
+
+      String sourceId = cluster.get().readIdentity().clusterId();
 
       // All of this is lost.
       sendTrafficUntilVersionAbove(listManifests().getLast().get("version").asInt());
@@ -126,7 +130,43 @@ class BackupRestoreTest {
           .containsPattern("(?m)^1 ");
       runAdminCommand(cluster, "backup", "--to=" + backups);
       assertThat(verifyBackup("--cut=" + cut)).contains("intact");
+      assertThatThrownBy(this::verifyBackup).hasMessageContainingAll("--cluster", sourceId);
+      assertThat(verifyBackup("--cluster=" + sourceId)).contains("cut " + cut + " ");
+      CommandRunner.runCommand(
+          List.of(
+              "backup",
+              "prune",
+              "--to=" + backups,
+              "--keep=0s",
+              "--include-newest",
+              "--cluster=" + sourceId));
+      assertThat(listObjects(sourceId)).isEmpty();
+      assertThat(verifyBackup()).contains("intact");
+
+      assertFirstStartNeedsNoBackup(cluster.get(), cut);
     }
+  }
+
+  /** Starts n3 as {@code restore} has left it, after the deletion of that backup. */
+  private void assertFirstStartNeedsNoBackup(LocalCluster cluster, long restoredCut)
+      throws Exception {
+    waitUntil(
+        "the restored cluster has a checkpoint",
+        () -> api.get("/v1/status").get("checkpointed_cut").asLong() > restoredCut);
+    cluster.kill("n3");
+    cluster.wipe("n3");
+    IdentityDirectory identity = cluster.getDirectory().getIdentityDirectory("n3");
+    for (String name :
+        List.of("metadata-position", "log-position", "highest-version", "first-start-honored")) {
+      Files.deleteIfExists(identity.path().resolve(name));
+    }
+    identity.createFirstStartMarker();
+
+    cluster.start("n3");
+    cluster.waitUntilRestored("n3");
+
+    assertThat(cluster.getLogFile("n3")).content().contains("the peers refill this node");
+    assertThat(api.get("/v1/status").get("under_replicated_count").asInt()).isZero();
   }
 
   @Test
@@ -210,9 +250,12 @@ class BackupRestoreTest {
       assertThatThrownBy(
               () ->
                   BackupReader.open(
-                      location, null, System.currentTimeMillis() + Duration.ofHours(1).toMillis()))
+                      location,
+                      null,
+                      null,
+                      System.currentTimeMillis() + Duration.ofHours(1).toMillis()))
           .hasMessageContaining("has expired");
-      assertThatThrownBy(() -> BackupReader.open(location, null, 0))
+      assertThatThrownBy(() -> BackupReader.open(location, null, null, 0))
           .hasMessageContaining("correct its clock");
 
       // A backup needs no particular node.
@@ -246,7 +289,10 @@ class BackupRestoreTest {
       for (Path object : listObjects("files+")) {
         Files.write(object, new byte[(int) Files.size(object)]);
       }
-      Path temporaryFile = Files.createFile(backups.resolve("files+killed.blob.tmp"));
+      Path temporaryFile =
+          Files.createFile(
+              backups.resolve(
+                  "files+" + cluster.get().readIdentity().clusterId() + "+killed.blob.tmp"));
       Path spareFile = Files.createFile(backups.resolve(".spare-1"));
 
       backUp(cluster);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.control.agent.AgentStorage;
@@ -248,7 +249,7 @@ class RollbackTest {
     requestIds.addAll(scorePayments("waiting"));
     stopNodes(NODE_IDS);
 
-    emptyPositions();
+    recoverCopies();
     startNodes(NODE_IDS);
     declareDataLost();
 
@@ -261,7 +262,7 @@ class RollbackTest {
   void aCopyRefusesARevokedTokenThroughRestarts() throws Exception {
     revokeTokenAfterCopy();
     restoreCopies(NODE_IDS, "data");
-    emptyPositions();
+    recoverCopies();
     ApiCaller revoked = deployment.createCaller(deployment.readToken("read"), List.of("n1"));
     // The copy's epoch must pass that of the revocation.
     for (int round = 0; round < 8; round++) {
@@ -310,12 +311,13 @@ class RollbackTest {
         .assertSuccess();
   }
 
-  private void emptyPositions() throws IOException {
+  private void recoverCopies() {
     for (String nodeId : NODE_IDS) {
-      deployment.rebootMachine(nodeId);
-      Files.write(
-          deployment.getIdentityDirectory(nodeId).resolve("metadata-position"), new byte[0]);
-      Files.deleteIfExists(deployment.getIdentityDirectory(nodeId).resolve("log-position"));
+      CommandRunner.runCommand(
+          List.of(
+              "recover-copy",
+              "--identity=" + deployment.getIdentityDirectory(nodeId),
+              "--data-dir=" + deployment.getDataDirectory(nodeId)));
     }
   }
 

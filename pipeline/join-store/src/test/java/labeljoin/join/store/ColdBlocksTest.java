@@ -20,7 +20,6 @@ import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a store asks of the bucket, which answers in 30 to 37 ms. */
 class ColdBlocksTest {
@@ -145,29 +144,34 @@ class ColdBlocksTest {
 
   @Test
   void anExpiredRecordLeavesAnObjectThatHasLiveRows() {
-    uploadMixedFile();
+    uploadMixedFile(150);
     advanceDays(10);
     assertThat(readColdText()).contains("kept-secret").doesNotContain("expired-secret");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K3b: an object of release 0.3.0 is rewritten to erase its expired rows",
-      withExceptions = AssertionError.class)
-  void anObjectOfAnEarlierReleaseStaysWhileItHasALiveRow() {
-    uploadMixedFile();
-    ColdFile file = writeCheckpoint().coldFiles().getLast();
-    advanceDays(10);
-    assertThat(writeCheckpoint().coldFiles()).contains(file);
+  void aCopyFromAfterTheUpgradeNamesNoObjectThatIsRewritten() {
+    uploadMixedFile(50);
+    advanceDays(2);
+    assertThat(readColdText()).contains("kept-secret", "expired-secret");
+    List<ColdFile> files = writeCheckpoint().coldFiles();
+
+    advanceDays(70);
+
+    assertThat(readColdText()).doesNotContain("expired-secret");
+    assertThat(files)
+        .filteredOn(file -> readText(file).contains("kept-secret"))
+        .hasSize(1)
+        .isSubsetOf(writeCheckpoint().coldFiles());
   }
 
   /** Release 0.3.0 uploaded such files. With a longer retention, this one does too. */
-  private void uploadMixedFile() {
+  private void uploadMixedFile(int ageDays) {
     fixture.config = ConfigParser.parse(TestClusters.CONFIG_YAML.replace("180d", "3600d"));
     fixture.reopenStore(0);
     fixture.applyCut(
         List.of(
-            fixture.createRecord("expired-secret", fixture.time - 150 * DAY, 0, 1),
+            fixture.createRecord("expired-secret", fixture.time - ageDays * DAY, 0, 1),
             fixture.createRecord("kept-secret", fixture.time, 0, 1)));
     // Both open blocks are then sealed into one file.
     fixture.advanceTime(fixture.time + 80 * DAY);
@@ -219,23 +223,6 @@ class ColdBlocksTest {
     assertThat(small.readExamples(0))
         .hasSize(keptCount)
         .allMatch(example -> example.outcome().label() == 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K28b: a payment that is scored again after its row was lost is a new prediction",
-      withExceptions = AssertionError.class)
-  void aLostPaymentThatIsScoredAgainCountsOnce() {
-    List<String> keys =
-        writeCheckpoint().coldFiles().stream().flatMap(ColdFile::streamKeys).toList();
-    keys.forEach(key -> bucket.replaceObject(StoreFixture.BUCKET.url() + "/" + key, null));
-    fixture.stores.getFirst().dropLostObjects(keys);
-    long afterCut = fixture.cut;
-    fixture.applyCut(List.of(fixture.createRecord("p1", ORIGIN + 1, 0, 1)));
-    assertThat(
-            Descriptions.sumActivity(
-                fixture.readAll(store -> store.readActivity(afterCut, fixture.cut))))
-        .doesNotContainKey("examples 0");
   }
 
   /**

@@ -21,6 +21,7 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.BucketLocation;
 import labeljoin.join.store.ColdFileId;
 import labeljoin.join.store.HashRange;
@@ -259,6 +260,30 @@ class ColdStorageTest {
     simulator.runForMillis(50_000);
     assertThat(bucket.getObjects().keySet()).containsAll(paths);
     assertThat(listReasons()).anyMatch(reason -> reason.contains("another copy of this cluster"));
+  }
+
+  @Test
+  void aMarkedCopyReadsTheBucketAndChangesNoObject() {
+    startCluster(CONFIG, 20_000);
+    List<String> joinerIds = cluster.listNodeIds(Role.JOINER);
+    for (String nodeId : joinerIds) {
+      simulator
+          .getMachine(nodeId)
+          .start()
+          .getIdentityDisk()
+          .writeAtomically(NodeContext.COPY_MARKER, new byte[0]);
+    }
+    simulator.runForMillis(1000);
+    putLegacyObject(1);
+    Set<String> paths = Set.copyOf(bucket.getObjects().keySet());
+    long readCount = bucket.getRequestCount(SimulatedBucket.Operation.READ);
+
+    joinerIds.forEach(cluster::startNode);
+    simulator.runForMillis(50_000);
+
+    assertThat(bucket.getObjects().keySet()).isEqualTo(paths);
+    assertThat(bucket.getRequestCount(SimulatedBucket.Operation.READ)).isGreaterThan(readCount);
+    assertThat(listReasons()).anyMatch(reason -> reason.contains("a copy of the data directories"));
   }
 
   @Test

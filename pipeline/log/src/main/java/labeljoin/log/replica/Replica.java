@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class Replica implements ReplicaView {
+  /** In the identity directory, and in the runtime store. */
+  public static final String POSITION_NAME = "log-position";
+
   private static final String HEALTH_COMPONENT = "log";
 
   private final NodeContext context;

@@ -38,7 +38,7 @@ final class RollbackDetector {
   private record BootState(List<DiskPosition> positions, List<Long> verifiedGroupIds) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
-  private static final String NAME = "log-position";
+  private static final String NAME = Replica.POSITION_NAME;
   private static final Envelope ENVELOPE = new Envelope("LJLP", 1);
   private static final long SAVE_INTERVAL_MILLIS = 250;
 

@@ -86,10 +86,10 @@ public final class TrainingCoordinator implements ControllerModule {
       this.term = term;
       rounds = new RoundLedger(term, archive, stored);
       versions = new VersionLedger(term, archive, stored);
-      publisher = new VersionPublisher(term, versions);
       selector = new TrainerSelector(term.getContext(), term.getLoop());
       assignment =
           new StoredValue<>(term, stored, "assignment", Assignment.class, Assignment.INITIAL);
+      publisher = new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut());
       report = Report.createEmpty(0, 0, 0);
     }
 

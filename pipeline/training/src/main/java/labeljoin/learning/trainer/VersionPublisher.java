@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import labeljoin.core.ServiceException;
@@ -80,11 +82,14 @@ final class VersionPublisher {
 
   private final ControllerTerm term;
   private final VersionLedger ledger;
+  private final LongSupplier getLostCut;
   private final NodeContext context;
   private @Nullable Publication pending;
   private long stagingCount;
 
-  VersionPublisher(ControllerTerm term, VersionLedger ledger) {
+  /** {@code getLostCut} returns the newest cut at the last {@code declare-data-lost}, or 0. */
+  VersionPublisher(ControllerTerm term, VersionLedger ledger, LongSupplier getLostCut) {
+    this.getLostCut = getLostCut;
     this.term = term;
     this.ledger = ledger;
     context = term.getContext();
@@ -390,6 +395,11 @@ final class VersionPublisher {
   private PublishedVersion createVersion(Candidate candidate, long effectiveFrom) {
     PublishedVersion parent = ledger.getSchedule().getNewest();
     int parentNumber = ledger.getSchedule().getNewestNumber();
+    Map<String, String> notes = new TreeMap<>(candidate.notes());
+    if (getLostCut.getAsLong() > 0 && candidate.cut() > 0) {
+      // The counts include the lost examples, and again those of a payment that is scored again.
+      notes.put("data_lost_until_cut", Long.toString(getLostCut.getAsLong()));
+    }
     Manifest manifest =
         new Manifest(
             ledger.getNextNumber(),
@@ -401,7 +411,7 @@ final class VersionPublisher {
             candidate.files().artifactHash(),
             context.getCluster().config().completenessThreshold(),
             candidate.windows(),
-            candidate.notes());
+            notes);
     return new PublishedVersion(
         manifest,
         candidate.files(),

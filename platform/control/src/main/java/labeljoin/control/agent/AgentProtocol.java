@@ -79,13 +79,8 @@ public final class AgentProtocol {
    *
    * @param silenceMillis the time since a controller last replied to it, or since its start
    * @param metadataPosition the highest position in the metadata store's history that it has seen
-   * @param metadataServerFaulty whether a lasting fault keeps its metadata server out of a quorum
    */
-  public record Probe(long silenceMillis, long metadataPosition, boolean metadataServerFaulty) {
-    public Probe(long silenceMillis, long metadataPosition) {
-      this(silenceMillis, metadataPosition, false);
-    }
-  }
+  public record Probe(long silenceMillis, long metadataPosition) {}
 
   /** The state entries that a newer peer had given a copy of a data directory. */
   public record DiscardedEntries(List<StateEntry> values) {}

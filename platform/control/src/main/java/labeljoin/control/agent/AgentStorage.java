@@ -92,10 +92,9 @@ public final class AgentStorage {
   private final Disk disk;
   private final Disk identityDisk;
   private final String clusterId;
-  private final boolean startedWithEmptyFile;
 
-  /** Whether an operator has emptied the position's file of a node without stored state entries. */
-  private final boolean startedEmptyInCopy;
+  /** Whether this is a copy that had heard of no controller since {@code recover-copy}. */
+  private final boolean startedAsNewCopy;
 
   private final EventLoop loop;
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
@@ -127,18 +126,10 @@ public final class AgentStorage {
             Comparator.comparingLong(StoredPosition::value)
                 .thenComparing(StoredPosition::keepsAccess));
     position.set(getWrittenPosition());
-    startedWithEmptyFile =
-        identityDisk.exists(POSITION_PATH)
-            && getWrittenPosition() == 0
-            && disk.exists(STATE_ENTRIES_PATH);
-    startedEmptyInCopy =
-        position.get() == 0
-            && !startedWithEmptyFile
-            && identityDisk.exists(POSITION_PATH)
-            && identityDisk.readAll(POSITION_PATH).length == 0;
+    startedAsNewCopy = context.isCopy() && position.get() == 0;
     Disk logDisk = context.getLogDisk();
     MetadataHistory ownHistory =
-        startedWithEmptyFile ? openHistoryFile(disk, OWN_HISTORY_PATH).getSaved() : null;
+        startedAsNewCopy ? openHistoryFile(disk, OWN_HISTORY_PATH).getSaved() : null;
     discardedPeerState = ownHistory != null;
     discardedEntries = loadDiscardedEntries();
     if (discardedPeerState) {
@@ -183,8 +174,13 @@ public final class AgentStorage {
    * identityDisk} no longer has. Nothing then exposes an older copy of that directory.
    */
   public static boolean isPositionMissing(Disk disk, Disk identityDisk) {
-    return !identityDisk.exists(POSITION_PATH)
-        && (disk.exists(HISTORY_PATH) || disk.exists(STATE_ENTRIES_PATH));
+    return (!identityDisk.exists(POSITION_PATH) || identityDisk.readAll(POSITION_PATH).length == 0)
+        && hasRun(disk);
+  }
+
+  /** Returns whether a node that had heard of a controller has run in the data directory. */
+  public static boolean hasRun(Disk disk) {
+    return disk.exists(HISTORY_PATH) || disk.exists(STATE_ENTRIES_PATH);
   }
 
   private static PositionFile<MetadataHistory> openHistoryFile(Disk disk, String path) {
@@ -201,13 +197,12 @@ public final class AgentStorage {
    * damaged.
    */
   public List<StateEntry> loadStateEntries() {
-    // A start before the position was emptied has saved the identity's removed nodes in the copy.
+    // A start before `recover-copy` has saved the identity's removed nodes in the copy.
     Stream<StateEntry> dataEntries =
         loadEntries(STATE_ENTRIES_PATH).stream()
             .filter(_ -> !discardedPeerState)
             .filter(
-                value ->
-                    !startedWithEmptyFile || !value.name().equals(StateKeys.REMOVED_NODES.name()));
+                value -> !startedAsNewCopy || !value.name().equals(StateKeys.REMOVED_NODES.name()));
     return Stream.concat(dataEntries, loadAccessEntries().stream()).toList();
   }
 
@@ -247,7 +242,7 @@ public final class AgentStorage {
     try {
       StoredAccess stored =
           ACCESS_ENVELOPE.decode(identityDisk.readAll(ACCESS_PATH), StoredAccess.class);
-      // A copy that runs with an emptied position may need nodes that were removed since.
+      // A new copy may need nodes that were removed since.
       return stored.clusterId().equals(clusterId)
           ? stored.values().stream()
               .filter(value -> saved != null || value.name().equals(StateKeys.TOKENS.name()))
@@ -278,18 +273,12 @@ public final class AgentStorage {
     scheduleWrite();
   }
 
-  /**
-   * Returns whether an operator has emptied the position's file, and nothing has raised it since. A
-   * history without a position comes from a peer in that state, and counts too.
-   */
-  public boolean isPositionEmptied() {
-    return (startedWithEmptyFile || startedEmptyInCopy || history.commitCount() > 0)
-        && position.get() == 0;
+  /** Returns whether this is a copy that has heard of no controller since {@code recover-copy}. */
+  public boolean isNewCopy() {
+    return startedAsNewCopy && position.get() == 0;
   }
 
-  /**
-   * Returns whether this start, with an emptied position, has undone what only peers had reported.
-   */
+  /** Returns whether this start, as a new copy, has undone what only peers had reported. */
   public boolean hasDiscardedPeerState() {
     return discardedPeerState;
   }

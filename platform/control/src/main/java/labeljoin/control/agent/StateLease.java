@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import labeljoin.control.agent.AgentProtocol.Probe;
 import labeljoin.core.ServiceException;
@@ -52,9 +51,7 @@ public final class StateLease {
   private final EventLoop loop;
   private final ClusterState state;
   private final Function<String, CompletableFuture<Probe>> fetchFromPeer;
-  private final BooleanSupplier isOwnServerFaulty;
   private final Lease lease;
-  private final Lease majorityLease;
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> nextResult =
       new AtomicReference<>();
   private boolean roundRunning;
@@ -65,20 +62,12 @@ public final class StateLease {
       NodeContext context,
       EventLoop loop,
       ClusterState state,
-      Function<String, CompletableFuture<Probe>> fetchFromPeer,
-      BooleanSupplier isOwnServerFaulty) {
-    this.isOwnServerFaulty = isOwnServerFaulty;
+      Function<String, CompletableFuture<Probe>> fetchFromPeer) {
     this.context = context;
     this.loop = loop;
     this.state = state;
     this.fetchFromPeer = fetchFromPeer;
     lease = new Lease(context.getClock(), LEASE_MILLIS);
-    majorityLease = new Lease(context.getClock(), Timeouts.CONTROLLER_OUTAGE_MILLIS);
-  }
-
-  /** Returns whether a majority of the coordinators had no fault in a recent round. Thread-safe. */
-  public boolean hasReachedMajority() {
-    return majorityLease.isValid();
   }
 
   /** Thread-safe. */
@@ -153,7 +142,6 @@ public final class StateLease {
     private final CompletableFuture<Boolean> result;
     private int outstandingCount;
     private int coordinatorCount = context.getSelf().hasRole(Role.COORDINATOR) ? 1 : 0;
-    private int faultyCoordinatorCount = isOwnServerFaulty.getAsBoolean() ? 1 : 0;
     private boolean otherZoneAnswered;
     private boolean peerHasController;
     private boolean graceEnded;
@@ -167,7 +155,6 @@ public final class StateLease {
       otherZoneAnswered |= !peer.zone().equals(context.getSelf().zone());
       peerHasController |= probe.silenceMillis() < Timeouts.LARGE_HEARTBEAT_TIMEOUT_MILLIS;
       coordinatorCount += peer.hasRole(Role.COORDINATOR) ? 1 : 0;
-      faultyCoordinatorCount += probe.metadataServerFaulty() ? 1 : 0;
       finishCall();
     }
 
@@ -184,9 +171,6 @@ public final class StateLease {
     private void completeIfDecided() {
       int totalCount = context.getCluster().getInitialNodes(Role.COORDINATOR).size();
       boolean hasMajority = 2 * coordinatorCount > totalCount;
-      if (2 * (coordinatorCount - faultyCoordinatorCount) > totalCount) {
-        majorityLease.renewFrom(start);
-      }
       if (result.isDone()
           || (outstandingCount > 0 && !(otherZoneAnswered && (hasMajority || graceEnded)))) {
         return;

@@ -47,17 +47,6 @@ public interface ClusterState {
   /** Returns whether this node has searched for a controller for longer than a failover takes. */
   boolean isControllerDown();
 
-  /**
-   * Returns whether a majority of the coordinators has recently reported no fault to this scorer
-   * during its search for a controller, so that one can be elected.
-   */
-  default boolean isElectionPossible() {
-    return false;
-  }
-
-  /** Sets whether a lasting fault keeps this coordinator's metadata server out of a quorum. */
-  default void setMetadataServerFaulty(boolean faulty) {}
-
   /** Sets what this node's heartbeats report for {@code component}. */
   void reportHealth(String component, Health health);
 

@@ -38,6 +38,11 @@ public final class PositionFile<T> {
     }
   }
 
+  /** Replaces the file by one without a position. */
+  public static void clearFile(Disk disk, String path) {
+    disk.writeAtomically(path, new byte[2 * SLOT_BYTES]);
+  }
+
   /** Returns the highest saved position, or null if there is none. */
   public @Nullable T getSaved() {
     return saved;
@@ -59,7 +64,7 @@ public final class PositionFile<T> {
 
   private DiskFile openOrCreateFile() {
     if (!disk.exists(path)) {
-      disk.writeAtomically(path, new byte[2 * SLOT_BYTES]);
+      clearFile(disk, path);
     }
     return disk.open(path);
   }

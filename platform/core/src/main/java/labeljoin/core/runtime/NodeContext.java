@@ -13,6 +13,9 @@ import labeljoin.core.storage.BucketLocation;
  * Thread-safe.
  */
 public interface NodeContext {
+  /** A file in the identity directory. */
+  String COPY_MARKER = "copy";
+
   ClusterSpec getCluster();
 
   NodeSpec getSelf();
@@ -102,6 +105,11 @@ public interface NodeContext {
    * nothing.
    */
   boolean isFirstStart();
+
+  /** Returns whether {@code recover-copy} has marked the node's data as a copy of a cluster's. */
+  default boolean isCopy() {
+    return getIdentityDisk().exists(COPY_MARKER);
+  }
 
   Limits getLimits();
 }

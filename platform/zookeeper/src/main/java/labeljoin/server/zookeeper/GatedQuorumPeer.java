@@ -216,11 +216,6 @@ final class GatedQuorumPeer extends QuorumPeer {
     }
   }
 
-  /** Such a server cannot vote until a quorum has refilled it. */
-  boolean hasLostDatabase() {
-    return database.getDataTreeLastProcessedZxid() < 0;
-  }
-
   @Override
   public void setZabState(ZabState state) {
     super.setZabState(state);
@@ -232,7 +227,7 @@ final class GatedQuorumPeer extends QuorumPeer {
       awaitsLeader = false;
       listener.onServing();
     } else if (wasServing) {
-      listener.onWaiting(ServerWait.LOST_QUORUM);
+      listener.onWaiting(new ServerWait("it has lost its quorum"));
     }
   }
 

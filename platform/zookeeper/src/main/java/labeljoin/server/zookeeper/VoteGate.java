@@ -9,6 +9,7 @@ import labeljoin.control.agent.Broadcast;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
@@ -145,15 +146,15 @@ final class VoteGate {
     MetadataHistory known = state.get(StateKeys.METADATA_HISTORY);
     ServerStatus leader = awaitLeaderGate(leaderId);
     if (leader == null || !hasDatabase(leader)) {
-      return ServerWait.forSilentLeader(leaderId);
+      return describeSilentLeader(leaderId);
     }
     if (known != null && known.conflictsWith(leader.history())) {
-      return ServerWait.forFault(
+      return new ServerWait(
           "the elected coordinator " + leaderId + " has another branch of the metadata history");
     }
     return known == null || leader.history().commitCount() >= known.commitCount()
         ? null
-        : ServerWait.forFault(
+        : new ServerWait(
             "the elected coordinator %s has %d metadata commits; a coordinator with %d must come back"
                 .formatted(leaderId, leader.history().commitCount(), known.commitCount()));
   }
@@ -188,7 +189,7 @@ final class VoteGate {
     servers = callNodes(coordinatorIds, STATUS);
     leader = servers.get(leaderId);
     if (leader == null || !hasDatabase(leader)) {
-      return ServerWait.forSilentLeader(leaderId);
+      return describeSilentLeader(leaderId);
     }
     if (leader.serving() && hasMajority(servers, ServerStatus::serving)) {
       return null;
@@ -199,9 +200,13 @@ final class VoteGate {
             .reduce(Math.max(actedZxid, disk.getStoredZxid()), Math::max);
     return leader.zxid() >= requiredZxid
         ? findUnverifiedReason(servers)
-        : ServerWait.forFault(
+        : new ServerWait(
             "the elected coordinator %s has zxid 0x%x; a coordinator with zxid 0x%x must come back"
                 .formatted(leaderId, leader.zxid(), requiredZxid));
+  }
+
+  private static ServerWait describeSilentLeader(String leaderId) {
+    return new ServerWait("the elected coordinator " + leaderId + " does not answer");
   }
 
   /** Returns why an absent server may hold a commit that all of {@code servers} lack, or null. */
@@ -213,7 +218,8 @@ final class VoteGate {
             || absentIds.isEmpty()
             || hasMajority(servers, ServerStatus::current)
         ? null
-        : ServerWait.forUnverifiedDisk(absentIds);
+        : new ServerWait(
+            WaitReason.Code.COORDINATOR_DISK_UNVERIFIED, String.join(" and ", absentIds));
   }
 
   /** Raises {@link #actedZxid} by what the members know, and returns how many of them answered. */

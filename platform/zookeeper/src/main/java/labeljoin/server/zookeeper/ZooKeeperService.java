@@ -15,7 +15,6 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
-import labeljoin.core.limits.Timeouts;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.MetadataStore;
@@ -59,9 +58,6 @@ public final class ZooKeeperService implements AutoCloseable {
   private final Thread supervisor;
   private final AtomicReference<@Nullable GatedQuorumPeer> peer = new AtomicReference<>();
   private @Nullable ServerWait waitReason;
-
-  /** The time of the first fault since the server last served. */
-  private @Nullable Long faultStartMillis;
 
   private volatile boolean closed;
 
@@ -122,7 +118,7 @@ public final class ZooKeeperService implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create ZooKeeper's directory in " + dataDirectory, e);
     }
-    service.reportWaiting(ServerWait.STARTING);
+    service.reportWaiting(new ServerWait("it is starting"));
     context.getNetwork().serve(VoteGate.STATUS, service.loop, (_, _) -> service.readStatus());
     service.loop.repeatMillis(CHECK_INTERVAL_MILLIS, service::checkServer);
     service.objections.startServing();
@@ -157,7 +153,7 @@ public final class ZooKeeperService implements AutoCloseable {
         String suspensionReason = findSuspensionReason();
         String reason = suspensionReason == null ? runServer() : suspensionReason;
         if (reason != null) {
-          loop.execute(() -> reportWaiting(ServerWait.forFault(reason)));
+          loop.execute(() -> reportWaiting(new ServerWait(reason)));
           Thread.sleep(RetryPolicy.RESTART.firstDelayMillis());
         }
       }
@@ -272,7 +268,7 @@ public final class ZooKeeperService implements AutoCloseable {
       if (damageCount == 0) {
         return reason;
       }
-      loop.execute(() -> reportWaiting(ServerWait.forFault(reason)));
+      loop.execute(() -> reportWaiting(new ServerWait(reason)));
       Thread.sleep(RetryPolicy.RESTART.firstDelayMillis());
     }
     return null;
@@ -308,14 +304,7 @@ public final class ZooKeeperService implements AutoCloseable {
   private void checkServer() {
     GatedQuorumPeer runningPeer = peer.get();
     if (runningPeer == null) {
-      // The supervisor thread cannot report a stall while it is blocked on the disk.
-      if (context.hasHungDiskCall()) {
-        noteFault();
-      }
       return;
-    }
-    if (waitReason != null && runningPeer.hasLostDatabase()) {
-      noteFault();
     }
     runningPeer.checkDigest();
     String reason = findSuspensionReason();
@@ -341,7 +330,7 @@ public final class ZooKeeperService implements AutoCloseable {
       stopReason = reason;
       rejection = newRejection;
       store.disconnect();
-      reportWaiting(ServerWait.forFault(reason));
+      reportWaiting(new ServerWait(reason));
       Thread.ofPlatform().name("zookeeper-stop").daemon().start(runningPeer::stopServer);
     }
   }
@@ -410,25 +399,10 @@ public final class ZooKeeperService implements AutoCloseable {
   private void reportServing() {
     LOG.info("ZooKeeper serves");
     waitReason = null;
-    faultStartMillis = null;
-    state.setMetadataServerFaulty(false);
     state.reportHealth(HEALTH_COMPONENT, Health.GOOD);
   }
 
-  /** Called repeatedly while a fault lasts. */
-  private void noteFault() {
-    long nowMillis = context.getClock().getMonotonicMillis();
-    if (faultStartMillis == null) {
-      faultStartMillis = nowMillis;
-    }
-    state.setMetadataServerFaulty(
-        nowMillis - faultStartMillis >= Timeouts.CONTROLLER_OUTAGE_MILLIS);
-  }
-
   private void reportWaiting(ServerWait reason) {
-    if (reason.isFault()) {
-      noteFault();
-    }
     if (!reason.equals(waitReason)) {
       waitReason = reason;
       WaitReason message = reason.code().createReason(context.getSelf().id(), reason.description());

@@ -154,10 +154,6 @@ final class TestEnsemble implements AutoCloseable {
             });
   }
 
-  boolean isServerFaulty(int index) {
-    return statesByIndex.get(index).isMetadataServerFaulty();
-  }
-
   void stopServers(int... indexes) {
     for (int index : indexes) {
       stalledIndexes.remove(index);

@@ -332,26 +332,14 @@ class ZooKeeperServiceTest {
   }
 
   @Test
-  void reportsAWipedServerAsFaultyUntilItIsRefilled() throws Exception {
-    ensemble.stopServers(0, 1, 2);
-    deleteTree(ensemble.getDataDirectory(1));
-    ensemble.startServers(1, 2);
-    TestEnsemble.waitUntil("server 1 is faulty", () -> ensemble.isServerFaulty(1));
-
-    ensemble.startServers(0);
-
-    TestEnsemble.waitUntil("server 1 is not faulty", () -> !ensemble.isServerFaulty(1));
-  }
-
-  @Test
-  void reportsAStalledDiskAsAFaultWhileTheSupervisorIsBlocked() throws Exception {
-    ensemble.writeValue(1, "second", "2");
+  void stopsAServerWhileItsDiskIsStalled() throws Exception {
     ensemble.stallDisk(1);
-    TestEnsemble.waitUntil("server 1 is faulty", () -> ensemble.isServerFaulty(1));
+    TestEnsemble.waitUntil("server 1 names its disk", () -> hasWaitReason(1, "disk is stalled"));
+    ensemble.writeValue(0, "second", "2");
 
     ensemble.resumeDisk(1);
 
-    TestEnsemble.waitUntil("server 1 is not faulty", () -> !ensemble.isServerFaulty(1));
+    assertThat(ensemble.readValues(1)).containsOnlyKeys("first", "second");
   }
 
   @Test

@@ -33,6 +33,12 @@ public final class RestoreCommand implements Callable<Integer> {
   private String location;
 
   @Option(
+      names = "--cluster",
+      paramLabel = "ID",
+      description = "The cluster whose backup to use. Required if the location has several.")
+  private @Nullable String clusterId;
+
+  @Option(
       names = "--cut",
       paramLabel = "CUT",
       description = "The cut of the backup. Default: the newest backup.")
@@ -67,7 +73,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     try (BackupReader backup =
         BackupReader.open(
-            locationOptions.parseLocation(location), cut, System.currentTimeMillis())) {
+            locationOptions.parseLocation(location), clusterId, cut, System.currentTimeMillis())) {
       String description =
           "cut " + backup.getCut() + " of " + Times.formatTime(backup.getCutTime());
       if (outputDirectory == null) {
@@ -81,7 +87,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 + description
                 + " into "
                 + directory.getIdentitiesPath()
-                + ". Start the nodes with empty data directories.\nSend the later aliases again, and the later labels that no Kafka connector reads. Then run `labeljoin sources resume NAME` for each source.");
+                + ". Start the nodes with empty data directories.\nSend the later aliases again, and the later labels that no Kafka connector reads. Then run `labeljoin sources resume NAME` for each source.\nOnce the new cluster has a backup, `labeljoin backup prune --include-newest --cluster "
+                + backup.getClusterId()
+                + "` deletes the expired ones of its source.");
       }
     }
     return 0;

@@ -12,6 +12,7 @@ import labeljoin.core.config.Times;
 import labeljoin.server.backup.BackupLocation;
 import labeljoin.server.backup.BackupPruner;
 import labeljoin.server.backup.BackupWriter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +37,7 @@ public final class BackupCommand implements Callable<Integer> {
       required = true,
       scope = ScopeType.INHERIT,
       paramLabel = "LOCATION",
-      description = "s3://BUCKET/PREFIX or a directory, for this cluster's backups alone.")
+      description = "s3://BUCKET/PREFIX or a directory.")
   private String location;
 
   @Option(
@@ -54,14 +55,15 @@ public final class BackupCommand implements Callable<Integer> {
     try (HttpCalls calls = new HttpCalls(connection.getEndpoints())) {
       BackupWriter.Result result = writeWithRetries(calls, target, keepMillis);
       System.out.println(
-          "Backed up cut %d of %s to %s: copied %d of %d bytes, and deleted %d expired backups."
+          "Backed up cut %d of %s to %s: copied %d of %d bytes, and deleted %d expired backups. The cluster's id is %s."
               .formatted(
                   result.cut(),
                   Times.formatTime(result.cutTime()),
                   target,
                   result.copiedBytes(),
                   result.totalBytes(),
-                  result.deletedBackupCount()));
+                  result.deletedBackupCount(),
+                  result.clusterId()));
     }
     return 0;
   }
@@ -72,6 +74,11 @@ public final class BackupCommand implements Callable<Integer> {
           "Deletes the expired backups by this machine's clock, and needs no cluster. The newest intact backup stays.")
   void pruneBackups(
       @Option(
+              names = "--cluster",
+              paramLabel = "ID",
+              description = "Default: every cluster in the location.")
+          @Nullable String clusterId,
+      @Option(
               names = "--include-newest",
               description =
                   "Delete that one too if it has expired. Use it only once backups have stopped.")
@@ -79,7 +86,7 @@ public final class BackupCommand implements Callable<Integer> {
     BackupLocation target = locationOptions.parseLocation(location);
     int count =
         BackupPruner.pruneLocation(
-            target, Times.parseDuration("--keep", keepDuration), includesNewest);
+            target, clusterId, Times.parseDuration("--keep", keepDuration), includesNewest);
     System.out.println("Deleted " + count + " expired backups from " + target + ".");
   }
 

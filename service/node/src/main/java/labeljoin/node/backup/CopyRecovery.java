@@ -1,5 +1,6 @@
 package labeljoin.node.backup;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.agent.AgentProtocol.KnownVersions;
 import labeljoin.control.agent.AgentProtocol.StateEntry;
 import labeljoin.control.agent.AgentProtocol.Update;
+import labeljoin.control.agent.AgentStorage;
 import labeljoin.control.agent.Broadcast;
 import labeljoin.control.membership.MemberRegistry;
 import labeljoin.control.term.Term;
@@ -24,17 +26,18 @@ import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
+import labeljoin.core.format.PositionFile;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.record.Schema;
+import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.Network;
+import labeljoin.core.runtime.NodeContext;
 import labeljoin.log.LogCoordinator;
+import labeljoin.log.LogNode;
+import labeljoin.storage.ArchiveNode;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Prepares the metadata of a copy of the data directories. An operator declares a copy by emptying
- * the position of every node. A node that has only lost its identity directory starts in the same
- * way, but its peers have kept their positions.
- */
+/** Marks a copy of the data directories, and prepares its metadata in its first term. */
 public final class CopyRecovery {
   private static final long CALL_TIMEOUT_MILLIS = 2000;
   private static final long RETRY_DELAY_MILLIS = 200;
@@ -46,11 +49,24 @@ public final class CopyRecovery {
     this.agent = agent;
   }
 
+  /**
+   * Marks the data directory {@code disk} of a stopped node as a copy, and forgets the positions
+   * that expose it as an older one. It may be repeated.
+   *
+   * @param copyId a new one invalidates what the node has in its runtime store
+   */
+  public static void markCopy(Disk disk, Disk identityDisk, String copyId) {
+    identityDisk.writeAtomically(NodeContext.COPY_MARKER, copyId.getBytes(StandardCharsets.UTF_8));
+    LogNode.forgetPosition(identityDisk);
+    ArchiveNode.resetPosition(identityDisk, /* isIntact= */ AgentStorage.hasRun(disk));
+    PositionFile.clearFile(identityDisk, AgentStorage.POSITION_PATH);
+  }
+
   /** Call it at the start of each term, before any module reads. */
   public CompletableFuture<?> prepareMetadata(Term term) {
     currentTerm = term;
     CompletableFuture<?> imported = MetadataImport.importIfRestored(term);
-    return agent.isPositionEmptied() ? imported.thenCompose(_ -> prepareIfCopy(term)) : imported;
+    return agent.isNewCopy() ? imported.thenCompose(_ -> prepareCopy(term)) : imported;
   }
 
   /**
@@ -84,7 +100,7 @@ public final class CopyRecovery {
             });
   }
 
-  private CompletableFuture<?> prepareIfCopy(ControllerTerm term) {
+  private CompletableFuture<?> prepareCopy(ControllerTerm term) {
     return MemberRegistry.readMembers(term)
         .thenCompose(
             members -> {
@@ -93,13 +109,8 @@ public final class CopyRecovery {
               fetchUpdates(term, members, new TreeMap<>(), result);
               return result;
             })
-        .thenCompose(
-            updates ->
-                updates.stream().anyMatch(update -> hasKeptPosition(term, update))
-                    ? CompletableFuture.completedFuture(true)
-                    : MetadataImport.skipCutsOfCopy(term)
-                        .thenCompose(_ -> adoptEntries(term, agent.getDiscardedEntries()))
-                        .thenApply(_ -> true));
+        .thenCompose(_ -> MetadataImport.skipCutsOfCopy(term))
+        .thenCompose(_ -> adoptEntries(term, agent.getDiscardedEntries()));
   }
 
   private static CompletableFuture<?> adoptEntries(ControllerTerm term, List<StateEntry> entries) {
@@ -142,13 +153,6 @@ public final class CopyRecovery {
       // Writes are committed in order, and a failed one ends the term.
       TokenRegistry.adoptLaterTokens(term, tokens);
     }
-  }
-
-  /** A node that has seen the epoch of {@code term} is from a run after the copy instead. */
-  private static boolean hasKeptPosition(ControllerTerm term, Update update) {
-    long epoch =
-        update.stateEntries().stream().mapToLong(entry -> entry.version().epoch()).max().orElse(0);
-    return update.metadataPosition() > 0 && epoch > 0 && epoch < term.getEpoch();
   }
 
   /**

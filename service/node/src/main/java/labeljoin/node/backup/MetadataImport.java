@@ -98,7 +98,7 @@ public final class MetadataImport {
 
   /**
    * Skips the cut and version numbers that may have been used since a copy of the data directories
-   * was made, which an operator has declared by emptying the node's position.
+   * was made.
    */
   public static CompletableFuture<?> skipCutsOfCopy(ControllerTerm term) {
     NodeContext context = term.getContext();

@@ -126,11 +126,6 @@ final class RoleContext implements NodeContext {
       }
 
       @Override
-      public boolean isElectionPossible() {
-        return state.isElectionPossible();
-      }
-
-      @Override
       public void reportHealth(String component, Health health) {
         register(
             component,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
@@ -41,14 +42,19 @@ public final class BackupReader implements AutoCloseable {
   /**
    * Opens the backup of {@code cut}, or the newest if that is null, unless it has expired or lacks
    * an object.
+   *
+   * @param clusterId may be null if only one cluster has such a backup
    */
-  public static BackupReader open(BackupLocation location, @Nullable Long cut, long nowWallMillis) {
-    return open(new BlockingBlobStore(location), cut, nowWallMillis);
+  public static BackupReader open(
+      BackupLocation location, @Nullable String clusterId, @Nullable Long cut, long nowWallMillis) {
+    return open(new BlockingBlobStore(location), clusterId, cut, nowWallMillis);
   }
 
-  static BackupReader open(BlockingBlobStore store, @Nullable Long cut, long nowWallMillis) {
+  static BackupReader open(
+      BlockingBlobStore store, @Nullable String clusterId, @Nullable Long cut, long nowWallMillis) {
     try {
-      BackupReader reader = new BackupReader(store, readManifest(store, cut, nowWallMillis));
+      BackupCatalog catalog = selectCatalog(store, clusterId, cut);
+      BackupReader reader = new BackupReader(store, readManifest(catalog, cut, nowWallMillis));
       reader.checkAge(nowWallMillis);
       reader.checkObjectSizes();
       store.waitForOutages();
@@ -59,33 +65,67 @@ public final class BackupReader implements AutoCloseable {
     }
   }
 
-  private static BackupManifest readManifest(
-      BlockingBlobStore store, @Nullable Long cut, long nowWallMillis) {
-    List<BackupManifest.Entry> entries = BackupManifest.listManifests(store);
-    if (entries.isEmpty()) {
+  private static BackupCatalog selectCatalog(
+      BlockingBlobStore store, @Nullable String clusterId, @Nullable Long cut) {
+    List<BackupCatalog> catalogs = BackupCatalog.listCatalogs(store);
+    if (catalogs.isEmpty()) {
       throw ServiceException.invalid(store.getLocation() + " holds no complete backup");
     }
-    List<Long> cuts = entries.stream().map(BackupManifest.Entry::cut).toList();
-    int index =
-        cut == null
-            ? entries.indexOf(findNewestEntry(store, entries, nowWallMillis))
-            : cuts.lastIndexOf(cut);
-    if (index < 0) {
-      throw ServiceException.invalid(
-          store.getLocation() + " has no backup of cut " + cut + "; it has the cuts " + cuts);
+    List<BackupCatalog> matching =
+        catalogs.stream()
+            .filter(catalog -> clusterId == null || clusterId.equals(catalog.getClusterId()))
+            .filter(catalog -> cut == null || listCuts(catalog.listManifests()).contains(cut))
+            .toList();
+    if (matching.size() == 1) {
+      return matching.getFirst();
     }
+    String problem =
+        matching.isEmpty()
+            ? " has no backup"
+                + (cut == null ? "" : " of cut " + cut)
+                + (clusterId == null ? "" : " of cluster " + clusterId)
+            : " has the backups of several clusters; select one with --cluster";
+    throw ServiceException.invalid(
+        store.getLocation()
+            + problem
+            + catalogs.stream().map(BackupReader::describeCatalog).collect(Collectors.joining()));
+  }
+
+  private static String describeCatalog(BackupCatalog catalog) {
+    List<BackupCatalog.Entry> entries = catalog.listManifests();
+    BackupManifest manifest = catalog.readIfIntact(entries.getLast());
+    RestorePoint origin = manifest == null ? null : manifest.constants().restorePoint();
+    return "\n  cluster %s%s has the cuts %s, the last from %s"
+        .formatted(
+            catalog.getClusterId(),
+            origin == null ? "" : ", restored from cut " + origin.cut() + ",",
+            listCuts(entries),
+            Times.formatTime(entries.getLast().wallMillis()));
+  }
+
+  private static List<Long> listCuts(List<BackupCatalog.Entry> entries) {
+    return entries.stream().map(BackupCatalog.Entry::cut).toList();
+  }
+
+  private static BackupManifest readManifest(
+      BackupCatalog catalog, @Nullable Long cut, long nowWallMillis) {
+    List<BackupCatalog.Entry> entries = catalog.listManifests();
+    BackupCatalog.Entry entry =
+        cut == null
+            ? findNewestEntry(catalog, entries, nowWallMillis)
+            : entries.get(listCuts(entries).lastIndexOf(cut));
     try {
-      return BackupManifest.read(store, entries.get(index));
+      return catalog.readManifest(entry);
     } catch (CorruptDataException e) {
       throw ServiceException.invalid(
-          "the backup's manifest %s is unreadable: %s. The location has the cuts %s"
-              .formatted(entries.get(index).getKey(), e.getMessage(), cuts));
+          "the backup's manifest %s is unreadable: %s. Its cluster has the cuts %s"
+              .formatted(entry.getKey(), e.getMessage(), listCuts(entries)));
     }
   }
 
-  private static BackupManifest.Entry findNewestEntry(
-      BlockingBlobStore store, List<BackupManifest.Entry> entries, long nowWallMillis) {
-    List<BackupManifest.Entry> written = BackupManifest.sortByWriteOrder(store, entries);
+  private static BackupCatalog.Entry findNewestEntry(
+      BackupCatalog catalog, List<BackupCatalog.Entry> entries, long nowWallMillis) {
+    List<BackupCatalog.Entry> written = catalog.sortByWriteOrder(entries);
     if (written != null) {
       return written.getLast();
     }
@@ -93,7 +133,7 @@ public final class BackupReader implements AutoCloseable {
         .filter(
             entry ->
                 entry.wallMillis() <= nowWallMillis + MAX_CLOCK_LAG_MILLIS
-                    || BackupManifest.listMisorderedSuccessors(store, entries, entry).isEmpty())
+                    || entries.stream().noneMatch(other -> other.isMisorderedSuccessorOf(entry)))
         .findFirst()
         .orElseThrow();
   }
@@ -131,6 +171,10 @@ public final class BackupReader implements AutoCloseable {
             "the backup of cut " + snapshot.cut() + " is incomplete: " + defect);
       }
     }
+  }
+
+  public String getClusterId() {
+    return manifest.constants().clusterId();
   }
 
   public long getCut() {

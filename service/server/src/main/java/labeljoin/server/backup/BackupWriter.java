@@ -37,11 +37,17 @@ public final class BackupWriter {
 
   /** What a backup holds, and what this run changed. */
   public record Result(
-      long cut, long cutTime, long totalBytes, long copiedBytes, int deletedBackupCount) {}
+      String clusterId,
+      long cut,
+      long cutTime,
+      long totalBytes,
+      long copiedBytes,
+      int deletedBackupCount) {}
 
   private final BackupSession session;
   private final BlockingBlobStore store;
   private final BackupProtocol.Constants constants;
+  private final BackupCatalog catalog;
   private Map<String, Long> storedSizes;
   private final AtomicLong copiedBytes = new AtomicLong();
 
@@ -49,12 +55,14 @@ public final class BackupWriter {
     this.session = session;
     this.store = store;
     constants = session.readConstants();
+    catalog = new BackupCatalog(store, constants.clusterId());
     storedSizes = store.listSizes(StoredFile.getKeyPrefix(constants.clusterId()));
   }
 
   /**
    * Writes a backup, and then deletes those that are older than {@code keepMillis} of wall time or
-   * the cluster's retention.
+   * the cluster's retention. Another cluster's backups are deleted only once none of them can be
+   * restored.
    *
    * @param transport posts a body to a path of any scorer, and returns the reply's
    */
@@ -78,16 +86,15 @@ public final class BackupWriter {
   }
 
   private Result copyAndPrune(long keepMillis) {
-    BackupPruner pruner = new BackupPruner(store, constants);
-    store.deleteAbandonedFiles();
+    BackupPruner pruner = new BackupPruner(store, catalog, session::checkLease);
+    store.deleteAbandonedFiles(constants.clusterId());
     byte[] encodedSnapshot = session.readSnapshot();
     ClusterSnapshot snapshot = ClusterSnapshot.decode(encodedSnapshot);
-    pruner.checkSourceHasStopped(snapshot.cut());
-    long indexStartMillis = BackupManifest.prepareIndex(store, snapshot.wallMillis());
+    long indexStartMillis = catalog.prepareIndex(snapshot.wallMillis());
     // A backup has expired only if the clocks of the cluster and of this machine agree.
+    long nowMillis = Math.min(snapshot.wallMillis(), System.currentTimeMillis());
     long expiryMillis =
-        Math.min(snapshot.wallMillis(), System.currentTimeMillis())
-            - Math.min(keepMillis, BackupManifest.getRetentionWallMillis(constants));
+        nowMillis - Math.min(keepMillis, BackupManifest.getRetentionWallMillis(constants));
     // Until then, any object may belong to a kept backup that both the index and the listing omit.
     boolean canPrune = indexStartMillis <= expiryMillis;
     int deletedCount = 0;
@@ -99,21 +106,25 @@ public final class BackupWriter {
         throw failure;
       }
       // The location may be full, and then no backup succeeds until the expired ones are deleted.
-      store.deleteAbandonedFiles();
+      store.deleteAbandonedFiles(constants.clusterId());
       deletedCount =
           pruner.deleteBackupsBefore(
               Math.min(expiryMillis, pruner.findNewestIntactWallMillis()),
-              listUnusedKeys(snapshot),
-              session::checkLease);
-      pruner = new BackupPruner(store, constants);
+              listUnusedKeys(snapshot));
+      pruner = new BackupPruner(store, catalog, session::checkLease);
       storedSizes = store.listSizes(StoredFile.getKeyPrefix(constants.clusterId()));
       manifest = copySnapshot(snapshot, encodedSnapshot);
     }
     if (canPrune) {
-      deletedCount +=
-          pruner.deleteBackupsBefore(expiryMillis, listUnusedKeys(snapshot), session::checkLease);
+      deletedCount += pruner.deleteBackupsBefore(expiryMillis, listUnusedKeys(snapshot));
+    }
+    for (BackupCatalog other : BackupCatalog.listCatalogs(store)) {
+      if (!other.getClusterId().equals(constants.clusterId())) {
+        deletedCount += new BackupPruner(store, other, () -> {}).deleteIfUnrestorable(nowMillis);
+      }
     }
     return new Result(
+        constants.clusterId(),
         snapshot.cut(),
         snapshot.cutTime(),
         manifest.listFiles().stream().mapToLong(file -> file.content().size()).sum(),
@@ -175,7 +186,7 @@ public final class BackupWriter {
         new BackupManifest(constants, encodedSnapshot, localFiles, copyColdFiles(snapshot));
     // With the lease, no other backup has pruned the files that this one reuses.
     session.sendUpdate(BackupProtocol.Step.RENEW);
-    String key = manifest.write(store, snapshot);
+    String key = catalog.writeManifest(manifest, snapshot.wallMillis(), snapshot.cut());
     try {
       session.sendUpdate(BackupProtocol.Step.RENEW);
     } catch (RuntimeException failure) {

@@ -109,13 +109,18 @@ final class BlockingBlobStore implements AutoCloseable {
     return location.directory() == null ? keyPrefix : keyPrefix.replace('/', '+') + "*.blob";
   }
 
-  /** Deletes the files that no listing shows. The caller must hold the backup's lease. */
-  void deleteAbandonedFiles() {
+  /**
+   * Deletes the files that no listing shows. No other backup of {@code clusterId} may be running.
+   */
+  void deleteAbandonedFiles(String clusterId) {
     if (location.directory() != null) {
       BackupDisk disk = new BackupDisk(Path.of(location.directory()));
       // A killed backup leaves the first kind, and a deletion by release 0.3.0 the second.
       disk.list("").stream()
-          .filter(name -> name.endsWith(".blob.tmp") || name.startsWith(".spare-"))
+          .filter(
+              name ->
+                  (name.endsWith(".blob.tmp") && name.contains(clusterId))
+                      || name.startsWith(".spare-"))
           .forEach(disk::delete);
     }
   }

@@ -3,10 +3,12 @@ package labeljoin.server.backup;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
+import labeljoin.core.runtime.NodeContext;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.server.identity.JsonFiles;
 import labeljoin.server.runtime.FileDisk;
@@ -25,7 +27,12 @@ public final class RestoreDownload {
 
   /** What a running node writes to its identity directory. None of them names its cluster. */
   private static final List<String> EARLIER_RUN_FILES =
-      List.of("metadata-position", "log-position", "highest-version", "first-start-honored");
+      List.of(
+          "metadata-position",
+          "log-position",
+          "highest-version",
+          "first-start-honored",
+          NodeContext.COPY_MARKER);
 
   private record FileList(BackupLocation location, List<StoredFile> files) {}
 
@@ -41,8 +48,12 @@ public final class RestoreDownload {
    * Blocks until the listed files, if any, are durable in {@code dataDirectory}. An interrupted
    * download resumes with the next file. The list stays, since a first start that forms no cluster
    * may be repeated on an empty directory.
+   *
+   * @param canPeersRefill tests, after a failed download, whether the cluster no longer needs the
+   *     backup. This is then no first start, but one on an empty disk
    */
-  public static void downloadFiles(IdentityDirectory directory, Path dataDirectory) {
+  public static void downloadFiles(
+      IdentityDirectory directory, Path dataDirectory, BooleanSupplier canPeersRefill) {
     Disk identityDisk = new FileDisk(directory.path(), ProcessContext::halt);
     if (!identityDisk.exists(FILE_NAME)) {
       return;
@@ -63,15 +74,17 @@ public final class RestoreDownload {
     try (BlockingBlobStore store = new BlockingBlobStore(list.location)) {
       ParallelTasks.runForEach(list.files, file -> downloadFile(store, file, disk));
     } catch (ServiceException failure) {
+      if (canPeersRefill.getAsBoolean()) {
+        LOG.warn("the peers refill this node, since its download failed: {}", failure.getMessage());
+        identityDisk.delete(FIRST_START_FILE);
+        identityDisk.syncDirectory("");
+        return;
+      }
       throw ServiceException.invalid(
           "cannot copy this node's files from the backup in "
               + list.location
               + ": "
-              + failure.getMessage()
-              + ". If the restored cluster already runs without this node and lacks no file, delete "
-              + FIRST_START_FILE
-              + " in "
-              + directory.path());
+              + failure.getMessage());
     }
     list.files.stream()
         .map(file -> Disk.getParent(file.path()))

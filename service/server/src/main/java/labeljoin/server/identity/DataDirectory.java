@@ -92,6 +92,20 @@ public final class DataDirectory implements AutoCloseable {
     return directory;
   }
 
+  /** Locks {@code path} against a node's process, and checks only that it is that node's. */
+  public static DataDirectory lock(Path path, Path identityPath, String clusterId, String nodeId)
+      throws IOException {
+    DataDirectory directory = new DataDirectory(path, identityPath, new Owner(clusterId, nodeId));
+    try {
+      directory.lockDirectory(path, "data");
+      directory.claimOwnerFile(path, OWNER_FILE, "data");
+    } catch (IOException | RuntimeException e) {
+      directory.close();
+      throw e;
+    }
+    return directory;
+  }
+
   /** Locks earlier releases out. Call it before any component writes. */
   public void markRelease() {
     unmarkedDisksByFile.forEach(
@@ -140,7 +154,7 @@ public final class DataDirectory implements AutoCloseable {
   private void checkPositionIsKept() {
     if (AgentStorage.isPositionMissing(disk, identityDisk)) {
       throw ServiceException.invalid(
-          "the identity directory %s lacks %s, so the data in %s may be an older copy, on which the cluster would reuse cut numbers and accept revoked tokens. If the other nodes have their data, empty this data directory. Otherwise see \"Copies and snapshots\" in docs/deployment.md"
+          "the identity directory %s lacks %s, so the data in %s may be an older copy, on which the cluster would reuse cut numbers and accept revoked tokens. If the other nodes have their data, empty this data directory. Otherwise run `labeljoin recover-copy`; see \"Copies and snapshots\" in docs/deployment.md"
               .formatted(identityPath, AgentStorage.POSITION_PATH, path));
     }
   }

@@ -13,9 +13,12 @@ import java.util.stream.Stream;
 import labeljoin.control.agent.AgentStorage;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -52,7 +55,7 @@ public final class FirstStartCheck {
   /** Each of these in a data or log directory proves an earlier run. */
   private static final List<String> COMPONENT_DIRECTORIES = List.of("cluster", "log", "zookeeper");
 
-  record Answer(boolean hasRun) {}
+  record Answer(boolean hasRun, long checkpointedCut) {}
 
   static final Endpoint<Endpoint.Empty, Answer> HAS_RUN =
       new Endpoint<>(
@@ -132,6 +135,24 @@ public final class FirstStartCheck {
     }
   }
 
+  /**
+   * Returns whether a coordinator knows of a checkpoint of this restored cluster's own. Two zones
+   * then have every partition, so no node needs the backup.
+   */
+  public boolean hasClusterPassedItsBackup() {
+    RestorePoint point = cluster.restorePoint();
+    return point != null
+        && askCoordinators(listOtherCoordinatorIds()).values().stream()
+            .anyMatch(answer -> answer.checkpointedCut() > point.cut());
+  }
+
+  private Set<String> listOtherCoordinatorIds() {
+    Set<String> nodeIds = new TreeSet<>();
+    cluster.getInitialNodes(Role.COORDINATOR).forEach(node -> nodeIds.add(node.id()));
+    nodeIds.remove(self.id());
+    return nodeIds;
+  }
+
   private Answer createAnswer(String nodeId) {
     ClusterState current = state;
     List<String> startedIds =
@@ -145,14 +166,13 @@ public final class FirstStartCheck {
       throw ServiceException.unavailable(
           "node " + self.id() + " does not know which nodes have run");
     }
-    return new Answer(startedIds.contains(nodeId));
+    JoinProgress join = current == null ? null : current.get(StateKeys.JOIN_PROGRESS);
+    return new Answer(startedIds.contains(nodeId), join == null ? 0 : join.checkpointedCut());
   }
 
   private boolean hasRunBefore() {
     List<NodeSpec> coordinators = cluster.getInitialNodes(Role.COORDINATOR);
-    Set<String> pendingIds = new TreeSet<>();
-    coordinators.forEach(node -> pendingIds.add(node.id()));
-    pendingIds.remove(self.id());
+    Set<String> pendingIds = listOtherCoordinatorIds();
     int maxPendingCount = Math.max(0, pendingIds.size() - (coordinators.size() / 2 + 1));
     long logNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
     while (true) {

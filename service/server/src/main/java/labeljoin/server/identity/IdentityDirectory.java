@@ -5,6 +5,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import labeljoin.core.ServiceException;
+import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
+import labeljoin.server.runtime.RuntimeDirectory;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.TlsFiles;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,15 @@ public record IdentityDirectory(Path path) {
       throw ServiceException.invalid(file + " must hold one token of at least 32 characters");
     }
     return Authorizer.hashToken(token);
+  }
+
+  /** Opens the node's store on tmpfs, which another identity or a {@code recover-copy} empties. */
+  public RuntimeStore openRuntimeStore() throws IOException {
+    NodeIdentity identity = read();
+    Path copyMarker = path.resolve(NodeContext.COPY_MARKER);
+    String copyId = Files.exists(copyMarker) ? Files.readString(copyMarker) : "";
+    return RuntimeDirectory.open(
+        path, String.join("/", identity.clusterId(), identity.self().id(), copyId));
   }
 
   /** Returns whether the node has learned that it was removed from its cluster. */

@@ -40,11 +40,21 @@ class BackupFilesTest {
   @Test
   void onlyAFirstStartNeedsTheBackup() {
     IdentityDirectory identity = createIdentityWithDeletedBackup();
-    RestoreDownload.downloadFiles(identity, dataDirectory);
+    RestoreDownload.downloadFiles(identity, dataDirectory, () -> false);
 
     identity.createFirstStartMarker();
-    assertThatThrownBy(() -> RestoreDownload.downloadFiles(identity, dataDirectory))
+    assertThatThrownBy(() -> RestoreDownload.downloadFiles(identity, dataDirectory, () -> false))
         .hasMessageContaining("cannot copy");
+  }
+
+  @Test
+  void aNodeWithoutItsBackupStartsAsAnEmptiedOneIfItsPeersCanRefillIt() {
+    IdentityDirectory identity = createIdentityWithDeletedBackup();
+    identity.createFirstStartMarker();
+
+    RestoreDownload.downloadFiles(identity, dataDirectory, () -> true);
+
+    assertThat(identityPath.resolve("first-start")).doesNotExist();
   }
 
   @Test
@@ -53,11 +63,11 @@ class BackupFilesTest {
     identity.createFirstStartMarker();
     Path downloaded =
         Files.createFile(Files.createDirectory(dataDirectory.resolve("join")).resolve("a"));
-    RestoreDownload.downloadFiles(identity, dataDirectory);
+    RestoreDownload.downloadFiles(identity, dataDirectory, () -> false);
 
     Files.delete(downloaded);
 
-    assertThatThrownBy(() -> RestoreDownload.downloadFiles(identity, dataDirectory))
+    assertThatThrownBy(() -> RestoreDownload.downloadFiles(identity, dataDirectory, () -> false))
         .hasMessageContaining("cannot copy");
   }
 
@@ -66,7 +76,7 @@ class BackupFilesTest {
     IdentityDirectory identity = createIdentityWithDeletedBackup();
     identity.createFirstStartMarker();
     Files.createFile(identityPath.resolve("metadata-position"));
-    assertThatThrownBy(() -> RestoreDownload.downloadFiles(identity, dataDirectory))
+    assertThatThrownBy(() -> RestoreDownload.downloadFiles(identity, dataDirectory, () -> false))
         .hasMessageContaining("[metadata-position] of an earlier run");
   }
 

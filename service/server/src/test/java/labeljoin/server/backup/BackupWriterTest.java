@@ -3,7 +3,9 @@ package labeljoin.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
+import labeljoin.core.format.Envelope;
 import labeljoin.core.storage.BlobStore;
 import labeljoin.join.cluster.JoinBackup;
 import labeljoin.join.cluster.PartitionSnapshot;
@@ -31,12 +34,12 @@ import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.storage.FileRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a mock cluster to a mock location. Each snapshot has one join file of its own. */
 class BackupWriterTest {
   private static final long DAY = 86_400_000;
   private static final long KEEP_MILLIS = 7 * DAY;
+  private static final long RETENTION_MILLIS = 180 * DAY;
   private static final int FILE_BYTES = 100_000;
   private static final String CONFIG =
       "features: [{name: amount, type: float32}]\nlabel_sources: [{name: issuer}]";
@@ -70,7 +73,7 @@ class BackupWriterTest {
   @Test
   void aManifestThatTheListingOmitsKeepsItsFilesInALocationWithoutAnIndex() {
     backUp(1, -9 * DAY);
-    objects.remove("manifest-index");
+    objects.remove("indexes/test");
     isUnlisted = key -> key.endsWith("-cut-1");
     backUp(2, -8 * DAY);
     backUp(3, -5 * DAY);
@@ -96,20 +99,20 @@ class BackupWriterTest {
     backUp(3, -10 * DAY);
     objects.replaceAll(
         (key, content) -> key.contains("file-3") ? new byte[content.length] : content);
-    assertThat(BackupPruner.pruneLocation(openLocation(), 20 * DAY, true)).isZero();
-    assertThat(BackupPruner.pruneLocation(openLocation(), KEEP_MILLIS, false)).isOne();
+    assertThat(BackupPruner.pruneLocation(openLocation(), null, 20 * DAY, true)).isZero();
+    assertThat(BackupPruner.pruneLocation(openLocation(), null, KEEP_MILLIS, false)).isOne();
     assertThat(listIntactCuts()).containsExactly(2L);
     assertThat(objects.keySet()).noneMatch(key -> key.contains("file-1"));
 
-    assertThat(BackupPruner.pruneLocation(openLocation(), KEEP_MILLIS, true)).isEqualTo(2);
-    assertThat(objects.keySet()).containsExactly("manifest-index");
+    assertThat(BackupPruner.pruneLocation(openLocation(), null, KEEP_MILLIS, true)).isEqualTo(2);
+    assertThat(objects.keySet()).isEmpty();
   }
 
   @Test
   void aPruneDeletesNoFileOfABackupThatHasNotExpired() {
     backUp(1, -8 * DAY);
     backUp(1, -2 * DAY);
-    assertThat(BackupPruner.pruneLocation(openLocation(), KEEP_MILLIS, true)).isOne();
+    assertThat(BackupPruner.pruneLocation(openLocation(), null, KEEP_MILLIS, true)).isOne();
     assertThat(listIntactCuts()).containsExactly(1L);
   }
 
@@ -160,7 +163,7 @@ class BackupWriterTest {
   void aBackupThatLosesItsLeaseBeforeItsManifestLeavesNone() {
     hasLease = () -> objects.keySet().stream().noneMatch(key -> key.startsWith("manifests/"));
     assertThatThrownBy(() -> backUp(1, 0)).hasMessageContaining("has ended");
-    assertThat(BackupManifest.listManifests(openLocation())).isEmpty();
+    assertThat(BackupCatalog.listCatalogs(openLocation())).isEmpty();
   }
 
   @Test
@@ -174,7 +177,7 @@ class BackupWriterTest {
   @Test
   void aRestoreWaitsForAnOutageOfTheBucket() {
     backUp(1, 0);
-    try (BackupReader reader = BackupReader.open(openLocation(), null, nowMillis)) {
+    try (BackupReader reader = BackupReader.open(openLocation(), null, null, nowMillis)) {
       AtomicInteger attemptCount = new AtomicInteger();
       findReadError = _ -> attemptCount.incrementAndGet() <= 6 ? ErrorCode.UNAVAILABLE : null;
       reader.verifyFiles();
@@ -186,7 +189,7 @@ class BackupWriterTest {
   void anIndexFromAClockThatWasAheadDoesNotStopThePruning() {
     backUp(1, 30 * DAY);
     backUp(2, 0);
-    assertThat(BackupManifest.prepareIndex(openLocation(), nowMillis + 30 * DAY))
+    assertThat(new BackupCatalog(openLocation(), "test").prepareIndex(nowMillis + 30 * DAY))
         .isLessThan(nowMillis + DAY);
   }
 
@@ -205,7 +208,8 @@ class BackupWriterTest {
     backUp(1, DAY);
     backUp(2, -2 * DAY);
     backUp(100, 0, new RestorePoint(2, 0, nowMillis - DAY));
-    assertThat(findDefaultCut()).isEqualTo(100);
+    assertThat(findCut("restored", null)).isEqualTo(100);
+    assertThat(findCut("test", null)).isEqualTo(2);
   }
 
   @Test
@@ -214,7 +218,7 @@ class BackupWriterTest {
     backUp(100, -3 * DAY);
     backUp(1, -DAY);
     assertThat(findDefaultCut()).isEqualTo(1);
-    objects.remove("manifest-index");
+    objects.remove("indexes/test");
     assertThat(findDefaultCut()).isEqualTo(1);
     backUp(2, -2 * DAY);
     assertThat(findDefaultCut()).isEqualTo(2);
@@ -230,39 +234,92 @@ class BackupWriterTest {
   }
 
   @Test
-  void aRehearsalCannotBackUpToTheLocationOfItsRunningSource() {
-    backUp(1, -4 * DAY);
-    backUp(2, -2 * DAY);
-    assertThatThrownBy(() -> backUp(100, 0, new RestorePoint(1, 0, nowMillis - 3 * DAY)))
-        .hasMessageContaining("give each cluster its own location");
-    assertThat(findDefaultCut()).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "backup-3b: until its source's next backup, a rehearsal looks like a real restore",
-      withExceptions = AssertionError.class)
   void aRehearsalsBackupIsNeverTheNewestOfItsSource() {
     backUp(1, -2 * DAY);
-    backUp(100, 0, new RestorePoint(1, 0, nowMillis - DAY));
-    assertThat(findDefaultCut()).isEqualTo(1);
+    backUp(100, -DAY, new RestorePoint(1, 0, nowMillis - DAY));
+
+    assertThatThrownBy(this::findDefaultCut)
+        .hasMessageContainingAll(
+            "--cluster",
+            "cluster test has the cuts [1]",
+            "cluster restored, restored from cut 1, has the cuts [100]");
+    assertThat(findCut("test", null)).isOne();
+    assertThat(findCut(null, 1L)).isOne();
+    assertThatThrownBy(() -> findCut("test", 100L))
+        .hasMessageContaining("no backup of cut 100 of cluster test");
   }
 
   @Test
-  void aRestoredClusterTakesOverTheLocationAndSparesARunningBackupOfItsSource() {
-    backUp(1, -12 * DAY);
-    backUp(2, -9 * DAY);
-    backUp(3, -8 * DAY);
-    String pendingKey = StoredFile.getKeyPrefix("test") + "join/pending/0";
-    objects.put(pendingKey, createContent(4));
-    RestorePoint restorePoint = new RestorePoint(2, 0, nowMillis - 5 * DAY);
-    backUp(100, -4 * DAY, restorePoint);
-    assertThat(listIntactCuts()).containsExactly(2L, 3L, 100L);
-    assertThat(objects.keySet()).contains(pendingKey).noneMatch(key -> key.contains("file-1/"));
+  void aRehearsalDeletesNothingOfItsSource() {
+    backUp(1, -14 * DAY);
+    backUp(2, -12 * DAY);
+    objects.put(StoredFile.getKeyPrefix("test") + "join/pending/0", createContent(4));
+    Set<String> sourceKeys = Set.copyOf(objects.keySet());
+    RestorePoint restorePoint = new RestorePoint(2, 0, nowMillis - 11 * DAY);
 
+    backUp(100, -10 * DAY, restorePoint);
     backUp(101, 0, restorePoint);
-    assertThat(findDefaultCut()).isEqualTo(101);
-    assertThat(objects.keySet()).noneMatch(key -> key.startsWith(StoredFile.getKeyPrefix("test")));
+
+    assertThat(listIntactCuts()).containsExactly(1L, 2L, 101L);
+    assertThat(objects.keySet()).containsAll(sourceKeys);
+  }
+
+  @Test
+  void aPruneOfTheSourceLeavesTheBackupsOfTheRestoredClusterAlone() {
+    backUp(1, -12 * DAY);
+    backUp(100, -9 * DAY, new RestorePoint(1, 0, nowMillis - 10 * DAY));
+    assertThat(BackupPruner.pruneLocation(openLocation(), null, KEEP_MILLIS, false)).isZero();
+
+    assertThat(BackupPruner.pruneLocation(openLocation(), "test", KEEP_MILLIS, true)).isOne();
+
+    assertThat(findDefaultCut()).isEqualTo(100);
+    assertThat(objects.keySet()).noneMatch(key -> key.contains("/test"));
+  }
+
+  @Test
+  void anotherClustersBackupsAreDeletedOnceNoneCanBeRestored() {
+    backUp(1, -90 * DAY - RETENTION_MILLIS);
+
+    backUp(100, 0, new RestorePoint(1, 0, nowMillis - 90 * DAY));
+
+    assertThat(objects.keySet()).noneMatch(key -> key.contains("/test"));
+  }
+
+  @Test
+  void theBackupsOfAnEarlierReleaseRestoreByTheirClusterAndExpire() {
+    backUp(1, -9 * DAY);
+    backUp(2, -3 * DAY);
+    backUp(100, -2 * DAY, new RestorePoint(2, 0, nowMillis - 2 * DAY));
+    convertToSharedLayout();
+    isUnlisted = key -> key.endsWith("-cut-2");
+    assertThatThrownBy(this::findDefaultCut).hasMessageContaining("--cluster");
+    assertThat(findCut("test", null)).isEqualTo(2);
+    assertThat(findCut("restored", null)).isEqualTo(100);
+
+    assertThat(backUp(3, 0).deletedBackupCount()).isOne();
+
+    assertThat(listIntactCuts()).containsExactly(2L, 3L, 100L);
+    assertThat(findCut("test", null)).isEqualTo(3);
+  }
+
+  /** Gives the manifests the keys and the one index of release 0.3.1. */
+  private void convertToSharedLayout() {
+    List<Map<String, Long>> entries = new ArrayList<>();
+    for (BackupCatalog catalog : BackupCatalog.listCatalogs(openLocation()).reversed()) {
+      for (BackupCatalog.Entry entry : catalog.listManifests()) {
+        objects.put(
+            "manifests/%015d-cut-%d".formatted(entry.wallMillis(), entry.cut()),
+            objects.remove(entry.getKey()));
+        entries.add(
+            Map.of("wallMillis", entry.wallMillis(), "cut", entry.cut(), "size", entry.size()));
+      }
+      catalog.deleteIndex();
+    }
+    byte[] index =
+        new Envelope("LJBX", 1)
+            .encode(Map.of("entries", entries, "startWallMillis", nowMillis - 9 * DAY));
+    int size = Integer.BYTES + index.length;
+    objects.put("manifest-index", ByteBuffer.allocate(size).putInt(size).put(index).array());
   }
 
   @Test
@@ -277,7 +334,11 @@ class BackupWriterTest {
   }
 
   private long findDefaultCut() {
-    try (BackupReader reader = BackupReader.open(openLocation(), null, nowMillis)) {
+    return findCut(null, null);
+  }
+
+  private long findCut(String clusterId, Long cut) {
+    try (BackupReader reader = BackupReader.open(openLocation(), clusterId, cut, nowMillis)) {
       return reader.getCut();
     }
   }
@@ -336,12 +397,16 @@ class BackupWriterTest {
 
   private List<Long> listIntactCuts() {
     BlockingBlobStore store = openLocation();
-    return BackupManifest.listManifests(store).stream()
-        .filter(
-            entry ->
-                BackupManifest.read(store, entry).listFiles().stream()
-                    .allMatch(file -> file.isIntact(store)))
-        .map(BackupManifest.Entry::cut)
+    return BackupCatalog.listCatalogs(store).stream()
+        .flatMap(
+            catalog ->
+                catalog.listManifests().stream()
+                    .filter(
+                        entry ->
+                            catalog.readManifest(entry).listFiles().stream()
+                                .allMatch(file -> file.isIntact(store))))
+        .map(BackupCatalog.Entry::cut)
+        .sorted()
         .toList();
   }
 

@@ -77,7 +77,7 @@ class FirstStartCheckTest {
     CompletableFuture<Boolean> rebuilt = startNode("n2", true);
     assertWaits(rebuilt);
     handlersByNode.put(
-        "n1", (_, _) -> CompletableFuture.completedFuture(new FirstStartCheck.Answer(true)));
+        "n1", (_, _) -> CompletableFuture.completedFuture(new FirstStartCheck.Answer(true, 0)));
     assertThat(rebuilt.get()).isFalse();
   }
 
@@ -89,7 +89,7 @@ class FirstStartCheckTest {
                 handlersByNode.put(
                     id,
                     (_, _) ->
-                        CompletableFuture.completedFuture(new FirstStartCheck.Answer(false))));
+                        CompletableFuture.completedFuture(new FirstStartCheck.Answer(false, 0))));
     assertThat(startNode("n1", true).get()).isTrue();
     assertThat(startNode("n1", false).get()).isTrue();
     Files.move(directory.resolve("data-n1"), directory.resolve("lost"));

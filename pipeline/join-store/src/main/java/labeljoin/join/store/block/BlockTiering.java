@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint lists it.
  *
  * <p>Only a file whose rows expire within the erasure delay of each other is uploaded. So an object
- * is never rewritten while it has live rows, which a copy of the data directories may need.
+ * is never rewritten while it has live rows, which a copy of the data directories may need. Any
+ * other object, as release 0.3.0 wrote them, is replaced at once, so that later copies name none.
  */
 final class BlockTiering {
   private static final long MAX_PART_BYTES = 8 << 20;
@@ -146,8 +147,7 @@ final class BlockTiering {
   private @Nullable Transfer chooseTransfer(long appliedCut, Predicate<BlockFile> isErasureDue) {
     for (BlockFile file : files.getRuns()) {
       if (file.isCold()) {
-        if ((isErasureDue.test(file) && !isExpiringWhole(file, options))
-            || reader.hasLostPart(file)) {
+        if (!isExpiringWhole(file, options) || reader.hasLostPart(file)) {
           return new Download(file, createLocalFile(), reader);
         }
       } else if (isUploadDue(file) && !isErasureDue.test(file) && files.isReplaceable(file)) {

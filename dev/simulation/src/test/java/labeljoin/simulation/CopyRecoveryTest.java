@@ -12,10 +12,13 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.format.Codec;
+import labeljoin.core.format.PositionFile;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
+import labeljoin.node.backup.CopyRecovery;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import labeljoin.workload.api.LabelBatch;
@@ -25,8 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes start with an empty position file. n1 to n3 are scorers, and n7 to n9 coordinators. */
-class EmptiedPositionTest {
+/** Nodes start after `recover-copy`. n1 to n3 are scorers, and n7 to n9 coordinators. */
+class CopyRecoveryTest {
   private static final String CONFIG_YAML =
       """
       features: [{name: amount, type: float32}]
@@ -60,7 +63,9 @@ class EmptiedPositionTest {
     simulator.getMachines().forEach(SimulatedMachine::kill);
     for (String nodeId : coordinatorIds) {
       simulator.getMachine(nodeId).getIdentityDisk().wipe("");
-      startWithEmptyPosition(nodeId);
+      PositionFile.clearFile(
+          simulator.getMachine(nodeId).start().getIdentityDisk(), AgentStorage.POSITION_PATH);
+      cluster.start(nodeId);
     }
     simulator.runForMillis(10_000);
     List.of("n1", "n2", "n3", "n4", "n5", "n6").forEach(cluster::start);
@@ -84,9 +89,9 @@ class EmptiedPositionTest {
       simulator.getMachine(nodeId).kill();
     }
 
-    List.of("n4", "n5", "n6", "n7", "n8", "n9").forEach(this::startWithEmptyPosition);
+    List.of("n4", "n5", "n6", "n7", "n8", "n9").forEach(this::startAsCopy);
     simulator.runForMillis(10_000);
-    cluster.getScorerIds().forEach(this::startWithEmptyPosition);
+    cluster.getScorerIds().forEach(this::startAsCopy);
     cluster.flush();
 
     // Only the metadata store can bring the tokens back.
@@ -108,12 +113,22 @@ class EmptiedPositionTest {
     simulator.runForMillis(10_000);
     simulator.getMachine(emptyId).getDisk().wipe("");
 
-    startWithEmptyPosition(emptyId);
+    startAsCopy(emptyId);
     simulator.getMachines().stream()
         .filter(machine -> !machine.isRunning())
-        .forEach(machine -> startWithEmptyPosition(machine.getId()));
+        .forEach(machine -> startAsCopy(machine.getId()));
 
     assertThat(cluster.flush().number()).isGreaterThan(lastCut + 10_000);
+  }
+
+  @Test
+  void aCopyThatLacksAZoneNeedsNoConfirmation() {
+    long lastCut = cluster.flush().number();
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+
+    List.of("n1", "n2", "n4", "n5", "n7", "n8").forEach(this::startAsCopy);
+
+    assertThat(cluster.flush().number()).isGreaterThan(lastCut);
   }
 
   /** When the scorers of a copy start, relative to its coordinators. */
@@ -141,24 +156,23 @@ class EmptiedPositionTest {
     newerDisk.restoreSnapshot(snapshot);
     List<String> otherIds = List.of("n4", "n5", "n6", "n7", "n8", "n9");
     switch (scorerStart) {
-      case SIMULTANEOUS ->
-          simulator.getMachines().forEach(machine -> startWithEmptyPosition(machine.getId()));
+      case SIMULTANEOUS -> simulator.getMachines().forEach(machine -> startAsCopy(machine.getId()));
       case LATE -> {
-        otherIds.forEach(this::startWithEmptyPosition);
+        otherIds.forEach(this::startAsCopy);
         simulator.runForMillis(10_000);
-        cluster.getScorerIds().forEach(this::startWithEmptyPosition);
+        cluster.getScorerIds().forEach(this::startAsCopy);
       }
       case LATE_AFTER_OTHER_SCORER -> {
-        otherIds.forEach(this::startWithEmptyPosition);
-        startWithEmptyPosition("n3");
+        otherIds.forEach(this::startAsCopy);
+        startAsCopy("n3");
         simulator.runForMillis(10_000);
-        List.of("n1", "n2").forEach(this::startWithEmptyPosition);
+        List.of("n1", "n2").forEach(this::startAsCopy);
       }
       case EARLY_AND_RESTARTED -> {
-        cluster.getScorerIds().forEach(this::startWithEmptyPosition);
+        cluster.getScorerIds().forEach(this::startAsCopy);
         simulator.runForMillis(5000);
         cluster.getScorerIds().forEach(cluster::start);
-        otherIds.forEach(this::startWithEmptyPosition);
+        otherIds.forEach(this::startAsCopy);
       }
     }
     simulator.runForMillis(10_000);
@@ -193,9 +207,11 @@ class EmptiedPositionTest {
     simulator.runForMillis(1000);
   }
 
-  private void startWithEmptyPosition(String nodeId) {
+  private void startAsCopy(String nodeId) {
     SimulatedMachine machine = simulator.getMachine(nodeId);
-    machine.start().getIdentityDisk().writeAtomically(AgentStorage.POSITION_PATH, new byte[0]);
+    machine.losePower();
+    SimulatedProcess process = machine.start();
+    CopyRecovery.markCopy(process.getDisk(), process.getIdentityDisk(), "copy");
     cluster.start(nodeId);
   }
 
