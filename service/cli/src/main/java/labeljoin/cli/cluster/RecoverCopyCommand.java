@@ -3,18 +3,10 @@ package labeljoin.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
-import labeljoin.control.agent.AgentStorage;
-import labeljoin.core.format.PositionFile;
-import labeljoin.core.runtime.Disk;
-import labeljoin.node.backup.CopyRecovery;
 import labeljoin.server.identity.DataDirectory;
 import labeljoin.server.identity.IdentityDirectory;
-import labeljoin.server.identity.NodeIdentity;
-import labeljoin.server.runtime.FileDisk;
-import labeljoin.server.runtime.ProcessContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,27 +40,14 @@ public final class RecoverCopyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeIdentity identity = new IdentityDirectory(identityDirectory).read();
-    String nodeId = identity.self().id();
     if (!Files.isDirectory(dataDirectory)) {
       throw new UsageException("--data-dir " + dataDirectory + " is not a directory");
     }
-    Disk disk = new FileDisk(dataDirectory, ProcessContext::halt);
-    Disk identityDisk = new FileDisk(identityDirectory, ProcessContext::halt);
-    try (DataDirectory _ =
-        DataDirectory.lock(dataDirectory, identityDirectory, identity.clusterId(), nodeId)) {
-      if (!isNewest) {
-        CopyRecovery.markCopy(disk, identityDisk, UUID.randomUUID().toString());
-        System.out.println(
-            "Node " + nodeId + " is marked as a copy. Start it where no client reaches it.");
-      } else if (AgentStorage.isPositionMissing(disk, identityDisk)) {
-        PositionFile.clearFile(identityDisk, AgentStorage.POSITION_PATH);
-        System.out.println("Node " + nodeId + " can rejoin its cluster.");
-      } else {
-        throw new UsageException(
-            "nothing was changed, since " + identityDirectory + " lacks no position");
-      }
-    }
+    DataDirectory.recoverCopy(dataDirectory, new IdentityDirectory(identityDirectory), isNewest);
+    System.out.println(
+        isNewest
+            ? "The node can rejoin its cluster."
+            : "The node is marked as a copy. Start it where no client reaches it.");
     return 0;
   }
 }

@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -89,7 +88,7 @@ final class BackupCatalog {
   /** Returns the catalog of each cluster that has a manifest in {@code store}, sorted by id. */
   static List<BackupCatalog> listCatalogs(BlockingBlobStore store) {
     BackupCatalog unknownOwner = new BackupCatalog(store, "");
-    SortedSet<String> clusterIds = new TreeSet<>();
+    Set<String> clusterIds = new TreeSet<>();
     unknownOwner.listEntries(SHARED_INDEX_KEY).stream()
         .map(unknownOwner::findOwner)
         .forEach(clusterIds::add);

@@ -11,12 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import labeljoin.control.agent.AgentStorage;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.format.PositionFile;
 import labeljoin.core.runtime.Disk;
 import labeljoin.log.wal.WalFileId;
+import labeljoin.node.backup.CopyRecovery;
 import labeljoin.server.runtime.FileDisk;
 import labeljoin.server.runtime.ProcessContext;
 import org.jspecify.annotations.Nullable;
@@ -92,18 +95,28 @@ public final class DataDirectory implements AutoCloseable {
     return directory;
   }
 
-  /** Locks {@code path} against a node's process, and checks only that it is that node's. */
-  public static DataDirectory lock(Path path, Path identityPath, String clusterId, String nodeId)
+  /**
+   * Lets the stopped node of {@code identity} start on {@code path}.
+   *
+   * @param isNewest whether only the node's identity directory was lost; otherwise it is marked as
+   *     a copy
+   */
+  public static void recoverCopy(Path path, IdentityDirectory identity, boolean isNewest)
       throws IOException {
-    DataDirectory directory = new DataDirectory(path, identityPath, new Owner(clusterId, nodeId));
-    try {
+    NodeIdentity node = identity.read();
+    try (DataDirectory directory =
+        new DataDirectory(path, identity.path(), new Owner(node.clusterId(), node.self().id()))) {
       directory.lockDirectory(path, "data");
       directory.claimOwnerFile(path, OWNER_FILE, "data");
-    } catch (IOException | RuntimeException e) {
-      directory.close();
-      throw e;
+      if (!isNewest) {
+        CopyRecovery.markCopy(directory.disk, directory.identityDisk, UUID.randomUUID().toString());
+      } else if (AgentStorage.isPositionMissing(directory.disk, directory.identityDisk)) {
+        PositionFile.clearFile(directory.identityDisk, AgentStorage.POSITION_PATH);
+      } else {
+        throw ServiceException.invalid(
+            "nothing was changed, since " + identity.path() + " lacks no position");
+      }
     }
-    return directory;
   }
 
   /** Locks earlier releases out. Call it before any component writes. */
