@@ -659,6 +659,10 @@ components:
             required: [watermarks, partitions, min_delay_ms]
             properties:
               watermarks: {type: array, items: {$ref: "#/components/schemas/OptionalTime"}}
+              own_watermarks:
+                description: Present if added partitions share feeds, whose lowest watermarks `watermarks` then repeats.
+                type: array
+                items: {$ref: "#/components/schemas/OptionalTime"}
               partitions: {type: integer}
               min_delay_ms: {type: integer}
               rejected_count: {type: integer, description: "Messages that connectors had rejected by this cut, if any."}

@@ -18,6 +18,9 @@ final class FakeLog {
   final long[] watermarks;
   long length;
 
+  /** While set, no barrier completes. */
+  boolean isQuorumLost;
+
   FakeLog(int feedCount) {
     watermarks = new long[feedCount];
     Arrays.fill(watermarks, Times.NONE);
@@ -26,6 +29,7 @@ final class FakeLog {
   LogCollector createCollector() {
     return new LogCollector() {
       private long proposedLength;
+      private long coveredRound;
       private long[] seenWatermarks = new FakeLog(watermarks.length).watermarks;
 
       @Override
@@ -40,12 +44,13 @@ final class FakeLog {
 
       @Override
       public CompletableFuture<Proposal> collect(long round, long cutNumber) {
+        coveredRound = isQuorumLost ? coveredRound : round - 1;
         boolean grew = length > proposedLength;
         Proposal proposal =
             new Proposal(
                 grew ? List.of(new Segment("stream", 1, proposedLength, length)) : List.of(),
                 seenWatermarks,
-                round - 1,
+                coveredRound,
                 grew ? Map.of(KEY, Codec.encode(length)) : Map.of(),
                 Set.of());
         proposedLength = length;

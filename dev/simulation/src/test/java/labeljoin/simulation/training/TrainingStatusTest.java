@@ -26,7 +26,7 @@ class TrainingStatusTest {
   }
 
   @Test
-  void namesAnAddedPartitionThatMayHoldBackAWindow() {
+  void namesOnlyTheAddedPartitionsThatHoldBackAWindow() {
     fixture.simulator.runForMillis(3000);
     fixture.cluster.callUntilAvailable(
         scorer ->
@@ -35,8 +35,9 @@ class TrainingStatusTest {
     fixture.simulator.runForMillis(15_000);
 
     assertThat(WaitReason.formatTexts(fixture.cluster.readStatus().waitReasons()))
-        .anyMatch(
-            reason -> reason.matches("Source customer partition (0 or 2|1 or 3) holds back.*"));
+        .filteredOn(reason -> reason.startsWith("Source customer"))
+        .map(reason -> reason.substring(0, reason.indexOf(" holds back")))
+        .containsExactlyInAnyOrder("Source customer partition 2", "Source customer partition 3");
   }
 
   @Test

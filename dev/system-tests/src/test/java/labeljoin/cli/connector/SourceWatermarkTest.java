@@ -92,9 +92,18 @@ class SourceWatermarkTest {
     api.sendWatermark("resized", LATER_TIME);
     api.post(
         "/v1/labels", Map.of("source", "resized", "partition", 2, "watermark", TIME.toString()));
-    assertThat(readWatermark(cluster, "resized", 0)).isEqualTo(LATER_TIME);
-    assertThat(readWatermark(cluster, "resized", 1)).isEqualTo(Instant.MIN);
-    assertThat(readWatermark(cluster, "resized", 2)).isEqualTo(TIME);
+    JsonNode source = api.flush().at("/sources/resized");
+    assertThat(source.get("watermarks")).hasToString("[null,null,null]");
+    assertThat(
+            source
+                .get("own_watermarks")
+                .valueStream()
+                .map(time -> time.isNull() ? null : Instant.parse(time.asText())))
+        .containsExactly(LATER_TIME, null, TIME);
+    assertThat(
+            CommandRunner.runCommand(
+                List.of("status", "--url=" + cluster.get().getScorerUrls().getFirst())))
+        .containsPattern("resized +1 +none");
     assertThat(api.get("/v1/status").at("/source_states/resized/blocking_partitions"))
         .hasToString("[1,2,0]");
   }
@@ -211,15 +220,10 @@ class SourceWatermarkTest {
   }
 
   private static Instant readWatermark(TestCluster target, String source) throws Exception {
-    return readWatermark(target, source, 0);
-  }
 
-  private static Instant readWatermark(TestCluster target, String source, int partition)
-      throws Exception {
     ApiCaller api = new ApiCaller(target.get());
     JsonNode watermark =
-        api.get("/v1/cuts/" + api.flush().get("cut"))
-            .at("/sources/" + source + "/watermarks/" + partition);
+        api.get("/v1/cuts/" + api.flush().get("cut")).at("/sources/" + source + "/watermarks/0");
     return watermark.isNull() ? Instant.MIN : Instant.parse(watermark.asText());
   }
 }

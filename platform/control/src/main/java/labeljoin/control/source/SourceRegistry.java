@@ -65,6 +65,12 @@ public final class SourceRegistry {
   /** By source index: the facts after every requested change, committed or not. */
   private final List<SourceFacts> sources = new ArrayList<>();
 
+  /**
+   * By feed index: the highest that the facts have proved, since a later event may come before the
+   * next snapshot and lower it.
+   */
+  private final long[] feedWatermarks;
+
   private final StreamReaders readers = new StreamReaders();
   private long aliasWatermark = Times.NONE;
   private Runnable changeListener = () -> {};
@@ -73,6 +79,8 @@ public final class SourceRegistry {
   public SourceRegistry(ControllerTerm term) {
     this.term = term;
     config = term.getContext().getCluster().config();
+    feedWatermarks = new long[config.getFeedCount()];
+    Arrays.fill(feedWatermarks, Times.NONE);
   }
 
   public CompletableFuture<?> loadSources() {
@@ -135,25 +143,23 @@ public final class SourceRegistry {
    * would advance it if each cut lowered it to the clock.
    */
   public Snapshot takeSnapshot(long maxWatermark) {
-    long[] feedWatermarks = new long[config.getFeedCount()];
     Map<Integer, List<Long>> partitionWatermarks = new TreeMap<>();
     Map<Integer, Long> rejectedCounts = new TreeMap<>();
     var _ = putAliasWatermark(Math.min(aliasWatermark, maxWatermark));
     for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
       SourceFacts source = sources.get(sourceIndex).limitWatermarks(maxWatermark);
       var _ = putSource(sourceIndex, source);
-      long[] own = SourceWatermarks.derivePartitionWatermarks(source);
-      long[] feeds = SourceWatermarks.deriveFeedWatermarks(own, source.getConfiguredCount());
-      System.arraycopy(feeds, 0, feedWatermarks, config.getFeedIndex(sourceIndex, 0), feeds.length);
-      if (own.length > feeds.length) {
+      if (source.getPartitionCount() > source.getConfiguredCount()) {
+        long[] own = SourceWatermarks.derivePartitionWatermarks(source);
         partitionWatermarks.put(sourceIndex, Arrays.stream(own).boxed().toList());
       }
       if (source.header().rejectedCount() > 0) {
         rejectedCounts.put(sourceIndex, source.header().rejectedCount());
       }
     }
+    Arrays.setAll(feedWatermarks, feed -> Math.min(feedWatermarks[feed], maxWatermark));
     return new Snapshot(
-        feedWatermarks,
+        feedWatermarks.clone(),
         new SourceProgress(
             partitionWatermarks, rejectedCounts, aliasWatermark, listAliasedSources()));
   }
@@ -182,7 +188,19 @@ public final class SourceRegistry {
   }
 
   private CompletableFuture<Empty> putSource(int sourceIndex, SourceFacts next) {
-    return commit(SourceStorage.encodeChanges(sourceIndex, sources.set(sourceIndex, next), next));
+    SourceFacts previous = sources.set(sourceIndex, next);
+    raiseFeedWatermarks(sourceIndex, next);
+    return commit(SourceStorage.encodeChanges(sourceIndex, previous, next));
+  }
+
+  private void raiseFeedWatermarks(int sourceIndex, SourceFacts source) {
+    long[] derived =
+        SourceWatermarks.deriveFeedWatermarks(
+            SourceWatermarks.derivePartitionWatermarks(source), source.getConfiguredCount());
+    int firstFeed = config.getFeedIndex(sourceIndex, 0);
+    for (int feed = 0; feed < derived.length; feed++) {
+      feedWatermarks[firstFeed + feed] = Math.max(feedWatermarks[firstFeed + feed], derived[feed]);
+    }
   }
 
   private CompletableFuture<Empty> putAliasWatermark(long watermark) {

@@ -105,7 +105,8 @@ public final class StatusCommand extends OperatorCommand {
         .path("sources")
         .forEachEntry(
             (name, source) -> {
-              JsonNode watermarks = source.path("watermarks");
+              JsonNode watermarks =
+                  source.path(source.has("own_watermarks") ? "own_watermarks" : "watermarks");
               int slowest =
                   IntStream.range(0, watermarks.size())
                       .boxed()

@@ -7,6 +7,7 @@ import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.NodeInfo;
+import labeljoin.api.v1.PartitionState;
 import labeljoin.api.v1.SourceState;
 import labeljoin.api.v1.WindowState;
 import labeljoin.core.cluster.Membership;
@@ -46,9 +47,11 @@ public final class ClusterMessages {
               .setRejectedCount(summary.sourceProgress().getRejectedCount(index));
       int partitionCount = api.getSources().getSource(index).getPartitionCountAt(summary.number());
       for (int partition = 0; partition < partitionCount; partition++) {
+        PartitionState.Builder partitionState = state.addPartitionsBuilder();
         setTime(
-            summary.getWatermark(config, index, partition),
-            state.addPartitionsBuilder()::setWatermarkMs);
+            summary.watermarks()[config.getFeedIndex(index, partition)],
+            partitionState::setWatermarkMs);
+        setTime(summary.getWatermark(config, index, partition), partitionState::setOwnWatermarkMs);
       }
     }
     return cut.build();

@@ -114,7 +114,8 @@ function renderWindows(status) {
 
 /** Marks a partition that holds back a window, has no watermark, or lags its source's fastest by twice and by a training interval. */
 function renderSources(status) {
-  const rows = Object.entries(status.sources).map(([name, { watermarks }]) => {
+  const rows = Object.entries(status.sources).map(([name, source]) => {
+    const watermarks = source.own_watermarks ?? source.watermarks;
     const lags = watermarks.map((watermark) => getLagMillis(status, watermark));
     const blockingPartitions = status.source_states[name].blocking_partitions;
     const badges = lags.map((lag, partition) => {

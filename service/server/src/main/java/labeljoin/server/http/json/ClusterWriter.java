@@ -68,9 +68,17 @@ public final class ClusterWriter {
       json.writeArrayFieldStart("watermarks");
       for (int partition = 0; partition < partitionCount; partition++) {
         JsonOutput.writeTime(
-            json, cut == null ? Times.NONE : cut.getWatermark(config, index, partition));
+            json,
+            cut == null ? Times.NONE : cut.watermarks()[config.getFeedIndex(index, partition)]);
       }
       json.writeEndArray();
+      if (cut != null && cut.sourceProgress().partitionWatermarks().containsKey(index)) {
+        json.writeArrayFieldStart("own_watermarks");
+        for (int partition = 0; partition < partitionCount; partition++) {
+          JsonOutput.writeTime(json, cut.getWatermark(config, index, partition));
+        }
+        json.writeEndArray();
+      }
       json.writeNumberField("partitions", partitionCount);
       json.writeNumberField("min_delay_ms", source.minDelayMillis());
       // The cuts of earlier releases have no count, which is not the same as 0.
