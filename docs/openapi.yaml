@@ -348,9 +348,25 @@ paths:
   /v1/admin/features/{name}/retire:
     post:
       operationId: retireFeature
-      summary: Makes a feature missing in new records. Scope admin.
+      summary: Trains a model without a feature, and makes it missing in new records once that serves. Scope admin.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}, example: country}
+        - {name: immediately, in: query, description: "Drops it at once, although the serving model may read it.", schema: {type: boolean}, example: true}
+      responses:
+        "200":
+          description: The feature is retired, or after 8 s still retiring.
+          content: {application/json: {schema: {type: object, required: [retired], properties: {retired: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/policy:
+    post:
+      operationId: setPolicy
+      summary: Replaces the policy. It needs exactly one of threshold and decline_rate. Scope admin.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+      responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/policy/clear:
+    post:
+      operationId: clearPolicy
+      summary: Ends the policy. Scope admin.
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/sources/{name}/resize:
     post:
@@ -534,8 +550,21 @@ components:
         name: {type: string}
         type: {enum: [float32, float64, int64, bool, string]}
         retired: {type: boolean, readOnly: true}
+        retiring: {type: boolean, readOnly: true, description: Whether it is served until a model without it is.}
         log_only: {type: boolean, default: false}
       examples: [{name: device_age, type: float32}]
+    Policy:
+      type: [object, "null"]
+      properties:
+        effective_from: {$ref: "#/components/schemas/Time", readOnly: true}
+        threshold: {type: [number, "null"], format: float, minimum: 0, maximum: 1, description: "The lowest declined score. In the status it is the serving version's, or null if that has none."}
+        decline_rate: {type: [number, "null"], exclusiveMinimum: 0, exclusiveMaximum: 1}
+        explore: {type: [number, "null"], format: float, minimum: 0, maximum: 1, default: 0.05}
+        explore_limit:
+          type: [object, "null"]
+          required: [feature, value]
+          properties: {feature: {type: string}, value: {type: number}}
+      examples: [{decline_rate: 0.02, explore_limit: {feature: amount, value: 500}}]
     ScoreRequest:
       type: object
       required: [request_id, event_time, merchant_id]
@@ -559,6 +588,8 @@ components:
         request_id: {$ref: "#/components/schemas/Id"}
         score: {type: number, format: float, description: The probability of label 1 in the longest window.}
         model_version: {type: integer}
+        decision: {enum: [approve, decline], description: Present if a policy applies.}
+        approve_probability: {type: number, format: float, description: Present with decision.}
     AliasBatch:
       type: object
       anyOf: [{required: [aliases]}, {required: [watermark]}]
@@ -687,6 +718,7 @@ components:
               completeness: {type: number}
               example_count: {type: integer}
               positive_count: {type: integer}
+        threshold: {type: [number, "null"], format: float, description: Present if the policy had a decline rate when the version was published.}
         notes: {type: object, additionalProperties: {type: string}}
     Status:
       allOf: [{$ref: "#/components/schemas/Cut"}]
@@ -741,6 +773,7 @@ components:
         match_rates: {type: object, additionalProperties: {type: [number, "null"]}}
         predicted_fraud_rate: {type: [number, "null"]}
         observed_fraud_rate: {type: [number, "null"]}
+        policy: {$ref: "#/components/schemas/Policy"}
         retention_ms: {type: integer}
         dedupe_window_ms: {type: integer}
         training_interval_ms: {type: integer}

@@ -33,7 +33,7 @@ record PolicyStream(long seed, int paymentsPerDay, int attackStartDay, int attac
           label_sources: [{name: decision}, {name: customer}, {name: issuer}]
           windows: [1h, 1d, 7d, 30d]
           retention: 180d
-          training: {interval: 12h}
+          training: {interval: 1d}
           """);
 
   private record Payment(

@@ -163,7 +163,7 @@ class RetryScenarioTest {
         .forEach(other -> simulator.getNetwork().block(controller.getId(), other.getId()));
     simulator.waitUntil(
         "one scorer has the retirement",
-        () -> cluster.getNode(staleId).state().getSchema().countRetirementChanges() > 0,
+        () -> cluster.getNode(staleId).state().getSchema().countTimedChanges() > 0,
         Scenario.TIMEOUT_MILLIS);
     simulator.getNetwork().isolate(staleId);
     controller.kill();

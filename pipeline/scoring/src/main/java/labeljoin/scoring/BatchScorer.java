@@ -15,6 +15,7 @@ import labeljoin.core.cluster.Tokens;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.model.ServedModels.Version;
 import labeljoin.core.record.BatchEntryWriter;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.request.Failures;
 import labeljoin.core.request.RequestRules;
@@ -96,7 +97,7 @@ public final class BatchScorer {
             ? null
             : new AggregateQueue<>(service.aggregates, executor, this::finishAggregates);
     features = FeatureIndex.createForNode(service.state);
-    unscored = new UnscoredRows(features.getSchema(), this::log, executor);
+    unscored = new UnscoredRows(features.getSchema(), service.drawHasher, this::log, executor);
   }
 
   /** Returns the current features. The records of later {@link #resetRecord} calls have them. */
@@ -105,14 +106,15 @@ public final class BatchScorer {
     if (service.state.getSchema() != features.getSchema()) {
       features = FeatureIndex.createForNode(service.state);
       unscored.scoreRecords();
-      unscored = new UnscoredRows(features.getSchema(), this::log, executor);
+      unscored = new UnscoredRows(features.getSchema(), service.drawHasher, this::log, executor);
     }
     return features;
   }
 
   /**
    * Returns a record with no ids or features, for the next {@link #submit}. The caller sets its
-   * {@code modelVersion} if the request names one.
+   * {@code modelVersion} if the request names one, and its decision to {@link Decisions#SUPPRESSED}
+   * if it is imported.
    */
   public PredictionRecord resetRecord() {
     PredictionRecord record = unscored.getNextRecord();
@@ -121,6 +123,7 @@ public final class BatchScorer {
     record.merchantIdLength = 0;
     record.attempt = 0;
     record.modelVersion = NO_VERSION;
+    record.decision = Decisions.NONE;
     return record;
   }
 
@@ -225,8 +228,8 @@ public final class BatchScorer {
     ScoreListener listener =
         new ScoreListener() {
           @Override
-          public void onScored(int row, float score, int modelVersion) {
-            result.complete(new ScoreResult(score, modelVersion));
+          public void onScored(int row, float score, int modelVersion, float decision) {
+            result.complete(new ScoreResult(score, modelVersion, decision));
           }
 
           @Override
@@ -269,6 +272,8 @@ public final class BatchScorer {
     if (request.modelVersion != NO_VERSION) {
       RequestRules.checkNotNegative("model_version", request.modelVersion);
       service.rules.checkMayNameVersion(request.eventTime);
+      // A backtest decides no payment.
+      request.decision = Decisions.SUPPRESSED;
     }
     if (!service.models.isFresh() && !service.dryRun) {
       awaitRefresh(defer(request, listener, row));
@@ -421,8 +426,7 @@ public final class BatchScorer {
         scoredRows.leases.add(aggregateLease);
       }
       for (int end = writeEntry(scored, index, count, scoredTime); index < end; index++) {
-        scoredRows.add(
-            listeners[index], rows[index], scored[index].score, scored[index].modelVersion);
+        scoredRows.add(listeners[index], rows[index], scored[index]);
         listeners[index] = null;
       }
       if (entries.getSize() >= MAX_APPEND_BYTES) {

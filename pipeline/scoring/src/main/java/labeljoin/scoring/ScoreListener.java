@@ -1,14 +1,15 @@
 package labeljoin.scoring;
 
 import labeljoin.core.ServiceException;
+import labeljoin.core.record.Decisions;
 
 /**
  * Receives the outcome of each row given to a {@link BatchScorer}, once, on the batch scorer's
  * thread.
  */
 public interface ScoreListener {
-  /** The row's record is durable in two zones. */
-  void onScored(int row, float score, int modelVersion);
+  /** The row's record is durable in two zones. {@code decision} is packed by {@link Decisions}. */
+  void onScored(int row, float score, int modelVersion, float decision);
 
   /** The row's record may or may not have been logged. */
   void onFailed(int row, ServiceException failure);

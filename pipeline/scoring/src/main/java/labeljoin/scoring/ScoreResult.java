@@ -1,4 +1,9 @@
 package labeljoin.scoring;
 
-/** The answer to a scoring request whose record is durable. */
-public record ScoreResult(float score, int modelVersion) {}
+import labeljoin.core.record.Decisions;
+
+/**
+ * The answer to a scoring request whose record is durable. {@link Decisions} packs {@code
+ * decision}.
+ */
+public record ScoreResult(float score, int modelVersion, float decision) {}

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.ServiceException;
 import labeljoin.core.runtime.Lease;
+import labeljoin.core.record.PredictionRecord;
 
 /** The answers that wait for one log append, in parallel arrays. */
 final class ScoredRows {
@@ -20,6 +21,7 @@ final class ScoredRows {
   private int[] rows;
   private float[] scores;
   private int[] modelVersions;
+  private float[] decisions;
   private int count;
   private int callCount;
 
@@ -28,6 +30,7 @@ final class ScoredRows {
     rows = new int[capacity];
     scores = new float[capacity];
     modelVersions = new int[capacity];
+    decisions = new float[capacity];
   }
 
   int getCount() {
@@ -43,7 +46,7 @@ final class ScoredRows {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void add(ScoreListener listener, int row, float score, int modelVersion) {
+  void add(ScoreListener listener, int row, PredictionRecord record) {
     if (count == 0 || listeners[count - 1] != listener) {
       callCount++;
     }
@@ -52,18 +55,20 @@ final class ScoredRows {
       rows = Arrays.copyOf(rows, count * 2);
       scores = Arrays.copyOf(scores, count * 2);
       modelVersions = Arrays.copyOf(modelVersions, count * 2);
+      decisions = Arrays.copyOf(decisions, count * 2);
     }
     listeners[count] = listener;
     rows[count] = row;
-    scores[count] = score;
-    modelVersions[count] = modelVersion;
+    scores[count] = record.score;
+    modelVersions[count] = record.modelVersion;
+    decisions[count] = record.decision;
     count++;
   }
 
   void complete(ServedScores servedScores) {
     servedScores.addScores(scores, count);
     for (int index = 0; index < count; index++) {
-      listeners[index].onScored(rows[index], scores[index], modelVersions[index]);
+      listeners[index].onScored(rows[index], scores[index], modelVersions[index], decisions[index]);
     }
   }
 

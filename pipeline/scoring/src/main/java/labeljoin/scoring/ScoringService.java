@@ -9,6 +9,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.Policy;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
@@ -30,6 +31,7 @@ public final class ScoringService {
   final @Nullable Aggregates aggregates;
   final RequestRules rules;
   final IdHasher hasher;
+  final IdHasher drawHasher;
   final ScoringMetrics metrics;
 
   /** A dry run scores with a stale schedule too, since it runs before any peer has answered. */
@@ -76,6 +78,7 @@ public final class ScoringService {
     clusterClock = context.getClusterClock();
     rules = new RequestRules(context, state);
     hasher = new IdHasher(context.getCluster().idHashKey());
+    drawHasher = Policy.createDrawHasher(context.getCluster().idHashKey());
     memory = new MemoryPool(context.getMemoryBytes());
   }
 

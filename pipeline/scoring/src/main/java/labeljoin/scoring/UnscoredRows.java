@@ -6,6 +6,9 @@ import java.util.concurrent.Executor;
 import labeljoin.core.ServiceException;
 import labeljoin.core.model.Model;
 import labeljoin.core.model.ServedModels.Version;
+import labeljoin.core.record.Decisions;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class UnscoredRows {
   private static final int MAX_POOLED_STRING_BYTES = 16 << 10;
 
   private final Schema schema;
+  private final IdHasher drawHasher;
   private final Sink sink;
   private final Executor executor;
   private final ArrayDeque<PredictionRecord> pool = new ArrayDeque<>();
@@ -41,7 +45,8 @@ final class UnscoredRows {
   private @Nullable Version version;
   private int count;
 
-  UnscoredRows(Schema schema, Sink sink, Executor executor) {
+  UnscoredRows(Schema schema, IdHasher drawHasher, Sink sink, Executor executor) {
+    this.drawHasher = drawHasher;
     this.schema = schema;
     this.sink = sink;
     this.executor = executor;
@@ -96,6 +101,15 @@ final class UnscoredRows {
       record.modelVersion = version.number();
     }
     model.scoreBatch(records, count);
+    for (int index = 0; index < count; index++) {
+      PredictionRecord record = records[index];
+      Policy policy =
+          schema.policies().findEntry(record.eventTime).resolvePolicy(version.threshold());
+      record.decision =
+          policy == null || record.decision == Decisions.SUPPRESSED
+              ? Decisions.NONE
+              : policy.decidePayment(record, drawHasher);
+    }
   }
 
   /** Returns the records to the pool, and fails the rows that the sink has not taken. */

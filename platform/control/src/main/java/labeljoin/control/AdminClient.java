@@ -16,6 +16,7 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
@@ -97,8 +98,19 @@ public final class AdminClient {
     return sendCommand(AdminService.ADD_FEATURE, feature);
   }
 
+  /** Drops the feature from new records, although the serving model may read it. */
   public CompletableFuture<?> retireFeature(String name) {
-    return sendCommand(AdminService.RETIRE_FEATURE, new Target(name));
+    return sendCommand(AdminService.RETIRE_FEATURE, new AdminService.Retirement(name, true));
+  }
+
+  /** Stops training on the feature. It is dropped later, once no serving model reads it. */
+  public CompletableFuture<?> startRetirement(String name) {
+    return sendCommand(AdminService.RETIRE_FEATURE, new AdminService.Retirement(name, false));
+  }
+
+  /** Completes once {@code policy}, or for null its absence, is in effect. */
+  public CompletableFuture<?> setPolicy(@Nullable Policy policy) {
+    return sendCommand(AdminService.SET_POLICY, new AdminService.PolicyChange(policy));
   }
 
   /** Completes when the live scorers accept the source's new partition count. */

@@ -24,6 +24,7 @@ import labeljoin.cli.operator.DeclareDataLostCommand;
 import labeljoin.cli.operator.FeaturesCommand;
 import labeljoin.cli.operator.ModelsCommand;
 import labeljoin.cli.operator.NodesCommand;
+import labeljoin.cli.operator.PolicyCommand;
 import labeljoin.cli.operator.SourcesCommand;
 import labeljoin.cli.operator.StatusCommand;
 import labeljoin.cli.operator.TokensCommand;
@@ -55,6 +56,7 @@ public final class Main {
           SourcesCommand.class,
           TokensCommand.class,
           ModelsCommand.class,
+          PolicyCommand.class,
           ClockCommand.class,
           ColdStorageCommand.class,
           BackupCommand.class,

@@ -124,7 +124,16 @@ final class PendingBatch {
   }
 
   private void completeRow(int row, ScoreBatch reply) {
-    results.get(row).complete(new ScoreResult(reply.getScores(row), reply.getModelVersions(row)));
+    results
+        .get(row)
+        .complete(
+            reply.getDecisionsCount() == 0
+                ? new ScoreResult(reply.getScores(row), reply.getModelVersions(row))
+                : new ScoreResult(
+                    reply.getScores(row),
+                    reply.getModelVersions(row),
+                    reply.getDecisions(row),
+                    reply.getApproveProbabilities(row)));
   }
 
   private Map<Integer, LabeljoinException> mapFailures(ScoreBatch reply) {
@@ -154,12 +163,14 @@ final class PendingBatch {
     ScoreRequest widest = requests[0];
     boolean hasAttempts = false;
     boolean namesVersion = false;
+    boolean hasImported = false;
     for (ScoreRequest request : requests) {
       requestIds.add(request.requestId, 0, request.requestId.length);
       merchantIds.add(request.merchantId, 0, request.merchantId.length);
       batch.addEventTimesMs(request.eventTimeMillis).addAttempts(request.attempt);
       hasAttempts |= request.attempt != 0;
       namesVersion |= request.modelVersion != ScoreRequest.NO_VERSION;
+      hasImported |= request.imported;
       widest = request.bits.length > widest.bits.length ? request : widest;
     }
     if (!hasAttempts) {
@@ -167,6 +178,9 @@ final class PendingBatch {
     }
     for (int row = 0; namesVersion && row < requests.length; row++) {
       batch.addModelVersions(requests[row].modelVersion);
+    }
+    for (int row = 0; hasImported && row < requests.length; row++) {
+      batch.addImported(requests[row].imported);
     }
     for (int index = 0; index < widest.bits.length; index++) {
       FeatureColumnWriter column =

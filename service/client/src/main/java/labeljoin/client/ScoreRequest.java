@@ -28,6 +28,7 @@ public final class ScoreRequest {
 
   int attempt;
   int modelVersion = NO_VERSION;
+  boolean imported;
   int stringByteCount;
 
   ScoreRequest(FeatureSchema schema, String requestId, long eventTimeMillis, String merchantId) {
@@ -55,6 +56,12 @@ public final class ScoreRequest {
           "modelVersion must not be negative, but is " + modelVersion);
     }
     this.modelVersion = modelVersion;
+    return this;
+  }
+
+  /** Marks the payment as history, which gets no decision. */
+  public ScoreRequest markImported() {
+    imported = true;
     return this;
   }
 
@@ -115,7 +122,7 @@ public final class ScoreRequest {
 
   /** Returns an upper bound on the request's share of a batch. */
   int getMaxEncodedBytes() {
-    return 2 * MAX_ID_BYTES + 42 + bits.length * 11 + stringByteCount;
+    return 2 * MAX_ID_BYTES + 43 + bits.length * 11 + stringByteCount;
   }
 
   private static byte[] encodeUtf8(String field, String text) {

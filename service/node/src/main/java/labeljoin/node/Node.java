@@ -117,7 +117,9 @@ public record Node(
                 backups.getArchive(),
                 new JoinClient(role, roleState),
                 backups,
-                List.of(JoinCoordinator::new, () -> new TrainingCoordinator(backups.getArchive())),
+                List.of(
+                    JoinCoordinator::new,
+                    () -> new TrainingCoordinator(roleState, backups.getArchive())),
                 recovery::prepareMetadata);
           });
     }

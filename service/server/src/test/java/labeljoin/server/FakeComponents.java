@@ -359,7 +359,8 @@ final class FakeComponents {
                           "ab",
                           0.98,
                           List.of(window, window),
-                          Map.of()))
+                          Map.of(),
+                          null))
               .toList());
     }
   }

@@ -25,6 +25,7 @@ public final class TrainerDriver {
 
   private final TrainingState state;
   private final FeedMonitor monitor;
+  private RecentPayments recentPayments = RecentPayments.EMPTY;
 
   public TrainerDriver(PipelineConfig config) {
     state = TrainingState.createInitial(config);
@@ -32,7 +33,7 @@ public final class TrainerDriver {
   }
 
   public RecentPayments getRecentPayments() {
-    return state.collectRecentPayments();
+    return recentPayments;
   }
 
   /** Runs the round up to {@code cut}. {@code readChanges} takes the sample shift. */
@@ -46,6 +47,7 @@ public final class TrainerDriver {
     TrainingState.Result result =
         state.finishRound(
             TrainingRound.create(cut.number(), cut.number() - 1, cut, schema, 0, false), schema);
+    recentPayments = result.payments();
     monitor.acceptIdleSources(result.verdict().idleSourceIndexes());
     monitor.setAdditiveSources(result.verdict().additiveSourceIndexes());
     return new Result(

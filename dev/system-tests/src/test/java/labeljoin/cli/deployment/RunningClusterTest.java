@@ -2,22 +2,31 @@ package labeljoin.cli.deployment;
 
 import static labeljoin.cli.api.ApiCaller.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import labeljoin.api.v1.Decision;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.api.ApiCaller;
+import labeljoin.client.LabeljoinClient;
+import labeljoin.client.ScoreResult;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The metrics and the schema changes of a cluster under traffic. */
 class RunningClusterTest {
@@ -99,6 +108,56 @@ class RunningClusterTest {
         .isEqualTo(reproduction.get("expected_sha256"));
   }
 
+  @Test
+  void aPolicysDecisionReachesRepliesRecordsAndExports(@TempDir Path directory) throws Exception {
+    assertThatThrownBy(() -> runCommand("policy", "set", "--threshold=1.5"))
+        .hasMessageContaining("threshold must be from 0 to 1");
+    assertThatThrownBy(() -> runCommand("policy", "set", "--decline-rate=0.96"))
+        .hasMessageContaining("below 1 - explore");
+    assertThatThrownBy(() -> runCommand("policy", "set", "--threshold=0", "--explore-limit=note=1"))
+        .hasMessageContaining("must name a numeric feature");
+    runCommand("policy", "set", "--threshold=0", "--explore=1", "--explore-limit=amount=100");
+    assertThat(runCommand("policy", "show")).contains("amount=100");
+    assertThatThrownBy(() -> runFeatures("retire", "amount")).hasMessageContaining("explore_limit");
+
+    assertThat(api.score("small", cluster.readClock(), Map.of("amount", 100)).toString())
+        .endsWith("\"decision\":\"approve\",\"approve_probability\":1.0}");
+    try (LabeljoinClient client =
+        LabeljoinClient.builder(api.get("/v1/status").findValuesAsText("grpc_address")).connect()) {
+      long time = cluster.readClock().toEpochMilli();
+      ScoreResult large =
+          client.score(client.createRequest("large", time, "m").setFloat32("amount", 101)).join();
+      assertThat(large.decision()).isEqualTo(Decision.DECISION_DECLINE);
+      assertThat(large.approveProbability()).isZero();
+      assertThat(
+              client
+                  .score(client.createRequest("imported", time, "m").markImported())
+                  .join()
+                  .decision())
+          .isEqualTo(Decision.DECISION_UNSPECIFIED);
+    }
+    runCommand("policy", "clear");
+    assertThat(scoreAndReadRecord("later", Map.of()).has("decision")).isFalse();
+
+    waitUntil(
+        "both windows have closed",
+        () -> api.get("/v1/predictions/later").get("examples").size() == 2);
+    assertThat(api.get("/v1/predictions/large").findValuesAsText("decision"))
+        .containsExactly("decline", "decline", "decline");
+    Path file = directory.resolve("examples.parquet");
+    runCommand("examples", "export", "--window=10m", "--output=" + file);
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT string_agg(concat_ws(' ', request_id, decision, approve_probability), ', ' ORDER BY request_id) FROM '%s' WHERE request_id IN ('small', 'large', 'imported', 'later')"
+                    .formatted(file))) {
+      assertThat(result.next()).isTrue();
+      assertThat(result.getString(1))
+          .isEqualTo("imported, large decline 0.0, later, small approve 1.0");
+    }
+  }
+
   /** The record, its examples and the score of its own version are still what was served. */
   private static void assertUnchanged(JsonNode record) {
     String path = "/v1/predictions/" + record.get("request_id").asText();
@@ -119,12 +178,14 @@ class RunningClusterTest {
   }
 
   private static void runFeatures(String... arguments) throws Exception {
-    CommandRunner.runCommand(
-        Stream.of(
-                List.of("features"),
-                List.of(arguments),
-                List.of("--url=" + cluster.nodes.getScorerUrls().getFirst()))
-            .flatMap(List::stream)
+    runCommand(Stream.concat(Stream.of("features"), Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  private static String runCommand(String... arguments) throws Exception {
+    return CommandRunner.runCommand(
+        Stream.concat(
+                Stream.of(arguments),
+                Stream.of("--url=" + cluster.nodes.getScorerUrls().getFirst()))
             .toList());
   }
 

@@ -49,7 +49,9 @@ final class ForestCompiler {
     for (int feature : usedFeatures) {
       String name = model.featureNames().get(feature);
       int index = schema.features().stream().map(Schema.Feature::name).toList().indexOf(name);
-      if (index < 0 || schema.features().get(index).retired()) {
+      if (index < 0
+          || schema.features().get(index).retired()
+          || schema.features().get(index).retiring()) {
         absentNames.add(index < 0 ? name : name + " (retired)");
         continue;
       }

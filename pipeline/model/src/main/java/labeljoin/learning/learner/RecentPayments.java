@@ -11,7 +11,6 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.RetiredFeatures;
-import org.jspecify.annotations.Nullable;
 
 /** A weighted sample of the payments of the newest week, declined ones included. Immutable. */
 public final class RecentPayments {
@@ -20,7 +19,10 @@ public final class RecentPayments {
   private static final int MAX_DAY_COUNT = 7;
 
   /** A threshold with this many rows at or above it gives the rate a standard error of about 3%. */
-  private static final int MIN_DECLINED_ROW_COUNT = 1000;
+  private static final int STABLE_DECLINED_ROW_COUNT = 1000;
+
+  /** With fewer, there is no threshold, and every payment is approved. */
+  private static final int MIN_DECLINED_ROW_COUNT = 10;
 
   /**
    * A row that stands for {@code weight} payments.
@@ -34,8 +36,11 @@ public final class RecentPayments {
   /** Newest first. */
   private final List<Payment> payments;
 
+  private final List<String> undecidedDeclinesWarnings;
+
   private RecentPayments(List<Payment> payments) {
     this.payments = payments;
+    undecidedDeclinesWarnings = describeUndecidedDeclines(payments);
   }
 
   static RecentPayments collectPayments(TrainingSample sample) {
@@ -73,8 +78,10 @@ public final class RecentPayments {
       scored.sort(Comparator.comparingDouble(ScoredPayment::score).reversed());
       int declinedRowCount = countDeclinedRows(scored, policy.declineRate());
       threshold =
-          declinedRowCount == 0 ? Policy.NO_THRESHOLD : scored.get(declinedRowCount - 1).score();
-      if (declinedRowCount >= MIN_DECLINED_ROW_COUNT) {
+          declinedRowCount < MIN_DECLINED_ROW_COUNT
+              ? Policy.NO_THRESHOLD
+              : scored.get(declinedRowCount - 1).score();
+      if (declinedRowCount >= STABLE_DECLINED_ROW_COUNT) {
         break;
       }
     }
@@ -98,8 +105,12 @@ public final class RecentPayments {
     return bestCount;
   }
 
-  /** Returns a warning if payments of the newest day were declined without a decision, or null. */
-  public @Nullable String findUndecidedDeclinesWarning() {
+  /** Returns a warning if payments of the newest day were declined without a decision. */
+  public List<String> getUndecidedDeclinesWarnings() {
+    return undecidedDeclinesWarnings;
+  }
+
+  private static List<String> describeUndecidedDeclines(List<Payment> payments) {
     double scoreSum = 0;
     double unmeasuredScoreSum = 0;
     for (Payment payment : payments) {
@@ -112,10 +123,11 @@ public final class RecentPayments {
       }
     }
     return unmeasuredScoreSum == 0
-        ? null
-        : String.format(
-            Locale.ROOT,
-            "declines_without_policy: %.1f%% of the predicted fraud is in declined payments, which no label can confirm, so a blocked attack stays blocked after its end; run `labeljoin policy set`, and follow each reply's `decision`",
-            100 * unmeasuredScoreSum / scoreSum);
+        ? List.of()
+        : List.of(
+            String.format(
+                Locale.ROOT,
+                "declines_without_policy: %.1f%% of the predicted fraud is in declined payments, which no label can confirm, so a blocked attack stays blocked after its end; run `labeljoin policy set`, and follow each reply's `decision`",
+                100 * unmeasuredScoreSum / scoreSum));
   }
 }

@@ -33,7 +33,11 @@ public record PublishedVersion(
 
   Version toLoaded(PipelineConfig config, Model model) {
     return new Version(
-        getNumber(), getEffectiveFrom(), manifest.computeTrainedUntil(config), model);
+        getNumber(),
+        getEffectiveFrom(),
+        manifest.computeTrainedUntil(config),
+        model,
+        manifest.threshold());
   }
 
   private PublishedVersion copyWith(long effectiveFrom, Map<String, String> notes) {
@@ -46,7 +50,8 @@ public record PublishedVersion(
             manifest.sha256(),
             manifest.completenessThreshold(),
             manifest.windows(),
-            notes),
+            notes,
+            manifest.threshold()),
         files,
         sourceRound,
         publishedRound);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * has passed. Freshness runs from the time of asking, since a pause may lie between an answer and
  * its handling.
  *
- * <p>An answer counts only once a peer has this scorer's newest version and retirement. The next
+ * <p>An answer counts only once a peer has this scorer's newest version and schema. The next
  * controller may not reach this scorer, and undoes a change that no scorer reports.
  */
 final class ScheduleGossip {
@@ -64,7 +64,7 @@ final class ScheduleGossip {
   private long nextPollMillis = Long.MIN_VALUE;
   private long roundCount;
 
-  /** The most retirements and restorations that a peer has reported. */
+  /** The most timed changes of the schema that a peer has reported. */
   private int sharedChangeCount;
 
   /** Whether no group peer has answered since the last round began. */
@@ -241,7 +241,7 @@ final class ScheduleGossip {
     return new PollReply(
         isFresh(),
         schedule.supersedes(poll.newestVersion(), poll.effectiveFrom()) ? schedule : null,
-        state.getSchema().countRetirementChanges(),
+        state.getSchema().countTimedChanges(),
         directory.getStoredSchedule().supersedes(poll.newestVersion(), poll.effectiveFrom()),
         poll.newestVersion() > 0
             && !schedule.supersedes(poll.newestVersion(), poll.effectiveFrom() - 1),
@@ -250,9 +250,9 @@ final class ScheduleGossip {
 
   private final class PollRound {
     private final Lease.Start start;
-    private final int ownChangeCount = state.getSchema().countRetirementChanges();
+    private final int ownChangeCount = state.getSchema().countTimedChanges();
     private int outstandingCount;
-    private int retirementChangeCount;
+    private int timedChangeCount;
     private boolean answered;
 
     PollRound(Lease.Start start, int outstandingCount) {
@@ -261,7 +261,7 @@ final class ScheduleGossip {
     }
 
     void handleReply(String nodeId, PollReply reply) {
-      retirementChangeCount = Math.max(retirementChangeCount, reply.retirementChangeCount());
+      timedChangeCount = Math.max(timedChangeCount, reply.timedChangeCount());
       ModelSchedule newer = reply.schedule();
       if (newer != null || (reply.fresh() && !answered)) {
         lastInformedPeer = nodeId;
@@ -269,7 +269,7 @@ final class ScheduleGossip {
       if (newer != null) {
         merge(newer);
       }
-      sharedChangeCount = Math.max(sharedChangeCount, reply.retirementChangeCount());
+      sharedChangeCount = Math.max(sharedChangeCount, reply.timedChangeCount());
       if (sharedChangeCount < ownChangeCount) {
         finishCall();
         return;
@@ -297,7 +297,7 @@ final class ScheduleGossip {
         return;
       }
       // The cluster agent fetches the newer schema.
-      if (state.getSchema().countRetirementChanges() < retirementChangeCount) {
+      if (state.getSchema().countTimedChanges() < timedChangeCount) {
         state.confirmCurrent();
         return;
       }

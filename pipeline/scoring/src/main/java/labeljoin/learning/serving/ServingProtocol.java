@@ -36,7 +36,7 @@ public final class ServingProtocol {
    *
    * @param fresh whether the peer has had a recent answer itself
    * @param schedule null unless it is newer than the caller's
-   * @param retirementChangeCount that of the peer's schema, which also decides a request's answer
+   * @param timedChangeCount that of the peer's schema, which also decides a request's answer
    * @param stored whether a schedule that is newer than the caller's is on the peer's disk
    * @param outdated whether the peer lacks the caller's newest version
    * @param recovered whether the peer has, since its start, got any versions that its disk had lost
@@ -44,7 +44,7 @@ public final class ServingProtocol {
   public record PollReply(
       boolean fresh,
       @Nullable ModelSchedule schedule,
-      int retirementChangeCount,
+      int timedChangeCount,
       boolean stored,
       boolean outdated,
       boolean recovered) {}

@@ -74,7 +74,7 @@ class OldModelCacheTest {
   private CompletableFuture<Version> loadVersion(int number) {
     return cache.loadVersion(
         new PublishedVersion(
-            new Manifest(number, number - 1, 1, number, "", 1, List.of(), Map.of()),
+            new Manifest(number, number - 1, 1, number, "", 1, List.of(), Map.of(), null),
             new ModelFiles(0, String.valueOf(number), List.of("table")),
             number,
             number));

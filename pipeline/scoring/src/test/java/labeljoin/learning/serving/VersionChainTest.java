@@ -26,7 +26,8 @@ class VersionChainTest {
         long effectiveFrom = 10L * index + random.nextInt(random.nextInt(5) == 0 ? 60 : 10);
         PublishedVersion version =
             new PublishedVersion(
-                new Manifest(newestNumber, parent, 1, effectiveFrom, "", 1, List.of(), Map.of()),
+                new Manifest(
+                    newestNumber, parent, 1, effectiveFrom, "", 1, List.of(), Map.of(), null),
                 new ModelFiles(0, "", List.of()),
                 index,
                 index);

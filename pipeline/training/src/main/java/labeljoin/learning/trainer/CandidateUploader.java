@@ -132,7 +132,11 @@ final class CandidateUploader {
                 () ->
                     scope.callControllerOnce(
                         TrainingProtocol.PUBLISH,
-                        new Publish(epoch, offer.changedRound(), candidate)),
+                        new Publish(
+                            epoch,
+                            offer.changedRound(),
+                            offer.round().retiredFeatures(),
+                            candidate)),
                 (_, _) -> waiting == null),
             version -> {
               publishedRound = version.publishedRound();

@@ -19,6 +19,7 @@ import labeljoin.core.format.Sha256;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Manifest.WindowSummary;
+import labeljoin.core.record.Policy;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -179,6 +180,14 @@ public final class ModelAdmin {
                           ? CompletableFuture.completedFuture(newest.manifest())
                           : publishImported(files, model, reply);
                     }));
+  }
+
+  /** Returns {@code policy} with the newest version's threshold, if it has a decline rate. */
+  public CompletableFuture<Policy> addThreshold(Policy policy) {
+    return policy.hasDeclineRate()
+        ? runOnLoop(() -> scope.callController(TrainingProtocol.FIND_THRESHOLD, policy))
+            .thenApply(threshold -> policy.withThreshold(threshold.score()))
+        : CompletableFuture.completedFuture(policy);
   }
 
   /** Trains {@code version} again on this node from its committed rounds. It changes nothing. */

@@ -13,15 +13,21 @@ import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.Timeouts;
+import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.core.storage.Archive;
+import labeljoin.learning.learner.RecentPayments;
+import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.serving.VersionReader;
 import labeljoin.learning.trainer.TrainingProtocol.Assignment;
 import labeljoin.learning.trainer.TrainingProtocol.RecoveryQuery;
 import labeljoin.learning.trainer.TrainingProtocol.Report;
+import labeljoin.learning.trainer.TrainingProtocol.Threshold;
+import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +45,10 @@ public final class Trainer {
   private final TrainerServices services;
   private final EventLoop loop;
   private final EventLoop computeLoop;
+
+  /** Apart from {@code computeLoop}, so that publishing does not wait for the next round's fit. */
+  private final EventLoop thresholdLoop;
+
   private final TrainerMetrics metrics;
   private @Nullable TaskScope scope;
   private @Nullable TrainerSession session;
@@ -50,6 +60,7 @@ public final class Trainer {
     this.services = services;
     loop = services.context().createLoop(Loop.TRAINER);
     computeLoop = services.context().createLoop(Loop.LEARNER);
+    thresholdLoop = services.context().createLoop(Loop.THRESHOLDS);
     metrics = new TrainerMetrics(services.context().getMetrics());
   }
 
@@ -60,7 +71,30 @@ public final class Trainer {
     context
         .getNetwork()
         .serve(TrainingProtocol.PROBE_JOIN, trainer.loop, (_, _) -> trainer.probeJoin());
+    context
+        .getNetwork()
+        .serve(
+            TrainingProtocol.COMPUTE_THRESHOLD,
+            trainer.loop,
+            (_, query) -> trainer.computeThreshold(query));
     return trainer;
+  }
+
+  private CompletableFuture<Threshold> computeThreshold(ThresholdQuery query) {
+    RecentPayments payments = session == null ? null : session.getRecentPayments();
+    if (payments == null) {
+      throw ServiceException.unavailable(
+          "decline_rate needs the trainer, which has not run a round yet");
+    }
+    Schema schema = services.state().getSchema();
+    return new VersionReader(services.state(), services.archive(), thresholdLoop)
+        .readFile(query.files().period(), query.files().artifactHash())
+        .thenApplyAsync(
+            artifact ->
+                new Threshold(
+                    payments.findThreshold(
+                        query.policy(), Artifacts.load(artifact, List.of()), schema)),
+            thresholdLoop);
   }
 
   /** Reads the activity of an empty range of cuts, which every partition's owner must answer. */

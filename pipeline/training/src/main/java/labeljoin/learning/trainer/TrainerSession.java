@@ -18,6 +18,7 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.learning.gate.Verdict;
+import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
 import labeljoin.learning.trainer.RoundRunner.FinishedRound;
 import labeljoin.learning.trainer.TrainingProtocol.Assignment;
@@ -70,6 +71,7 @@ final class TrainerSession {
   private @Nullable FinishedRound lastReplayedRound;
   private @Nullable String holdReason;
   private List<String> feedWarnings = List.of();
+  private List<Integer> retiredFeatures = List.of();
   private int consecutiveOutageRoundCount;
   private long trainedCut;
   private long examinedCut;
@@ -139,10 +141,25 @@ final class TrainerSession {
         scope.getStalledMillis(),
         result.learned().observedFraudRate(),
         verdict.matchRates(),
-        Stream.of(verdict.warnings(), feedWarnings, result.learned().listWarnings())
+        Stream.of(
+                verdict.warnings(),
+                feedWarnings,
+                result.learned().listWarnings(),
+                listPolicyWarnings(result))
             .flatMap(List::stream)
             .toList(),
         false);
+  }
+
+  private List<String> listPolicyWarnings(TrainingState.Result result) {
+    return services.state().getSchema().policies().getNewest().policy() == null
+        ? result.payments().getUndecidedDeclinesWarnings()
+        : List.of();
+  }
+
+  /** Returns null until a round has run. */
+  @Nullable RecentPayments getRecentPayments() {
+    return lastResult == null ? null : lastResult.payments();
   }
 
   private void handleReplayedRound(FinishedRound finished) {
@@ -206,8 +223,12 @@ final class TrainerSession {
     return scope.retry("read cut " + cut, () -> services.cuts().readSummary(cut));
   }
 
+  /** A retirement waits for a model, so it does not wait for the interval too. */
   private boolean isModelDue(long time) {
-    return time >= nextRoundTime && !getAssignment().paused();
+    return (time >= nextRoundTime
+            || !retiredFeatures.containsAll(
+                TrainingRound.listRetiredFeatures(services.state().getSchema())))
+        && !getAssignment().paused();
   }
 
   /**
@@ -354,6 +375,7 @@ final class TrainerSession {
     Verdict verdict = finished.result().verdict();
     RoundResult learned = finished.result().learned();
     lastResult = finished.result();
+    retiredFeatures = finished.round().retiredFeatures();
     monitor.acceptIdleSources(verdict.idleSourceIndexes());
     monitor.setAdditiveSources(verdict.additiveSourceIndexes());
     feedWarnings = monitor.listWarnings();

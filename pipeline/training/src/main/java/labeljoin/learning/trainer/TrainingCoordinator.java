@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
@@ -42,10 +43,12 @@ import org.jspecify.annotations.Nullable;
  * time. The trainer's epoch only keeps a replaced trainer from competing with its successor.
  */
 public final class TrainingCoordinator implements ControllerModule {
+  private final ClusterState state;
   private final Archive archive;
   private @Nullable ActiveTerm activeTerm;
 
-  public TrainingCoordinator(Archive archive) {
+  public TrainingCoordinator(ClusterState state, Archive archive) {
+    this.state = state;
     this.archive = archive;
   }
 
@@ -54,7 +57,7 @@ public final class TrainingCoordinator implements ControllerModule {
     return term.read(StoredValue.KEY_PREFIX)
         .thenAccept(
             stored -> {
-              activeTerm = new ActiveTerm(term, archive, stored);
+              activeTerm = new ActiveTerm(term, state, archive, stored);
               activeTerm.start();
             });
   }
@@ -75,6 +78,8 @@ public final class TrainingCoordinator implements ControllerModule {
     private final RoundLedger rounds;
     private final VersionLedger versions;
     private final VersionPublisher publisher;
+    private final DeclineThresholds thresholds;
+    private final FeatureRetirement retirement;
     private final TrainerSelector selector;
     private final StoredValue<Assignment> assignment;
     private final RecentScores recentScores = new RecentScores();
@@ -82,14 +87,18 @@ public final class TrainingCoordinator implements ControllerModule {
     private long trainedCut;
     private long nextExpiryTime = Times.NONE;
 
-    ActiveTerm(ControllerTerm term, Archive archive, Map<String, byte[]> stored) {
+    ActiveTerm(
+        ControllerTerm term, ClusterState state, Archive archive, Map<String, byte[]> stored) {
       this.term = term;
       rounds = new RoundLedger(term, archive, stored);
       versions = new VersionLedger(term, archive, stored);
       selector = new TrainerSelector(term.getContext(), term.getLoop());
       assignment =
           new StoredValue<>(term, stored, "assignment", Assignment.class, Assignment.INITIAL);
-      publisher = new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut());
+      thresholds =
+          new DeclineThresholds(term, state, () -> assignment.getCommitted().trainerNodeId());
+      publisher = new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut(), thresholds);
+      retirement = new FeatureRetirement(term, state, archive);
       report = Report.createEmpty(0, 0, 0);
     }
 
@@ -158,6 +167,12 @@ public final class TrainingCoordinator implements ControllerModule {
 
     private void serveReaders() {
       term.serve(
+          TrainingProtocol.FIND_THRESHOLD,
+          (_, policy) -> {
+            PublishedVersion newest = versions.getSchedule().getNewest();
+            return thresholds.findThreshold(policy, newest == null ? null : newest.files());
+          });
+      term.serve(
           TrainingProtocol.FIND_RECOVERY_POINT,
           (_, query) ->
               term.confirmLeadership().thenApply(_ -> rounds.findRecoveryPoint(query.round())));
@@ -191,6 +206,7 @@ public final class TrainingCoordinator implements ControllerModule {
         return CompletableFuture.completedFuture(newest);
       }
       requireAutomaticPublishing();
+      retirement.requireTrainedWithoutRetired(request.retiredFeatures());
       return publisher.publish(request.candidate(), /* chosen= */ false);
     }
 
@@ -285,6 +301,8 @@ public final class TrainingCoordinator implements ControllerModule {
         runInBackground(assignment.set(assignment.getLatest().withResumedCut(0)));
       }
       publisher.commitIfStaged();
+      thresholds.completePolicy(versions.getSchedule().getNewest(), trainedCut);
+      retirement.finishRetirements(publisher.listCurrentAndLaterModels());
       rounds.archiveOldRounds();
       versions.archiveOldVersions();
       expireIfDue();
@@ -335,6 +353,7 @@ public final class TrainingCoordinator implements ControllerModule {
         waitReasons.add(WaitReason.Code.TRAINER_MISSING.createReason());
       }
       Optional.ofNullable(publisher.getWaitReason()).ifPresent(waitReasons::add);
+      waitReasons.addAll(retirement.listWaitReasons());
       term.reportHealth("training", new Health(0, waitReasons, List.of()));
     }
 

@@ -7,6 +7,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest.WindowSummary;
+import labeljoin.core.record.Policy;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
@@ -219,8 +220,15 @@ final class TrainingProtocol {
    *
    * @param changedRound the newest round that changed an example, a frontier or the model; nothing
    *     is published if a version includes it
+   * @param retiredFeatures those of the candidate's round
    */
-  record Publish(long epoch, long changedRound, Candidate candidate) {}
+  record Publish(
+      long epoch, long changedRound, List<Integer> retiredFeatures, Candidate candidate) {}
+
+  /** Asks from which score the model of {@code files} gives the decline rate of {@code policy}. */
+  record ThresholdQuery(Policy policy, ModelFiles files) {}
+
+  record Threshold(float score) {}
 
   /**
    * Asks to publish a model that the operator chose, while training is paused or pinned.
@@ -250,6 +258,14 @@ final class TrainingProtocol {
 
   /** Served by each trainer node: succeeds if it can read from every partition of the join. */
   static final Endpoint<Empty, Empty> PROBE_JOIN = define("probe-join", Empty.class, Empty.class);
+
+  /** Served by the active trainer. */
+  static final Endpoint<ThresholdQuery, Threshold> COMPUTE_THRESHOLD =
+      define("compute-threshold", ThresholdQuery.class, Threshold.class);
+
+  /** Replies for the newest version. */
+  static final Endpoint<Policy, Threshold> FIND_THRESHOLD =
+      define("find-threshold", Policy.class, Threshold.class);
 
   static final Endpoint<RecoveryQuery, RecoveryPoint> FIND_RECOVERY_POINT =
       define("find-recovery-point", RecoveryQuery.class, RecoveryPoint.class);

@@ -13,7 +13,7 @@ import labeljoin.learning.learner.Learner;
  *
  * @param number from 1, without gaps
  * @param featureCount the length of the schema when the round was committed
- * @param retiredFeatures the indexes of the features that were retired then
+ * @param retiredFeatures the indexes of the features that were retired or retiring then
  * @param learnerVersion the {@link Learner#VERSION} of the trainer that committed the round
  * @param acceptedCut the cut at which an operator had last accepted the label feeds as they were
  * @param intermediate whether it only works off a backlog or lets data expire, so that its model is
@@ -35,19 +35,24 @@ record TrainingRound(
       Schema schema,
       long acceptedCut,
       boolean intermediate) {
-    List<Schema.Feature> features = schema.features();
     return new TrainingRound(
         number,
         afterCut,
         cut,
-        features.size(),
-        IntStream.range(0, features.size())
-            .filter(index -> features.get(index).retired())
-            .boxed()
-            .toList(),
+        schema.features().size(),
+        listRetiredFeatures(schema),
         Learner.VERSION,
         acceptedCut,
         intermediate);
+  }
+
+  /** Returns the indexes of the features that a round of {@code schema} is trained without. */
+  static List<Integer> listRetiredFeatures(Schema schema) {
+    List<Schema.Feature> features = schema.features();
+    return IntStream.range(0, features.size())
+        .filter(index -> features.get(index).retired() || features.get(index).retiring())
+        .boxed()
+        .toList();
   }
 
   /** Returns the schema as it was for this round, given a later one. */

@@ -46,7 +46,7 @@ final class TrainingState {
       long firstEventTime) {}
 
   /** A round's result, and what the gate made of it. */
-  record Result(RoundResult learned, Verdict verdict) {}
+  record Result(RoundResult learned, Verdict verdict, RecentPayments payments) {}
 
   private final Learner learner;
   private final PublicationGate gate;
@@ -86,10 +86,6 @@ final class TrainingState {
   /** Returns the totals after the last finished round. */
   Totals getTotals() {
     return totals;
-  }
-
-  RecentPayments collectRecentPayments() {
-    return learner.collectRecentPayments();
   }
 
   byte[] saveLearner() {
@@ -149,7 +145,7 @@ final class TrainingState {
             exampleCounts.clone(),
             positiveCounts.clone(),
             firstEventTime);
-    return new Result(result, verdict);
+    return new Result(result, verdict, learner.collectRecentPayments());
   }
 
   /** Returns the manifest's windows, given the cut of the last finished round. */

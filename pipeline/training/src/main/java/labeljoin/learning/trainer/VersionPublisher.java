@@ -14,6 +14,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership.Member;
@@ -24,8 +25,12 @@ import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.record.Policy;
+import labeljoin.core.record.PolicySchedule;
+import labeljoin.core.record.PolicySchedule.VersionThreshold;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.ModelSchedule;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
@@ -68,6 +73,8 @@ final class VersionPublisher {
     final CompletableFuture<PublishedVersion> result = new CompletableFuture<>();
     boolean chosen;
     boolean committing;
+    boolean thresholdRequested;
+    @Nullable VersionThreshold threshold;
 
     /** Whether its commit waits for a step to be corroborated. No scorer has it then. */
     boolean heldByStep;
@@ -83,13 +90,15 @@ final class VersionPublisher {
   private final ControllerTerm term;
   private final VersionLedger ledger;
   private final LongSupplier getLostCut;
+  private final DeclineThresholds thresholds;
   private final NodeContext context;
   private @Nullable Publication pending;
   private long stagingCount;
 
   /** {@code getLostCut} returns the newest cut at the last {@code declare-data-lost}, or 0. */
-  VersionPublisher(ControllerTerm term, VersionLedger ledger, LongSupplier getLostCut) {
+  VersionPublisher(ControllerTerm term, VersionLedger ledger, LongSupplier getLostCut, DeclineThresholds thresholds) {
     this.getLostCut = getLostCut;
+    this.thresholds = thresholds;
     this.term = term;
     this.ledger = ledger;
     context = term.getContext();
@@ -237,8 +246,47 @@ final class VersionPublisher {
     }
   }
 
+  /** Returns the model that is effective now, and those that are published or staged to follow. */
+  List<ModelFiles> listCurrentAndLaterModels() {
+    return Stream.concat(
+            ledger.getSchedule().dropSupersededAt(term.getEventTime()).versions().stream()
+                .map(PublishedVersion::files),
+            Stream.ofNullable(pending).map(publication -> publication.candidate.files()))
+        .toList();
+  }
+
+  /** Returns the policy for which {@code publication} still needs a threshold, or null. */
+  private @Nullable Policy findUnresolvedPolicy(Publication publication) {
+    PolicySchedule.Entry entry = thresholds.getNewestEntry();
+    Policy policy = entry.policy();
+    boolean resolved =
+        publication.threshold != null && publication.threshold.policyNumber() == entry.number();
+    return policy != null && policy.hasDeclineRate() && !resolved ? policy : null;
+  }
+
+  private void requestThreshold(Publication publication) {
+    Policy policy = findUnresolvedPolicy(publication);
+    if (policy == null || publication.thresholdRequested) {
+      return;
+    }
+    int policyNumber = thresholds.getNewestEntry().number();
+    publication.thresholdRequested = true;
+    term.getLoop()
+        .onComplete(
+            thresholds.findThreshold(policy, publication.candidate.files()),
+            threshold -> {
+              publication.thresholdRequested = false;
+              publication.threshold = new VersionThreshold(policyNumber, threshold.score());
+              commitIfStaged();
+            },
+            _ -> publication.thresholdRequested = false);
+  }
+
   void commitIfStaged() {
     Publication publication = pending;
+    if (publication != null && !publication.committing) {
+      requestThreshold(publication);
+    }
     if (publication != null
         && !publication.committing
         && ledger.knowsUsedNumbers()
@@ -247,7 +295,7 @@ final class VersionPublisher {
       publication.committing = true;
       commit(
           publication,
-          time -> createVersion(publication.candidate, time),
+          time -> createVersion(publication.candidate, publication.threshold, time),
           ModelSchedule.LEAD_MILLIS);
     }
   }
@@ -291,6 +339,9 @@ final class VersionPublisher {
     }
     if (isExpiredByStep(publication)) {
       return WaitReason.Code.PUBLISHING_STEP_UNCONFIRMED.createReason();
+    }
+    if (findUnresolvedPolicy(publication) != null) {
+      return WaitReason.Code.PUBLISHING_THRESHOLD_MISSING.createReason();
     }
     ReplicaGroups groups = term.get(StateKeys.REPLICA_GROUPS);
     Set<String> upNodeIds =
@@ -392,7 +443,8 @@ final class VersionPublisher {
         });
   }
 
-  private PublishedVersion createVersion(Candidate candidate, long effectiveFrom) {
+  private PublishedVersion createVersion(
+      Candidate candidate, @Nullable VersionThreshold threshold, long effectiveFrom) {
     PublishedVersion parent = ledger.getSchedule().getNewest();
     int parentNumber = ledger.getSchedule().getNewestNumber();
     Map<String, String> notes = new TreeMap<>(candidate.notes());
@@ -411,7 +463,7 @@ final class VersionPublisher {
             candidate.files().artifactHash(),
             context.getCluster().config().completenessThreshold(),
             candidate.windows(),
-            notes);
+notes, threshold);
     return new PublishedVersion(
         manifest,
         candidate.files(),

@@ -13,14 +13,17 @@ import labeljoin.control.source.SourceProtocol;
 import labeljoin.control.source.SourceRegistry;
 import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +34,14 @@ public final class AdminService {
   private static final Envelope LOSSES_ENVELOPE = new Envelope("LJDL", 1);
   private static final int MAX_STORED_LOSS_COUNT = 1000;
 
-  /** Names a node, a feature or a token. */
+  /** Names a node or a token. */
   public record Target(String name) {}
+
+  /** Unless {@code immediate}, the feature is served until a model without it is. */
+  public record Retirement(String name, boolean immediate) {}
+
+  /** Sets the policy, or clears it. */
+  public record PolicyChange(@Nullable Policy policy) {}
 
   /** Starts or cancels a drain. */
   public record Drain(String nodeId, boolean draining) {}
@@ -50,8 +59,11 @@ public final class AdminService {
   public static final Endpoint<Schema.Feature, Empty> ADD_FEATURE =
       new Endpoint<>(
           "admin.add-feature", 1, Schema.Feature.class, Empty.class, TrafficClass.CONTROL);
-  public static final Endpoint<Target, Empty> RETIRE_FEATURE =
-      new Endpoint<>("admin.retire-feature", 1, Target.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<Retirement, Empty> RETIRE_FEATURE =
+      new Endpoint<>(
+          "admin.retire-feature", 1, Retirement.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<PolicyChange, Empty> SET_POLICY =
+      new Endpoint<>("admin.set-policy", 1, PolicyChange.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<NewToken, Empty> ADD_TOKEN =
       new Endpoint<>("admin.add-token", 1, NewToken.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<Target, Empty> REVOKE_TOKEN =
@@ -97,7 +109,17 @@ public final class AdminService {
     TimedCommand.serveEndpoint(
         term,
         RETIRE_FEATURE,
-        (sender, feature) -> deliver.apply(schema.retireFeature(feature.name())));
+        (sender, feature) ->
+            deliver.apply(schema.retireFeature(feature.name(), feature.immediate())));
+    TimedCommand.serveEndpoint(
+        term, SET_POLICY, (_, change) -> deliver.apply(schema.setPolicy(change.policy())));
+    term.serve(
+        SchemaProtocol.FINISH_RETIREMENT,
+        (_, request) -> deliver.apply(schema.finishRetirement(request.featureIndex())));
+    term.serve(
+        SchemaProtocol.SET_THRESHOLD,
+        (_, request) ->
+            deliver.apply(schema.setThreshold(request.policyNumber(), request.score())));
     TimedCommand.serveEndpoint(
         term,
         SourceProtocol.RESIZE,

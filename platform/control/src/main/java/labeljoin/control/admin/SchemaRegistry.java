@@ -5,8 +5,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,9 +21,12 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.Policy;
+import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
@@ -30,24 +35,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits and publishes {@link StateKeys#SCHEMA}. Every change is idempotent.
  *
- * <p>A retirement or restoration takes effect at an event time of which the scorers learn
- * beforehand, as a model version does, so that it does not change the answer to a retry. If the
- * term ends before any scorer has learned of it, the next term undoes it.
+ * <p>A retirement, a restoration or a policy takes effect at an event time of which the scorers
+ * learn beforehand, as a model version does, so that it does not change the answer to a retry. If
+ * the term ends before any scorer has learned of it, the next term undoes it.
  */
 public final class SchemaRegistry {
   private static final String KEY = "control.schema";
 
-  /** Holds the schema before a retirement or restoration, until that is in effect. */
+  /** Holds the schema before such a change, until that is in effect. */
   private static final String PREVIOUS_KEY = KEY + "-previous";
 
   private static final long FETCH_TIMEOUT_MILLIS = 500;
   private static final long RETRY_DELAY_MILLIS = 100;
-  private static final Envelope ENVELOPE = new Envelope("LJSC", 2, 1);
+  private static final Envelope ENVELOPE = new Envelope("LJSC", 3, 1);
 
-  /** The wall time from choosing a retirement's time until it takes effect. */
+  /** The wall time from choosing a change's time until it takes effect. */
   private static final long LEAD_MILLIS = 1500;
 
-  /** A scorer learns of a published retirement within 1 s, or waits before it scores. */
+  /** A scorer learns of a published change within 1 s, or waits before it scores. */
   private static final long MIN_NOTICE_MILLIS = 1100;
 
   private final ControllerTerm term;
@@ -55,6 +60,7 @@ public final class SchemaRegistry {
   /** The features after every started change, committed or not. */
   private final List<Schema.Feature> features = new ArrayList<>();
 
+  private PolicySchedule policies = PolicySchedule.EMPTY;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
   public SchemaRegistry(ControllerTerm term) {
@@ -90,27 +96,27 @@ public final class SchemaRegistry {
               Schema schema = decodeSchema(term, values);
               byte[] previous = values.get(PREVIOUS_KEY);
               if (previous == null) {
-                features.addAll(schema.features());
+                setSchema(schema);
                 term.publish(StateKeys.SCHEMA, schema);
                 return CompletableFuture.completedFuture(true);
               }
               return isUnannounced(schema)
                   .thenCompose(
                       unannounced -> {
-                        features.addAll(
+                        setSchema(
                             unannounced
                                 ? undoChange(ENVELOPE.decode(previous, Schema.class), schema)
-                                : schema.features());
+                                : schema);
                         return commitSchema().thenApply(_ -> true);
                       });
             });
   }
 
   /**
-   * Returns the features of {@code previous}, with pairs of changes that cancel out. Scorers take
-   * the schema with more changes for the newer one.
+   * Returns {@code previous}, with changes that cancel out. Scorers take the schema with more
+   * changes for the newer one.
    */
-  private static List<Schema.Feature> undoChange(Schema previous, Schema changed) {
+  private static Schema undoChange(Schema previous, Schema changed) {
     List<Schema.Feature> result = new ArrayList<>();
     for (Schema.Feature feature : previous.features()) {
       List<Long> times = new ArrayList<>(feature.changeTimes());
@@ -119,7 +125,9 @@ public final class SchemaRegistry {
           Collections.nCopies(2 * addedCount, times.isEmpty() ? Times.NONE : times.getLast()));
       result.add(feature.withRetirement(feature.retired(), times));
     }
-    return result;
+    return new Schema(
+        result,
+        new PolicySchedule(previous.policies().entries(), changed.policies().changeCount() + 1));
   }
 
   /**
@@ -175,7 +183,7 @@ public final class SchemaRegistry {
     term.subscribe(
         StateKeys.NEWEST_CUT,
         _ -> {
-          if (findFutureChangeIndex() >= 0) {
+          if (findFutureChangeIndex() >= 0 || hasFuturePolicy()) {
             term.getLoop().onComplete(enqueueChange(this::correctChangeTime), _ -> {}, _ -> {});
           }
         });
@@ -184,21 +192,33 @@ public final class SchemaRegistry {
   /** Two further changes cancel out, and tell the scorers which schema is the newer one. */
   private CompletableFuture<?> correctChangeTime() {
     int index = findFutureChangeIndex();
-    return index < 0 || !term.isTimeKnown()
-        ? CompletableFuture.completedFuture(true)
-        : invertRetirement(index, features.get(index), 2, LEAD_MILLIS);
+    if (!term.isTimeKnown()) {
+      return CompletableFuture.completedFuture(true);
+    } else if (index >= 0) {
+      return invertRetirement(index, 2);
+    }
+    return hasFuturePolicy()
+        ? commitTimedChange(time -> policies = policies.limitTimes(time))
+        : CompletableFuture.completedFuture(true);
   }
 
   private int findFutureChangeIndex() {
-    long maxTime =
-        term.getEventTime()
-            + term.getContext()
-                .getClusterClock()
-                .toEventDuration(LEAD_MILLIS + ClusterClock.MAX_SKEW_MILLIS);
+    long maxTime = getMaxChangeTime();
     return IntStream.range(0, features.size())
         .filter(index -> features.get(index).countChangesAfter(maxTime) > 0)
         .findFirst()
         .orElse(-1);
+  }
+
+  private boolean hasFuturePolicy() {
+    return policies.getNewest().effectiveFrom() > getMaxChangeTime();
+  }
+
+  private long getMaxChangeTime() {
+    return term.getEventTime()
+        + term.getContext()
+            .getClusterClock()
+            .toEventDuration(LEAD_MILLIS + ClusterClock.MAX_SKEW_MILLIS);
   }
 
   /** Adds a feature, or restores a retired one of the same type. */
@@ -206,8 +226,32 @@ public final class SchemaRegistry {
     return enqueueChange(() -> startAddition(name, type, logOnly));
   }
 
-  CompletableFuture<?> retireFeature(String name) {
-    return enqueueChange(() -> startRetirement(name));
+  /** Unless {@code immediate}, the feature stays in records until {@link #finishRetirement}. */
+  CompletableFuture<?> retireFeature(String name, boolean immediate) {
+    return enqueueChange(() -> startRetirement(name, immediate));
+  }
+
+  CompletableFuture<?> finishRetirement(int index) {
+    return enqueueChange(
+        () ->
+            features.get(index).retiring()
+                ? setRetired(index, true)
+                : CompletableFuture.completedFuture(true));
+  }
+
+  /** Completes once {@code policy}, or for null its absence, is in effect. */
+  CompletableFuture<?> setPolicy(@Nullable Policy policy) {
+    return enqueueChange(() -> startPolicyChange(policy));
+  }
+
+  CompletableFuture<?> setThreshold(int policyNumber, float threshold) {
+    return enqueueChange(
+        () -> {
+          Policy policy = policies.getNewest().policy();
+          return policy != null && policies.getNewest().number() == policyNumber
+              ? startPolicyChange(policy.withThreshold(threshold))
+              : CompletableFuture.completedFuture(true);
+        });
   }
 
   /** Runs one change at a time, so that none publishes another's tentative time. */
@@ -235,6 +279,7 @@ public final class SchemaRegistry {
             ErrorCode.CONFLICT,
             "feature %s has log_only %b, which cannot change".formatted(name, !logOnly));
       }
+      features.set(index, features.get(index).withRetiring(false));
       return setRetired(index, false);
     } else if (!Schema.isValidName(name)) {
       throw ServiceException.invalid(
@@ -248,61 +293,125 @@ public final class SchemaRegistry {
     return commitSchema();
   }
 
-  private CompletableFuture<?> startRetirement(String name) {
+  private CompletableFuture<?> startRetirement(String name, boolean immediate) {
     int index = findFeatureIndex(name);
     if (index < 0) {
       throw new ServiceException(ErrorCode.NOT_FOUND, "feature " + name + " is not in the schema");
     }
-    return setRetired(index, true);
+    if (getLimitIndex(policies.getNewest().policy()) == index) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "feature " + name + " is the policy's explore_limit; change the policy first");
+    }
+    if (immediate || features.get(index).retired()) {
+      return setRetired(index, true);
+    }
+    features.set(index, features.get(index).withRetiring(true));
+    return commitSchema();
+  }
+
+  private CompletableFuture<?> startPolicyChange(@Nullable Policy policy) {
+    int limitIndex = getLimitIndex(policy);
+    if (limitIndex >= 0
+        && (features.get(limitIndex).retired() || features.get(limitIndex).retiring())) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "explore_limit names the retired feature " + features.get(limitIndex).name());
+    }
+    // The serving version's own threshold may hide an equal one of a policy with a rate.
+    if (Objects.equals(policy, policies.getNewest().policy())
+        && (policy == null || !policy.hasDeclineRate())) {
+      return commitSchema();
+    }
+    requireKnownTime("the policy");
+    CutSummary cut = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
+    if (cut.number() > 0) {
+      policies =
+          policies.dropSupersededAt(
+              cut.getCorroboratedTime()
+                  - term.getContext().getCluster().config().retentionMillis());
+    }
+    return commitTimedChange(time -> policies = policies.appendPolicy(policy, time));
+  }
+
+  private static int getLimitIndex(@Nullable Policy policy) {
+    return policy == null || policy.exploreLimit() == null
+        ? -1
+        : policy.exploreLimit().featureIndex();
   }
 
   /** Completes once the change is in effect. */
   private CompletableFuture<?> setRetired(int index, boolean retired) {
-    Schema.Feature previous = features.get(index);
-    if (previous.retired() != retired && !term.isTimeKnown()) {
-      throw ServiceException.unavailable(
-          "the change of feature " + previous.name() + " waits for two zones to agree on the time");
+    if (features.get(index).retired() == retired) {
+      return commitSchema();
     }
-    return previous.retired() == retired
-        ? commitSchema()
-        : invertRetirement(index, previous, 1, LEAD_MILLIS);
+    requireKnownTime("feature " + features.get(index).name());
+    return invertRetirement(index, 1);
   }
 
-  /**
-   * Adds {@code changeCount} changes at one time. After a commit that leaves too little notice, it
-   * writes a later time.
-   */
-  private CompletableFuture<Boolean> invertRetirement(
-      int index, Schema.Feature previous, int changeCount, long leadMillis) {
+  private void requireKnownTime(String subject) {
+    if (!term.isTimeKnown()) {
+      throw ServiceException.unavailable(
+          "the change of " + subject + " waits for two zones to agree on the time");
+    }
+  }
+
+  /** Adds {@code changeCount} changes at one time. */
+  private CompletableFuture<Boolean> invertRetirement(int index, int changeCount) {
+    Schema.Feature previous = features.get(index);
+    return commitTimedChange(
+        changeTime -> {
+          List<Long> changeTimes =
+              Stream.concat(
+                      previous.changeTimes().stream().map(time -> Math.min(time, changeTime)),
+                      Collections.nCopies(changeCount, changeTime).stream())
+                  .toList();
+          features.set(
+              index,
+              previous.withRetirement(previous.retired() == (changeCount % 2 == 0), changeTimes));
+        });
+  }
+
+  /** {@code change} modifies this registry's fields, given the event time at which it applies. */
+  private CompletableFuture<Boolean> commitTimedChange(LongConsumer change) {
+    return commitTimedChange(getSchema(), change, LEAD_MILLIS);
+  }
+
+  /** After a commit that leaves too little notice, it writes a later time. */
+  private CompletableFuture<Boolean> commitTimedChange(
+      Schema previous, LongConsumer change, long leadMillis) {
     if (!term.isTimeKnown()) {
       return createDelay(RETRY_DELAY_MILLIS)
-          .thenCompose(_ -> invertRetirement(index, previous, changeCount, leadMillis));
+          .thenCompose(_ -> commitTimedChange(previous, change, leadMillis));
     }
     NodeContext context = term.getContext();
     long startMillis = context.getClock().getMonotonicMillis();
-    long changeTime = term.getEventTime() + context.getClusterClock().toEventDuration(leadMillis);
-    List<Long> changeTimes =
-        Stream.concat(
-                previous.changeTimes().stream().map(time -> Math.min(time, changeTime)),
-                Collections.nCopies(changeCount, changeTime).stream())
-            .toList();
-    features.set(index, previous);
-    byte[] previousSchema = ENVELOPE.encode(new Schema(List.copyOf(features)));
-    features.set(
-        index, previous.withRetirement(previous.retired() == (changeCount % 2 == 0), changeTimes));
-    Schema schema = new Schema(List.copyOf(features));
-    return term.write(Map.of(KEY, ENVELOPE.encode(schema), PREVIOUS_KEY, previousSchema), Set.of())
+    setSchema(previous);
+    change.accept(term.getEventTime() + context.getClusterClock().toEventDuration(leadMillis));
+    Schema schema = getSchema();
+    return term.write(
+            Map.of(KEY, ENVELOPE.encode(schema), PREVIOUS_KEY, ENVELOPE.encode(previous)), Set.of())
         .thenCompose(
             _ -> {
               long elapsedMillis = context.getClock().getMonotonicMillis() - startMillis;
               if (leadMillis - elapsedMillis < MIN_NOTICE_MILLIS || !term.isTimeKnown()) {
-                return invertRetirement(index, previous, changeCount, LEAD_MILLIS + elapsedMillis);
+                return commitTimedChange(previous, change, LEAD_MILLIS + elapsedMillis);
               }
               term.publish(StateKeys.SCHEMA, schema);
               return createDelay(leadMillis - elapsedMillis + ClusterClock.MAX_SKEW_MILLIS)
                   .thenCompose(_ -> commitSchema())
                   .thenApply(_ -> true);
             });
+  }
+
+  private Schema getSchema() {
+    return new Schema(List.copyOf(features), policies);
+  }
+
+  private void setSchema(Schema schema) {
+    features.clear();
+    features.addAll(schema.features());
+    policies = schema.policies();
   }
 
   private CompletableFuture<Boolean> createDelay(long delayMillis) {
@@ -316,7 +425,7 @@ public final class SchemaRegistry {
   }
 
   private CompletableFuture<?> commitSchema() {
-    Schema schema = new Schema(List.copyOf(features));
+    Schema schema = getSchema();
     return term.write(Map.of(KEY, ENVELOPE.encode(schema)), Set.of(PREVIOUS_KEY))
         .thenRun(() -> term.publish(StateKeys.SCHEMA, schema));
   }

@@ -91,6 +91,10 @@ public record WaitReason(Code code, List<String> arguments) {
     TRAINER_FAILING("The trainer %s."),
     MODELS_HELD(
         "New models are held (%s) until the missing labels or corrections arrive, or `labeljoin models resume`."),
+    FEATURE_RETIRING(
+        "The retirement of feature %s waits for a model without it, or `labeljoin features retire --immediately`."),
+    PUBLISHING_THRESHOLD_MISSING(
+        "Publishing waits for the trainer to compute the candidate's threshold for the policy's decline rate."),
     PUBLISHING_TIME_UNKNOWN(
         "Publishing waits for two zones to agree on a time that is not before the newest cut's."),
     PUBLISHING_STEP_UNCONFIRMED(

@@ -5,12 +5,15 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import labeljoin.core.record.PolicySchedule;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable description of a published model.
  *
  * @param windows by window index, as of {@code cut}
  * @param notes further facts for the operator, such as the use of a prior or a rollback
+ * @param threshold null unless the policy had a decline rate when the version was published
  */
 public record Manifest(
     int version,
@@ -20,7 +23,8 @@ public record Manifest(
     String sha256,
     double completenessThreshold,
     List<WindowSummary> windows,
-    Map<String, String> notes) {
+    Map<String, String> notes,
+    PolicySchedule.@Nullable VersionThreshold threshold) {
   /** Returns the latest time that its examples cover, with their windows. */
   public long computeTrainedUntil(PipelineConfig config) {
     return IntStream.range(0, windows.size())

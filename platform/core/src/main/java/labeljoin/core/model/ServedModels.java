@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.Pages;
+import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.runtime.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,18 @@ public interface ServedModels {
    * A loaded version. Version 0 is the prior, effective from {@link Times#NONE}.
    *
    * @param trainedUntil the latest time of a payment or label that it can have learned from
+   * @param threshold see {@link Manifest}
    */
-  record Version(int number, long effectiveFrom, long trainedUntil, Model model) {}
+  record Version(
+      int number,
+      long effectiveFrom,
+      long trainedUntil,
+      Model model,
+      PolicySchedule.@Nullable VersionThreshold threshold) {
+    public Version(int number, long effectiveFrom, long trainedUntil, Model model) {
+      this(number, effectiveFrom, trainedUntil, model, null);
+    }
+  }
 
   /**
    * Returns whether this scorer has refreshed the schedule recently. If not, the caller awaits

@@ -9,6 +9,11 @@ public final class Decisions {
   /** No policy applied to the request. */
   public static final float NONE = Float.NaN;
 
+  /**
+   * Marks a request that is to get {@link #NONE} whatever the policy. No decision has these bits.
+   */
+  public static final float SUPPRESSED = 0f;
+
   private Decisions() {}
 
   public static float pack(boolean approved, float approveProbability) {
@@ -34,10 +39,5 @@ public final class Decisions {
    */
   public static boolean isRandomDecline(float decision) {
     return decision < 0;
-  }
-
-  /** Returns the API's name of a decision that is present. */
-  public static String getPublicName(float decision) {
-    return isApproval(decision) ? "approve" : "decline";
   }
 }

@@ -7,12 +7,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The caller's features and the aggregates. The list only grows and a type never changes, so a
  * feature's index is permanent and the newest schema decodes every record.
+ *
+ * @param policies are part of the schema because they change in the same way as retirements: at an
+ *     event time of which every scorer has learned beforehand
  */
-public record Schema(List<Feature> features) {
+public record Schema(List<Feature> features, PolicySchedule policies) {
   public static final int MAX_FEATURE_COUNT = 2000;
   public static final int MAX_STRING_BYTES = 1024;
 
   private static final Pattern NAME = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
+
+  public Schema {
+    policies = policies == null ? PolicySchedule.EMPTY : policies;
+  }
+
+  public Schema(List<Feature> features) {
+    this(features, PolicySchedule.EMPTY);
+  }
 
   /**
    * A feature. A retired one is missing in new records. A log-only one is never trained on.
@@ -20,6 +31,8 @@ public record Schema(List<Feature> features) {
    * @param changeTimes the event times from which it was retired or restored, in ascending order.
    *     {@code retired} holds from the last. Releases up to 0.3.0 stored none
    * @param aggregate null for a feature that the caller sends
+   * @param retiring whether it is no longer trained on, and is retired once no serving model reads
+   *     it
    */
   public record Feature(
       String name,
@@ -27,14 +40,15 @@ public record Schema(List<Feature> features) {
       boolean retired,
       boolean logOnly,
       List<Long> changeTimes,
-      @Nullable Aggregate aggregate) {
+      @Nullable Aggregate aggregate,
+      boolean retiring) {
     public Feature {
       changeTimes = changeTimes == null ? List.of() : changeTimes;
     }
 
     public Feature(
         String name, FeatureType type, boolean retired, boolean logOnly, List<Long> changeTimes) {
-      this(name, type, retired, logOnly, changeTimes, null);
+      this(name, type, retired, logOnly, changeTimes, null, false);
     }
 
     public Feature(String name, FeatureType type, boolean retired, boolean logOnly) {
@@ -46,11 +60,15 @@ public record Schema(List<Feature> features) {
     }
 
     public static Feature createAggregate(String name, FeatureType type, Aggregate aggregate) {
-      return new Feature(name, type, false, false, List.of(), aggregate);
+      return new Feature(name, type, false, false, List.of(), aggregate, false);
     }
 
     public Feature withRetirement(boolean isRetired, List<Long> times) {
-      return new Feature(name, type, isRetired, logOnly, times, aggregate);
+      return new Feature(name, type, isRetired, logOnly, times, aggregate, retiring && !isRetired);
+    }
+
+    public Feature withRetiring(boolean isRetiring) {
+      return new Feature(name, type, retired, logOnly, changeTimes, aggregate, isRetiring);
     }
 
     public boolean isRetiredAt(long eventTime) {
@@ -72,9 +90,10 @@ public record Schema(List<Feature> features) {
     return NAME.matcher(name).matches();
   }
 
-  /** Returns the number of retirements and restorations, which never falls. */
-  public int countRetirementChanges() {
-    return features.stream().mapToInt(feature -> feature.changeTimes().size()).sum();
+  /** Returns the number of retirements, restorations and policy changes, which never falls. */
+  public int countTimedChanges() {
+    return features.stream().mapToInt(feature -> feature.changeTimes().size()).sum()
+        + policies.changeCount();
   }
 
   public FeatureType[] getTypes() {

@@ -51,6 +51,7 @@ public enum Loop {
   // A trainer.
   TRAINER(Priority.INTERACTIVE),
   LEARNER(Priority.BACKGROUND),
+  THRESHOLDS(Priority.BACKGROUND),
 
   // A coordinator.
   CONTROLLER(Priority.INTERACTIVE),

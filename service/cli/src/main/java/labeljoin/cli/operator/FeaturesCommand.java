@@ -32,7 +32,9 @@ public final class FeaturesCommand {
             List.of(
                 feature.path("name").asText(),
                 feature.path("type").asText(),
-                (feature.path("retired").asBoolean() ? "retired" : "active")
+                (feature.path("retired").asBoolean()
+                        ? "retired"
+                        : feature.path("retiring").asBoolean() ? "retiring" : "active")
                     + (feature.path("log_only").asBoolean() ? ", log-only" : "")));
       }
       printTable(output, rows);
@@ -64,15 +66,33 @@ public final class FeaturesCommand {
 
   @Command(
       name = "retire",
-      description = "Retires a feature. New records lack it; older ones keep it.")
+      description =
+          "Trains a model without a feature, and drops it from new records once that serves.")
   static final class RetireFeature extends OperatorCommand {
     @Parameters(paramLabel = "NAME", description = "The feature's name.")
     private String name;
 
+    @Option(
+        names = "--immediately",
+        description = "Drops it at once, although the serving model may read it.")
+    private boolean immediately;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
-      client.postJson(PATH + "/" + OperatorClient.encodeSegment(name) + "/retire", Map.of());
-      output.println("Feature " + name + " is retired.");
+      JsonNode reply =
+          client.postJson(
+              PATH
+                  + "/"
+                  + OperatorClient.encodeSegment(name)
+                  + "/retire?immediately="
+                  + immediately,
+              Map.of());
+      output.println(
+          reply.path("retired").asBoolean()
+              ? "Feature " + name + " is retired."
+              : "Feature "
+                  + name
+                  + " is retiring. Keep sending it until `labeljoin features list` shows it as retired.");
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import labeljoin.api.v1.Decision;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.FeatureInfo;
@@ -81,7 +82,17 @@ final class ExampleColumns {
                                 : batch.getSourceNames(batch.getLabelSources(row))),
                 new Column(Types.required(INT32).named("weight"), batch -> batch::getWeights),
                 new Column(Types.required(INT32).named("revision"), batch -> batch::getRevisions),
-                new Column(Types.required(INT64).named("cut"), batch -> batch::getCuts)));
+                new Column(Types.required(INT64).named("cut"), batch -> batch::getCuts),
+                new Column(
+                    createString(Types.optional(BINARY), "decision"),
+                    batch -> row -> readDecision(batch, row)),
+                new Column(
+                    Types.optional(FLOAT).named("approve_probability"),
+                    batch ->
+                        row ->
+                            readDecision(batch, row) == null
+                                ? null
+                                : batch.getApproveProbabilities(row))));
     Set<String> usedNames = new HashSet<>();
     for (FeatureInfo feature : features) {
       columns.add(
@@ -100,6 +111,16 @@ final class ExampleColumns {
                     FeatureKind.FEATURE_KIND_FLOAT32,
                     ExampleBatch::getDerivedFeaturesList)));
     return columns;
+  }
+
+  private static @Nullable String readDecision(ExampleBatch batch, int row) {
+    return switch (batch.getDecisionsCount() == 0
+        ? Decision.DECISION_UNSPECIFIED
+        : batch.getDecisions(row)) {
+      case DECISION_APPROVE -> "approve";
+      case DECISION_DECLINE -> "decline";
+      case DECISION_UNSPECIFIED, UNRECOGNIZED -> null;
+    };
   }
 
   /**

@@ -279,7 +279,9 @@ public final class PaymentImport {
 
   private ScoreRequest createRequest(Payment payment) {
     ScoreRequest request =
-        client.createRequest(payment.id(), payment.eventTime(), payment.merchantId());
+        client
+            .createRequest(payment.id(), payment.eventTime(), payment.merchantId())
+            .markImported();
     for (int column = 0; column < featureIndexes.length; column++) {
       int index = featureIndexes[column];
       switch (payment.values()[column]) {

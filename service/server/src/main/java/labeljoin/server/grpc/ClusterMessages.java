@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
+import labeljoin.api.v1.Decision;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.NodeInfo;
@@ -18,6 +19,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.ServedModels;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.node.api.StatusService;
@@ -125,6 +127,14 @@ public final class ClusterMessages {
       case BOOL -> FeatureKind.FEATURE_KIND_BOOL;
       case STRING -> FeatureKind.FEATURE_KIND_STRING;
     };
+  }
+
+  /** {@code decision} is packed by {@link Decisions}. */
+  static Decision toDecision(float decision) {
+    if (!Decisions.isPresent(decision)) {
+      return Decision.DECISION_UNSPECIFIED;
+    }
+    return Decisions.isApproval(decision) ? Decision.DECISION_APPROVE : Decision.DECISION_DECLINE;
   }
 
   private static NodeInfo toNodeInfo(ScorerApi api, Membership.Member member) {

@@ -15,6 +15,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumns.Column;
 import labeljoin.core.join.ExampleColumns.Field;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.Schema;
 
@@ -70,7 +71,25 @@ final class ExampleBatchWriter {
     for (int index = 0; index < derivedNames.size(); index++) {
       batch.addDerivedFeatures(encodeDerivedFeature(parts, index));
     }
+    addDecisions(select(parts, Field.DECISION), batch);
     return batch.setUnknownFields(fields.build()).build();
+  }
+
+  private static void addDecisions(List<Column> columns, ExampleBatch.Builder batch) {
+    if (columns.stream().allMatch(column -> column.presentCount() == 0)) {
+      return;
+    }
+    for (Column column : columns) {
+      for (int row = 0, index = 0; row < column.rowCount(); row++) {
+        float decision =
+            column.isPresent(row)
+                ? Float.intBitsToFloat((int) column.getBits(index++))
+                : Decisions.NONE;
+        batch
+            .addDecisions(ClusterMessages.toDecision(decision))
+            .addApproveProbabilities(Decisions.getApproveProbability(decision));
+      }
+    }
   }
 
   private PaymentBatch encodePayments(List<ExampleColumns> parts) {

@@ -13,6 +13,7 @@ import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.request.RequestRules;
@@ -58,6 +59,7 @@ final class PaymentBatchReader {
   private final BatchColumn eventTimes = new BatchColumn();
   private final BatchColumn attempts = new BatchColumn();
   private final BatchColumn modelVersions = new BatchColumn();
+  private final BatchColumn imported = new BatchColumn();
   private final BitSet seenIndexes = new BitSet();
 
   /** The first {@code featureCount} belong to this batch. */
@@ -121,6 +123,7 @@ final class PaymentBatchReader {
     eventTimes.clear();
     attempts.clear();
     modelVersions.clear();
+    imported.clear();
     seenIndexes.clear();
     featureCount = 0;
     input.selectRange(messageStart, messageEnd);
@@ -140,6 +143,9 @@ final class PaymentBatchReader {
     record.merchantIdLength = copyId("merchant_id", merchantIds, row, record.merchantId);
     record.eventTime = eventTimes.getValue(row);
     record.attempt = attempts.valueCount == 0 ? 0 : (int) attempts.getValue(row);
+    if (imported.valueCount > 0 && imported.getValue(row) != 0) {
+      record.decision = Decisions.SUPPRESSED;
+    }
     if (modelVersions.valueCount > 0) {
       record.modelVersion = (int) modelVersions.getValue(row);
     }
@@ -180,6 +186,8 @@ final class PaymentBatchReader {
       attempts.readValues(input, tag, WIRETYPE_VARINT);
     } else if (WireFormat.getTagFieldNumber(tag) == PaymentBatch.MODEL_VERSIONS_FIELD_NUMBER) {
       modelVersions.readValues(input, tag, WIRETYPE_VARINT);
+    } else if (WireFormat.getTagFieldNumber(tag) == PaymentBatch.IMPORTED_FIELD_NUMBER) {
+      imported.readValues(input, tag, WIRETYPE_VARINT);
     } else {
       input.skipField(tag);
     }
@@ -260,6 +268,9 @@ final class PaymentBatchReader {
     }
     if (modelVersions.valueCount > 0) {
       checkValueCount("model_versions", modelVersions);
+    }
+    if (imported.valueCount > 0) {
+      checkValueCount("imported", imported);
     }
     for (int position = 0; position < featureCount; position++) {
       Feature feature = features[position];

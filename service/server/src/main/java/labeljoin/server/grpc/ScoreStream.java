@@ -9,6 +9,7 @@ import labeljoin.api.v1.Refusal;
 import labeljoin.api.v1.RowError;
 import labeljoin.api.v1.ScoreBatch;
 import labeljoin.core.ServiceException;
+import labeljoin.core.record.Decisions;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.ScoreListener;
 import labeljoin.scoring.StreamAdmission;
@@ -213,22 +214,27 @@ final class ScoreStream implements GrpcCall {
     private final long batchId;
     private final float[] scores;
     private final int[] modelVersions;
+    private final float[] decisions;
     private final Map<String, RowError.Builder> errorsByMessage = new LinkedHashMap<>();
 
     /** The unanswered rows, plus one until all are submitted. */
     private int remainingCount;
 
     private long errorBytes;
+    private boolean hasDecisions;
 
     PendingReply(long batchId, int rowCount) {
       this.batchId = batchId;
       scores = new float[rowCount];
       modelVersions = new int[rowCount];
+      decisions = new float[rowCount];
       remainingCount = rowCount + 1;
     }
 
     @Override
-    public void onScored(int row, float score, int modelVersion) {
+    public void onScored(int row, float score, int modelVersion, float decision) {
+      decisions[row] = decision;
+      hasDecisions |= Decisions.isPresent(decision);
       scores[row] = score;
       modelVersions[row] = modelVersion;
       countDown();
@@ -245,7 +251,7 @@ final class ScoreStream implements GrpcCall {
                 return RowError.newBuilder().setError(GrpcErrors.toRefusal(failure));
               })
           .addRows(row);
-      onScored(row, Float.NaN, -1);
+      onScored(row, Float.NaN, -1, Decisions.NONE);
     }
 
     void countDown() {
@@ -255,6 +261,11 @@ final class ScoreStream implements GrpcCall {
       ScoreBatch.Builder reply = ScoreBatch.newBuilder().setBatchId(batchId);
       for (int row = 0; row < scores.length; row++) {
         reply.addScores(scores[row]).addModelVersions(modelVersions[row]);
+      }
+      for (int row = 0; hasDecisions && row < decisions.length; row++) {
+        reply
+            .addDecisions(ClusterMessages.toDecision(decisions[row]))
+            .addApproveProbabilities(Decisions.getApproveProbability(decisions[row]));
       }
       errorsByMessage.values().forEach(reply::addRowErrors);
       pendingBatchCount--;

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import labeljoin.api.v1.PaymentScore;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.FeatureIndex;
@@ -83,14 +84,18 @@ final class ScoringCalls {
     }
 
     @Override
-    public void onScored(int row, float score, int modelVersion) {
-      stream.sendMessage(
-          GrpcStream.frameMessage(
-              PaymentScore.newBuilder()
-                  .setRequestIdBytes(requestId)
-                  .setScore(score)
-                  .setModelVersion(modelVersion)
-                  .build()));
+    public void onScored(int row, float score, int modelVersion, float decision) {
+      PaymentScore.Builder reply =
+          PaymentScore.newBuilder()
+              .setRequestIdBytes(requestId)
+              .setScore(score)
+              .setModelVersion(modelVersion);
+      if (Decisions.isPresent(decision)) {
+        reply
+            .setDecision(ClusterMessages.toDecision(decision))
+            .setApproveProbability(Decisions.getApproveProbability(decision));
+      }
+      stream.sendMessage(GrpcStream.frameMessage(reply.build()));
       stream.close(Status.OK);
     }
 

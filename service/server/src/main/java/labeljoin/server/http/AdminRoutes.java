@@ -15,6 +15,7 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.runtime.ClusterClock;
@@ -27,6 +28,7 @@ import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.ClusterWriter;
 import labeljoin.server.http.json.JsonInput;
 import labeljoin.server.http.json.JsonOutput;
+import labeljoin.server.http.json.PolicyJson;
 import labeljoin.server.security.Authorizer;
 
 /** The operator's commands. Each may be sent again after a 503. */
@@ -37,6 +39,9 @@ final class AdminRoutes {
 
   /** A reproduction trains every round since a base checkpoint. */
   private static final Duration REPRODUCTION_TIMEOUT = Duration.ofHours(6);
+
+  private static final Duration RETIREMENT_POLL_PERIOD = Duration.ofMillis(50);
+  private static final int RETIREMENT_POLL_COUNT = 160;
 
   private final PipelineConfig config;
   private final ClusterState state;
@@ -109,9 +114,9 @@ final class AdminRoutes {
             request ->
                 getAdmin(request)
                     .addFeature(JsonInput.readBody(request.body, AdminRoutes::readFeature))),
-        createCommand(
-            "features/{name}/retire",
-            request -> getAdmin(request).retireFeature(request.getPathString("name"))),
+        createRoute("features/{name}/retire", this::retireFeature),
+        createCommand("policy", this::setPolicy),
+        createCommand("policy/clear", request -> getAdmin(request).setPolicy(null)),
         createCommand(
             "sources/{name}/resize",
             request ->
@@ -185,6 +190,36 @@ final class AdminRoutes {
     }
     RESIZE_FIELDS.checkRequired(seenMask);
     return partitionCount;
+  }
+
+  /** Waits briefly for the model without the feature, which usually takes a few seconds. */
+  private Reply retireFeature(Request request) {
+    String name = request.getPathString("name");
+    CompletableFuture<?> command =
+        request.getFlag("immediately")
+            ? getAdmin(request).retireFeature(name)
+            : getAdmin(request).startRetirement(name);
+    Blocking.await(command);
+    for (int count = 0; count < RETIREMENT_POLL_COUNT && !isRetiredNow(name); count++) {
+      Blocking.sleepNanos(RETIREMENT_POLL_PERIOD.toNanos());
+    }
+    boolean retired = isRetiredNow(name);
+    return Reply.createJson(json -> json.writeBooleanField("retired", retired));
+  }
+
+  /** Returns whether the feature is retired on the clock of every scorer. */
+  private boolean isRetiredNow(String name) {
+    long time = clock.getEventTime() - clock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
+    return state.getSchema().features().stream()
+        .anyMatch(
+            feature ->
+                feature.name().equals(name) && feature.retired() && feature.isRetiredAt(time));
+  }
+
+  private CompletableFuture<?> setPolicy(Request request) {
+    Policy policy =
+        JsonInput.readBody(request.body, input -> PolicyJson.readPolicy(input, state.getSchema()));
+    return getModelAdmin(request).addThreshold(policy).thenCompose(getAdmin(request)::setPolicy);
   }
 
   private Reply declareDataLost(Request request) {

@@ -11,6 +11,7 @@ import labeljoin.scoring.FeatureIndex;
 import labeljoin.scoring.ScoreListener;
 import labeljoin.server.http.json.JsonValues;
 import labeljoin.server.http.json.RecordParser;
+import labeljoin.server.http.json.RecordWriter;
 import labeljoin.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,14 +78,15 @@ final class ScoreHandler {
   private record PendingScore(HttpConnection connection, Exchange exchange, byte[] requestId)
       implements ScoreListener {
     @Override
-    public void onScored(int row, float score, int modelVersion) {
-      ByteWriter body = new ByteWriter(requestId.length + 96);
+    public void onScored(int row, float score, int modelVersion, float decision) {
+      ByteWriter body = new ByteWriter(requestId.length + 160);
       JsonValues.writeAscii(body, "{\"request_id\":");
       JsonValues.writeString(body, requestId, 0, requestId.length);
       JsonValues.writeAscii(body, ",\"score\":");
       JsonValues.writeFloat32(body, score);
       JsonValues.writeAscii(body, ",\"model_version\":");
       JsonValues.writeInteger(body, modelVersion);
+      RecordWriter.writeDecision(body, decision);
       JsonValues.writeAscii(body, "}\n");
       connection.completeExchange(exchange, Reply.createBytes(Reply.JSON, body.toByteArray()));
     }

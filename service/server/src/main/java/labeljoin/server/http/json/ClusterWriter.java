@@ -108,6 +108,9 @@ public final class ClusterWriter {
       json.writeEndObject();
     }
     json.writeEndObject();
+    if (manifest.threshold() != null) {
+      PolicyJson.writeThreshold(json, manifest.threshold().score());
+    }
     json.writeObjectFieldStart("notes");
     for (Map.Entry<String, String> note : new TreeMap<>(manifest.notes()).entrySet()) {
       json.writeStringField(note.getKey(), note.getValue());
@@ -131,6 +134,7 @@ public final class ClusterWriter {
     JsonOutput.writeStrings(json, "wait_reason_codes", status.listWaitCodes());
     writeStages(json, status);
     writeTraining(json, status.training());
+    PolicyJson.writePolicy(json, status.schema(), api.services.models().getNewest().threshold());
     json.writeNumberField("retention_ms", config.retentionMillis());
     json.writeNumberField("dedupe_window_ms", config.dedupeWindowMillis());
     json.writeNumberField("training_interval_ms", config.trainingIntervalMillis());
@@ -220,6 +224,7 @@ public final class ClusterWriter {
     json.writeStringField("name", feature.name());
     json.writeStringField("type", feature.type().getPublicName());
     json.writeBooleanField("retired", feature.retired());
+    json.writeBooleanField("retiring", feature.retiring());
     json.writeBooleanField("log_only", feature.logOnly());
   }
 

@@ -14,6 +14,7 @@ import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleRowReader;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
@@ -136,6 +137,19 @@ public final class RecordWriter {
     output.writeByte('}');
   }
 
+  /** Appends the members of a decision to an open object, unless it is {@link Decisions#NONE}. */
+  public static void writeDecision(ByteWriter output, float decision) {
+    if (Decisions.isPresent(decision)) {
+      writeAscii(
+          output,
+          Decisions.isApproval(decision)
+              ? ",\"decision\":\"approve\""
+              : ",\"decision\":\"decline\"");
+      writeAscii(output, ",\"approve_probability\":");
+      writeFloat32(output, Decisions.getApproveProbability(decision));
+    }
+  }
+
   /** Leaves the object open. */
   private void writeRecordMembers(ByteWriter output, PredictionRecord record) {
     writeAscii(output, "{\"request_id\":");
@@ -150,6 +164,7 @@ public final class RecordWriter {
     writeInteger(output, record.modelVersion);
     writeAscii(output, ",\"score\":");
     writeFloat32(output, record.score);
+    writeDecision(output, record.decision);
     writeAscii(output, ",\"features\":{");
     int start = output.getSize();
     for (int index = 0; index < record.getFeatureCount(); index++) {

@@ -1,0 +1,93 @@
+package labeljoin.learning.trainer;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.SchemaProtocol;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.record.Policy;
+import labeljoin.core.record.PolicySchedule;
+import labeljoin.learning.serving.ModelFiles;
+import labeljoin.learning.serving.PublishedVersion;
+import labeljoin.learning.trainer.TrainingProtocol.Threshold;
+import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the thresholds of a policy with a decline rate from the trainer, which has a sample of the
+ * recent payments. Use it on the term's loop.
+ */
+final class DeclineThresholds {
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  private final ControllerTerm term;
+  private final ClusterState state;
+  private final Supplier<@Nullable String> trainerNodeId;
+  private boolean completing;
+  private long lastAttemptCut;
+
+  DeclineThresholds(
+      ControllerTerm term, ClusterState state, Supplier<@Nullable String> trainerNodeId) {
+    this.term = term;
+    this.state = state;
+    this.trainerNodeId = trainerNodeId;
+  }
+
+  /** Returns the entry for which the next version needs a threshold, if its policy has a rate. */
+  PolicySchedule.Entry getNewestEntry() {
+    return Objects.requireNonNull(term.get(StateKeys.SCHEMA)).policies().getNewest();
+  }
+
+  /** Version 0, which has no files, gives every payment the same score, and so declines none. */
+  CompletableFuture<Threshold> findThreshold(Policy policy, @Nullable ModelFiles files) {
+    if (files == null) {
+      return CompletableFuture.completedFuture(new Threshold(Policy.NO_THRESHOLD));
+    }
+    String nodeId = trainerNodeId.get();
+    return nodeId == null
+        ? CompletableFuture.failedFuture(
+            ServiceException.unavailable("decline_rate needs a node with the trainer role"))
+        : term.getContext()
+            .getNetwork()
+            .call(
+                nodeId,
+                TrainingProtocol.COMPUTE_THRESHOLD,
+                new ThresholdQuery(policy, files),
+                TIMEOUT_MILLIS,
+                term.getLoop());
+  }
+
+  /**
+   * Tries again after each round if {@code newest} has no threshold. A model that was imported and
+   * pinned before any payment has no successor that would get one.
+   */
+  void completePolicy(@Nullable PublishedVersion newest, long trainedCut) {
+    if (newest == null || completing || trainedCut == lastAttemptCut) {
+      return;
+    }
+    PolicySchedule.Entry entry = getNewestEntry();
+    Policy policy = entry.resolvePolicy(newest.manifest().threshold());
+    if (policy == null || policy.threshold() != Policy.NO_THRESHOLD) {
+      return;
+    }
+    completing = true;
+    lastAttemptCut = trainedCut;
+    term.getLoop()
+        .onComplete(
+            findThreshold(policy, newest.files())
+                .thenCompose(
+                    threshold ->
+                        threshold.score() == Policy.NO_THRESHOLD
+                            ? CompletableFuture.completedFuture(null)
+                            : state.callController(
+                                SchemaProtocol.SET_THRESHOLD,
+                                new SchemaProtocol.SetThreshold(entry.number(), threshold.score()),
+                                TIMEOUT_MILLIS,
+                                term.getLoop())),
+            _ -> completing = false,
+            _ -> completing = false);
+  }
+}
