@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.ServiceException;
-import labeljoin.core.runtime.Lease;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.runtime.Lease;
 
 /** The answers that wait for one log append, in parallel arrays. */
 final class ScoredRows {

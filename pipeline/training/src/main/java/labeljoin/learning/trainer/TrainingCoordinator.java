@@ -97,7 +97,8 @@ public final class TrainingCoordinator implements ControllerModule {
           new StoredValue<>(term, stored, "assignment", Assignment.class, Assignment.INITIAL);
       thresholds =
           new DeclineThresholds(term, state, () -> assignment.getCommitted().trainerNodeId());
-      publisher = new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut(), thresholds);
+      publisher =
+          new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut(), thresholds);
       retirement = new FeatureRetirement(term, state, archive);
       report = Report.createEmpty(0, 0, 0);
     }

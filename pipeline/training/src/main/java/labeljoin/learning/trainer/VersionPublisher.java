@@ -96,7 +96,11 @@ final class VersionPublisher {
   private long stagingCount;
 
   /** {@code getLostCut} returns the newest cut at the last {@code declare-data-lost}, or 0. */
-  VersionPublisher(ControllerTerm term, VersionLedger ledger, LongSupplier getLostCut, DeclineThresholds thresholds) {
+  VersionPublisher(
+      ControllerTerm term,
+      VersionLedger ledger,
+      LongSupplier getLostCut,
+      DeclineThresholds thresholds) {
     this.getLostCut = getLostCut;
     this.thresholds = thresholds;
     this.term = term;
@@ -463,7 +467,8 @@ final class VersionPublisher {
             candidate.files().artifactHash(),
             context.getCluster().config().completenessThreshold(),
             candidate.windows(),
-notes, threshold);
+            notes,
+            threshold);
     return new PublishedVersion(
         manifest,
         candidate.files(),

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.Envelope;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  * component, give it {@code @JsonProperty} with its old name. To rename a class, edit its lines.
  */
 class StoredFormatsTest {
+  /** The components that a release has stored, and whose values no later one needs. */
+  private static final Set<String> DELETED_COMPONENTS =
+      Set.of("labeljoin.learning.learner.Learner$State/formerFits");
+
   static List<String> readGoldenLines() throws IOException {
     return Files.readAllLines(StoredFormats.GOLDEN_FILE);
   }
@@ -46,7 +51,9 @@ class StoredFormatsTest {
         byte[] golden = HexFormat.of().parseHex(words[2]);
         byte[] rewritten = Codec.encode(Codec.decode(golden, Class.forName(words[1])));
         assertKept(
-            "", Codec.decode(golden, JsonNode.class), Codec.decode(rewritten, JsonNode.class));
+            words[1],
+            Codec.decode(golden, JsonNode.class),
+            Codec.decode(rewritten, JsonNode.class));
       }
     }
   }
@@ -71,7 +78,9 @@ class StoredFormatsTest {
 
   /** Asserts that {@code actual} has every value of {@code golden}. It may have more members. */
   private static void assertKept(String path, JsonNode golden, JsonNode actual) {
-    if (golden.isObject()) {
+    if (DELETED_COMPONENTS.contains(path)) {
+      assertThat(actual.isMissingNode()).as(path).isTrue();
+    } else if (golden.isObject()) {
       golden.forEachEntry((name, value) -> assertKept(path + "/" + name, value, actual.path(name)));
     } else if (golden.isArray()) {
       assertKept(path + "/0", golden.path(0), actual.path(0));
