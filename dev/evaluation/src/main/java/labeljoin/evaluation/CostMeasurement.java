@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.model.Input;
 import labeljoin.learning.model.MerchantTable;
 import labeljoin.workload.api.Pipeline;
 
@@ -63,17 +62,17 @@ public final class CostMeasurement {
 
   private static String measureLargeTable(PaymentStream stream) {
     PredictionRecord record = new PredictionRecord(stream.getConfig().initialSchema());
-    int[] hashes =
+    long[] keys =
         IntStream.range(0, MERCHANT_COUNT)
-            .map(
+            .mapToLong(
                 index -> {
                   record.setMerchantId(Integer.toString(index));
-                  return Input.hashMerchant(record);
+                  return MerchantTable.computeKey(record);
                 })
             .sorted()
             .distinct()
             .toArray();
-    byte[] bytes = MerchantTable.encode(hashes, hash -> hash & 0xFF);
+    byte[] bytes = MerchantTable.encode(keys, key -> (int) key & 0xFF);
     long startNanos = ProductLearner.readThreadCpuNanos();
     Model model = Artifacts.load(Artifacts.createPrior(), List.of(MerchantTable.wrap(bytes)));
     long loadedNanos = ProductLearner.readThreadCpuNanos();

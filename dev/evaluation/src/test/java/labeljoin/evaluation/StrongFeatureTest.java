@@ -67,9 +67,6 @@ class StrongFeatureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-93: the serving model takes a retired feature for a missing value",
-      withExceptions = AssertionError.class)
   void theServingModelKeepsItsLevelAfterARetirement() {
     playRound(IMPORT_TIME, Long.MAX_VALUE);
     List<Schema.Feature> features = CONFIG.initialSchema().features();

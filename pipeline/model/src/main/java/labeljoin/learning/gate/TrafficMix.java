@@ -311,7 +311,7 @@ final class TrafficMix {
         new ArrayList<>(listLargeMerchants(rows, schema, 3 * MIN_MERCHANT_SHARE));
     hashes.removeAll(strata.merchantHashes());
     PredictionRecord record = new PredictionRecord(schema);
-    return row -> hashes.contains(Input.hashMerchant(record.decodeHeader(row.record())));
+    return row -> hashes.contains((int) Input.hashMerchant(record.decodeHeader(row.record())));
   }
 
   private static List<Integer> listLargeMerchants(
@@ -320,7 +320,8 @@ final class TrafficMix {
     Map<Integer, Integer> counts = new TreeMap<>();
     rows.forEach(
         row ->
-            counts.merge(Input.hashMerchant(record.decodeHeader(row.record())), 1, Integer::sum));
+            counts.merge(
+                (int) Input.hashMerchant(record.decodeHeader(row.record())), 1, Integer::sum));
     counts.values().removeIf(count -> count < minShare * rows.size());
     return List.copyOf(counts.keySet());
   }
@@ -334,7 +335,9 @@ final class TrafficMix {
       double score = scores[index];
       RecordSample.Row row = rows.get(index);
       int merchantIndex =
-          strata.merchantHashes().indexOf(Input.hashMerchant(record.decodeHeader(row.record())));
+          strata
+              .merchantHashes()
+              .indexOf((int) Input.hashMerchant(record.decodeHeader(row.record())));
       int stratum =
           merchantIndex >= 0
               ? strata.scoreBounds().length + 1 + merchantIndex

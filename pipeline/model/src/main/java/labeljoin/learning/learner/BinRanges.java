@@ -23,18 +23,21 @@ final class BinRanges {
    */
   static boolean isEligible(Column column) {
     Input input = column.input();
-    return input.riskTable() == null
+    return column.upperKeys().length > 2
+        && input.riskTable() == null
         && (input.kind() == Input.Kind.FEATURE || input.kind() == Input.Kind.MERCHANT);
   }
 
-  /** Visits each single category, or each range that is open at one end. */
+  /**
+   * Visits each single category, or each range that is open at one end. None has missing values.
+   */
   static void visitRanges(Column column, Visitor visitor) {
     int lastBin = column.upperKeys().length - 1;
-    for (int bin = 0; bin < lastBin; bin++) {
+    for (int bin = 1; bin < lastBin; bin++) {
       if (column.categorical()) {
         visitor.visitRange(bin, bin);
       } else {
-        visitor.visitRange(0, bin);
+        visitor.visitRange(1, bin);
         visitor.visitRange(bin + 1, lastBin);
       }
     }

@@ -18,8 +18,10 @@ final class BlockedPatterns {
 
   /** A {@link FraudPattern} in keys, since each fit has other bins. */
   record StoredPattern(List<Bound> bounds, double addedOdds) {
-    boolean namesValue(Input input, int hash) {
-      return bounds.contains(new Bound(input, hash, hash));
+    boolean namesValue(Input input, long hash) {
+      return bounds.stream()
+          .anyMatch(
+              bound -> bound.input().hasSameSource(input) && (int) bound.lowKey() == (int) hash);
     }
   }
 
@@ -69,7 +71,8 @@ final class BlockedPatterns {
   private Optional<FraudPattern> restorePattern(StoredPattern pattern) {
     List<FraudPattern.Condition> conditions = new ArrayList<>();
     for (Bound bound : pattern.bounds()) {
-      int columnIndex = columns.stream().map(Column::input).toList().indexOf(bound.input());
+      Input input = new Input(bound.input().kind(), bound.input().index(), null);
+      int columnIndex = columns.stream().map(Column::input).toList().indexOf(input);
       int lowBin = columnIndex < 0 ? -1 : columns.get(columnIndex).findBin(bound.lowKey());
       if (lowBin < 0) {
         return Optional.empty();

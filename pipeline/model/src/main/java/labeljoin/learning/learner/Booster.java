@@ -52,6 +52,11 @@ final class Booster {
     return workCount + grower.getWorkCount();
   }
 
+  /** See {@link TreeGrower#ignoreMissingValues}. */
+  void ignoreMissingValues() {
+    grower.ignoreMissingValues();
+  }
+
   /** Returns the number of trees since the last {@link #finishTrees}. */
   int getTreeCount() {
     return trees.size();
@@ -85,7 +90,7 @@ final class Booster {
       // The first tree's splits are the most significant ones, whatever their gain.
       refitter.addTree(trees.isEmpty() && !hasFinishedTrees ? tree.root() : tree.strongSplits());
       trees.add(tree.root());
-      markColumns(tree.root());
+      tree.root().streamSplits().forEach(split -> usedColumns.set(split.columnIndex()));
       dataset.addTree(tree.root());
     }
   }
@@ -104,13 +109,5 @@ final class Booster {
   void discardTrees() {
     trees.clear();
     refitter = new LeafRefitter(dataset.columns(), dataset.observations());
-  }
-
-  private void markColumns(TreeNode node) {
-    if (node instanceof TreeNode.Split split) {
-      usedColumns.set(split.columnIndex());
-      markColumns(split.inside());
-      markColumns(split.outside());
-    }
   }
 }

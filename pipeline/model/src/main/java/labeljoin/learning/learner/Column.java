@@ -1,5 +1,6 @@
 package labeljoin.learning.learner;
 
+import java.util.Arrays;
 import labeljoin.learning.model.Input;
 
 /**
@@ -37,14 +38,24 @@ record Column(Input input, long[] upperKeys, boolean categorical, byte[] bins) {
     return categorical || bin == 0 ? upperKeys[bin] : upperKeys[bin - 1] + 1;
   }
 
-  /** Returns the bin of {@code key}, or -1 for a category without a bin of its own. */
+  /**
+   * Returns the bin of {@code key}, or -1 for a category without a bin of its own. Of a category's
+   * key, releases before 0.4 stored only the low 32 bits.
+   */
   int findBin(long key) {
     for (int bin = 0; bin < upperKeys.length - (categorical ? 1 : 0); bin++) {
-      if (categorical ? key == upperKeys[bin] : key <= upperKeys[bin]) {
+      if (categorical ? (int) key == (int) upperKeys[bin] : key <= upperKeys[bin]) {
         return bin;
       }
     }
     return -1;
+  }
+
+  /** Returns this column with every row in {@code bin}. */
+  Column withConstantBin(int bin) {
+    byte[] constantBins = new byte[bins.length];
+    Arrays.fill(constantBins, (byte) bin);
+    return new Column(input, upperKeys, categorical, constantBins);
   }
 
   /** Returns the column of the given rows, in their order. */

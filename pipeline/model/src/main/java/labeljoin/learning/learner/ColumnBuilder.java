@@ -1,15 +1,18 @@
 package labeljoin.learning.learner;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Input;
+import labeljoin.learning.model.MerchantCodes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bins the sampled records. Bins are quantiles of the keys, so the scale of a number has no effect.
@@ -24,11 +27,14 @@ final class ColumnBuilder {
   record Result(List<Column> orderedColumns, List<StringValues> strings) {}
 
   private final List<SampledRow> rows;
+  private final float @Nullable [] merchantFraudRates;
   private final PredictionRecord record;
   private final List<Input> numberInputs = new ArrayList<>();
   private final List<StringValues> strings = new ArrayList<>();
 
-  private ColumnBuilder(Schema schema, List<SampledRow> rows) {
+  private ColumnBuilder(
+      Schema schema, List<SampledRow> rows, float @Nullable [] merchantFraudRates) {
+    this.merchantFraudRates = merchantFraudRates;
     this.rows = rows;
     record = new PredictionRecord(schema);
     for (int index = 0; index < schema.features().size(); index++) {
@@ -50,9 +56,14 @@ final class ColumnBuilder {
     strings.add(new StringValues(new Input(Input.Kind.MERCHANT, 0, null), rows.size()));
   }
 
-  /** Bins {@code rows}, which are ordered by event time and not empty. */
-  static Result buildColumns(Schema schema, List<SampledRow> rows) {
-    ColumnBuilder builder = new ColumnBuilder(schema, rows);
+  /**
+   * Bins {@code rows}, which are ordered by event time and not empty.
+   *
+   * @param merchantFraudRates by row, from {@link MerchantHistory}; null for the logged ones
+   */
+  static Result buildColumns(
+      Schema schema, List<SampledRow> rows, float @Nullable [] merchantFraudRates) {
+    ColumnBuilder builder = new ColumnBuilder(schema, rows, merchantFraudRates);
     List<Column> columns = builder.createNumberColumns();
     builder.fillColumns(columns);
     columns.add(builder.createTimeColumn());
@@ -61,17 +72,18 @@ final class ColumnBuilder {
 
   /** Takes quantiles from both classes equally, so that bins are narrow where fraud is dense. */
   private List<Column> createNumberColumns() {
-    List<SampledRow> quantileRows = new ArrayList<>();
-    for (List<SampledRow> members :
-        rows.stream().collect(Collectors.partitioningBy(SampledRow::isFraud)).values()) {
-      int count = Math.min(members.size(), QUANTILE_ROWS_PER_CLASS);
+    IntArrayList quantileRows = new IntArrayList();
+    for (boolean fraud : new boolean[] {false, true}) {
+      int[] members =
+          IntStream.range(0, rows.size()).filter(row -> rows.get(row).isFraud() == fraud).toArray();
+      int count = Math.min(members.length, QUANTILE_ROWS_PER_CLASS);
       for (int index = 0; index < count; index++) {
-        quantileRows.add(members.get((int) ((long) index * members.size() / count)));
+        quantileRows.add(members[(int) ((long) index * members.length / count)]);
       }
     }
     long[][] keys = new long[numberInputs.size()][quantileRows.size()];
     for (int row = 0; row < quantileRows.size(); row++) {
-      record.decode(quantileRows.get(row).record());
+      decodeRow(quantileRows.getInt(row));
       for (int index = 0; index < keys.length; index++) {
         keys[index][row] = numberInputs.get(index).computeKey(record, 0);
       }
@@ -83,6 +95,13 @@ final class ColumnBuilder {
               numberInputs.get(index), chooseUpperKeys(keys[index]), false, new byte[rows.size()]));
     }
     return columns;
+  }
+
+  private void decodeRow(int row) {
+    record.decode(rows.get(row).record());
+    if (merchantFraudRates != null) {
+      record.derivedFeatures[MerchantCodes.FRAUD_RATE_INDEX] = merchantFraudRates[row];
+    }
   }
 
   private static long[] chooseUpperKeys(long[] keys) {
@@ -113,7 +132,7 @@ final class ColumnBuilder {
     for (int firstRow = 0; firstRow < rows.size(); firstRow += BLOCK_ROWS) {
       int rowCount = Math.min(BLOCK_ROWS, rows.size() - firstRow);
       for (int offset = 0; offset < rowCount; offset++) {
-        record.decode(rows.get(firstRow + offset).record());
+        decodeRow(firstRow + offset);
         for (int index = 0; index < keys.length; index++) {
           keys[index][offset] = numberInputs.get(index).computeKey(record, 0);
         }

@@ -84,7 +84,7 @@ final class DeclinedOutcomes {
             schema.features().stream()
                 .map(feature -> feature.withRetirement(false, List.of()))
                 .toList());
-    ColumnBuilder.Result binned = ColumnBuilder.buildColumns(servedSchema, rows);
+    ColumnBuilder.Result binned = ColumnBuilder.buildColumns(servedSchema, rows, null);
     List<Column> columns = new ArrayList<>(binned.orderedColumns());
     binned.strings().forEach(strings -> columns.add(strings.createCategoryColumn(_ -> false)));
     Observations declines = new Observations(rows.size());
@@ -95,7 +95,11 @@ final class DeclinedOutcomes {
     Booster booster = new Booster(columns, declines, TREE_OPTIONS);
     booster.addTrees(Booster.Scope.ALL_COLUMNS, 1);
     return RetiredFeatures.isAnyRead(
-        ForestBuilder.buildForest(0, booster.finishTrees(), columns).inputs(), schema);
+        booster.finishTrees().stream()
+            .flatMap(TreeNode::streamSplits)
+            .map(split -> columns.get(split.columnIndex()).input())
+            .toList(),
+        schema);
   }
 
   /** Returns the index after the last row that has a feature of {@code retiredIndexes}. */

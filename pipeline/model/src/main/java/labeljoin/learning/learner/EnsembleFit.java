@@ -1,5 +1,6 @@
 package labeljoin.learning.learner;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import labeljoin.learning.learner.Booster.Scope;
@@ -39,19 +40,14 @@ final class EnsembleFit {
   private static final int MAX_NEW_PATTERN_COUNT = 3;
   private static final int MAX_PATTERN_COUNT = 16;
 
-  /** The parts of the model, in their order of summation. */
-  record Result(
-      List<TreeNode> baseTrees,
-      List<FraudPattern> patterns,
-      List<TreeNode> correctionTrees,
-      double blendWeight) {}
-
   private final List<Column> columns;
   private final Observations observations;
   private final double intercept;
   private final TimeIndex times;
   private final PatternFit patterns;
   private final Booster booster;
+  private int baseTreeCount;
+  private double blendWeight;
   private long workCount;
 
   /** Every margin of {@code observations} is {@code intercept}. */
@@ -68,20 +64,27 @@ final class EnsembleFit {
     return workCount + booster.getWorkCount() + patterns.getWorkCount();
   }
 
+  List<FraudPattern> getPatterns() {
+    return patterns.getPatterns();
+  }
+
+  double getBlendWeight() {
+    return blendWeight;
+  }
+
   /**
-   * Fits the model, and applies it to the margins.
+   * Returns the base trees followed by those of the patterns, and applies them to the margins.
    *
    * @param knownPatterns the patterns to start from
    * @param holdout null for a model of tested trees alone
    */
-  Result fitModel(List<FraudPattern> knownPatterns, @Nullable Dataset holdout) {
+  List<TreeNode> fitBaseAndPatterns(List<FraudPattern> knownPatterns, @Nullable Dataset holdout) {
     knownPatterns.forEach(patterns::addKnownPattern);
     patterns.refinePatterns();
     findPatterns();
     booster.addTrees(Scope.ALL_COLUMNS, MAX_BASE_TREE_COUNT - booster.getTreeCount());
-    int baseTreeCount = booster.getTreeCount();
+    baseTreeCount = booster.getTreeCount();
     List<TreeNode> trees = booster.finishTrees();
-    double blendWeight = 0;
     patterns.refinePatterns();
     patterns.removeUnconfirmedPatterns();
     if (holdout != null) {
@@ -91,13 +94,22 @@ final class EnsembleFit {
         }
       }
       Blend blend = new Blend(new Dataset(columns, observations), holdout, intercept);
-      trees = blend.blendTrees(trees);
+      trees = new ArrayList<>(blend.blendTrees(trees));
       blendWeight = blend.getWeight();
       workCount += blend.getWorkCount();
     }
     observations.mergeAddedOdds();
+    for (FraudPattern pattern : getPatterns()) {
+      trees.add(pattern.createTree(pattern.createLeaf()));
+    }
+    return trees;
+  }
+
+  /** Returns the correction trees for the current margins, and applies them. */
+  List<TreeNode> fitCorrections() {
+    booster.ignoreMissingValues();
     booster.addTrees(Scope.HALVED_ROOTS, MAX_TREE_COUNT - baseTreeCount);
-    return new Result(trees, patterns.getPatterns(), booster.finishTrees(), blendWeight);
+    return booster.finishTrees();
   }
 
   private void findPatterns() {

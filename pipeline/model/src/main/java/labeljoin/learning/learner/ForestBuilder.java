@@ -1,7 +1,10 @@
 package labeljoin.learning.learner;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.learning.model.Forest;
@@ -11,7 +14,9 @@ import labeljoin.learning.model.Input;
 final class ForestBuilder {
   private ForestBuilder() {}
 
-  static Forest buildForest(double intercept, List<TreeNode> trees, List<Column> columns) {
+  /** {@code payments} give the nodes' weights. */
+  static Forest buildForest(double intercept, List<TreeNode> trees, PaymentSample payments) {
+    List<Column> columns = payments.columns();
     // Breadth-first order puts the roots first, and siblings next to each other.
     List<TreeNode> nodes = new ArrayList<>(trees);
     for (int index = 0; index < nodes.size(); index++) {
@@ -26,8 +31,13 @@ final class ForestBuilder {
     long[] highKeys = new long[nodes.size()];
     int[] children = new int[nodes.size()];
     float[] values = new float[nodes.size()];
+    float[] weights = new float[nodes.size()];
     int nextChild = trees.size();
+    ArrayDeque<int[]> rowsByNode =
+        new ArrayDeque<>(Collections.nCopies(trees.size(), payments.listRows()));
     for (int index = 0; index < nodes.size(); index++) {
+      int[] rows = rowsByNode.remove();
+      weights[index] = (float) payments.computeShare(rows);
       switch (nodes.get(index)) {
         case TreeNode.Leaf leaf -> {
           inputIndexes[index] = Forest.LEAF;
@@ -46,6 +56,19 @@ final class ForestBuilder {
           highKeys[index] = columns.get(split.columnIndex()).upperKeys()[split.highBin()];
           children[index] = nextChild;
           nextChild += 2;
+          int[] sorted = rows.clone();
+          int middle =
+              columns
+                  .get(split.columnIndex())
+                  .partitionRows(
+                      sorted,
+                      0,
+                      rows.length,
+                      split.lowBin(),
+                      split.highBin(),
+                      new int[rows.length]);
+          rowsByNode.add(Arrays.copyOf(sorted, middle));
+          rowsByNode.add(Arrays.copyOfRange(sorted, middle, rows.length));
         }
       }
     }
@@ -59,6 +82,7 @@ final class ForestBuilder {
         lowKeys,
         highKeys,
         children,
-        values);
+        values,
+        weights);
   }
 }

@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
-import labeljoin.learning.model.RetiredFeatures;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One fit of a forest to the training sample, from the start. Of earlier models it uses only the
@@ -24,16 +23,9 @@ final class ForestFit {
    */
   private static final int WORK_PER_VALUE = 80;
 
-  /**
-   * The gate judges on this newest share of the fraud, for which both forests' risk tables are
-   * current.
-   */
-  private static final double GATE_SHARE = 0.25;
-
   /** If a row stands for more payments than this, the history of a rare value is not sampled. */
   private static final double SPARSE_SAMPLE_WEIGHT = 64;
 
-  private final Schema schema;
   private final TrainingSample sample;
   private final List<SampledRow> rows;
   private final Holdout holdout;
@@ -43,7 +35,8 @@ final class ForestFit {
   private final Calibration.Rates recentRates;
   private final List<BlockedPatterns.StoredPattern> patterns;
   private final double blendWeight;
-  private final long workCount;
+  private final @Nullable String refusalReason;
+  private long workCount;
 
   /**
    * @param sampledRows those of {@code sample}; at least one is labeled
@@ -55,14 +48,18 @@ final class ForestFit {
       Schema schema,
       TrainingSample sample,
       ValueWatch watch,
+      MerchantStatistics merchants,
       List<SampledRow> sampledRows,
       List<DevelopmentFactors.StepEvidence> steps,
       List<BlockedPatterns.StoredPattern> previousPatterns,
       boolean blends) {
-    this.schema = schema;
     this.sample = sample;
     rows = new ArrayList<>(sampledRows);
-    ColumnBuilder.Result binned = ColumnBuilder.buildColumns(schema, rows);
+    ColumnBuilder.Result binned =
+        ColumnBuilder.buildColumns(
+            schema,
+            rows,
+            MerchantHistory.computeFraudRates(config, schema, sample, rows, merchants));
     List<Column> columns = new ArrayList<>(binned.orderedColumns());
     for (StringValues strings : binned.strings()) {
       Input input = strings.getInput();
@@ -75,7 +72,7 @@ final class ForestFit {
     }
 
     int[] flaggedRows =
-        ReversalBursts.removeBursts(sample, rows, selectRows(0, sample::isSampledAsFlagged));
+        ReversalBursts.removeBursts(sample, rows, selectRows(sample::isSampledAsFlagged));
     factors =
         new DevelopmentFactors(Arrays.stream(flaggedRows).mapToObj(rows::get).toList(), steps);
     MaturityModel maturity = new MaturityModel(rows, columns, flaggedRows, factors);
@@ -93,7 +90,7 @@ final class ForestFit {
     DeclinedOutcomes.imputeLabels(schema, sample, rows, exposures);
     holdout = Holdout.choose(rows);
 
-    int[] labeledRows = selectRows(0, sample::isLabeled);
+    int[] labeledRows = selectRows(sample::isLabeled);
     Calibration calibration =
         new Calibration(
             sample,
@@ -108,40 +105,34 @@ final class ForestFit {
     Arrays.fill(observations.margins, intercept);
     RiskEncoder encoder =
         new RiskEncoder(config, rows, computeExpectedCounts(trainingRows, observations), factors);
-    binned.strings().stream()
-        .filter(strings -> strings.getValueCount() > RiskEncoder.MIN_VALUE_COUNT)
-        .forEach(strings -> columns.add(encoder.createRiskColumn(strings)));
-
+    List<Column> pointInTimeColumns = new ArrayList<>(columns);
+    for (StringValues strings : binned.strings()) {
+      if (strings.getValueCount() > RiskEncoder.MIN_VALUE_COUNT) {
+        columns.add(encoder.createRiskColumn(strings, /* usesFinalLevels= */ true));
+        pointInTimeColumns.add(encoder.createRiskColumn(strings, /* usesFinalLevels= */ false));
+      }
+    }
     List<Column> trainingColumns =
         columns.stream().map(column -> column.selectRows(trainingRows)).toList();
     EnsembleFit ensemble = new EnsembleFit(trainingColumns, observations, intercept);
     BlockedPatterns blocked = new BlockedPatterns(sample, rows, columns);
     int[] holdoutRows =
         Arrays.stream(labeledRows).filter(row -> holdout.containsRow(rows.get(row))).toArray();
-    Dataset holdoutSet =
-        new Dataset(
-            columns.stream().map(column -> column.selectRows(holdoutRows)).toList(),
-            createObservations(holdoutRows));
+    Dataset holdoutSet = createDataset(columns, holdoutRows);
     List<FraudPattern> knownPatterns = new ArrayList<>(blocked.restoreBlocked(previousPatterns));
     if (rows.stream().mapToDouble(sample::getWeight).sum() > SPARSE_SAMPLE_WEIGHT * rows.size()) {
       knownPatterns.addAll(
           ValuePatterns.proposePatterns(
               watch, new Dataset(trainingColumns, observations), knownPatterns));
     }
-    EnsembleFit.Result model =
-        ensemble.fitModel(knownPatterns, blends && holdoutRows.length > 0 ? holdoutSet : null);
-    blendWeight = model.blendWeight();
-    patterns = model.patterns().stream().map(blocked::storePattern).toList();
-    List<TreeNode> trees = new ArrayList<>(model.baseTrees());
-    model.patterns().forEach(pattern -> trees.add(pattern.createTree(pattern.createLeaf())));
-    trees.addAll(model.correctionTrees());
-    AddedFeatures addedFeatures =
-        new AddedFeatures(
-            columns,
-            rows.stream().mapToDouble(sample::getWeight).toArray(),
-            new Dataset(trainingColumns, observations));
-    addedFeatures.correctTrees(intercept, trees);
-    trees.addAll(Calibration.fitMerchantOffsets(trainingColumns, observations));
+    List<TreeNode> trees =
+        ensemble.fitBaseAndPatterns(
+            knownPatterns, blends && holdoutRows.length > 0 ? holdoutSet : null);
+    blendWeight = ensemble.getBlendWeight();
+    patterns = ensemble.getPatterns().stream().map(blocked::storePattern).toList();
+    PaymentSample payments =
+        addCorrections(
+            trees, intercept, ensemble, columns, new Dataset(trainingColumns, observations));
     double[] margins = new double[rows.size()];
     Arrays.fill(margins, intercept);
     trees.forEach(
@@ -150,13 +141,43 @@ final class ForestFit {
     double shift = calibration.solveShift(labeledMargins);
     recentRates = Calibration.computeRecentRates(sample, rows, margins, shift);
     trees.add(new TreeNode.Leaf((float) shift));
-    forest = ForestBuilder.buildForest(intercept, trees, columns);
-    workCount =
+    forest = ForestBuilder.buildForest(intercept, trees, payments);
+    pointInTimeColumns.addAll(columns.subList(pointInTimeColumns.size(), columns.size()));
+    Dataset gateSet = createDataset(pointInTimeColumns, holdoutRows);
+    gateSet.resetMargins(intercept, trees);
+    refusalReason = QualityGate.findRefusalReason(forest, gateSet.observations(), intercept);
+    workCount +=
         maturity.getWorkCount()
             + sourceMix.getWorkCount()
             + ensemble.getWorkCount()
-            + addedFeatures.getWorkCount()
             + (long) WORK_PER_VALUE * rows.size() * columns.size();
+  }
+
+  /**
+   * Appends the trees that follow the patterns, and the columns that only they read. Returns the
+   * payments whose mean score a missing value keeps.
+   */
+  private PaymentSample addCorrections(
+      List<TreeNode> trees,
+      double intercept,
+      EnsembleFit ensemble,
+      List<Column> columns,
+      Dataset training) {
+    // What the base trees attribute to missing values is undone, and left to the other inputs.
+    MissingValues base =
+        new MissingValues(PaymentSample.create(sample, rows, columns), intercept, trees);
+    for (TreeNode tree : base.fitOffsets(trees, /* includesUnseen= */ false)) {
+      trees.add(tree);
+      training.addTree(tree);
+    }
+    trees.addAll(ensemble.fitCorrections());
+    NewCategories.addOffsets(trees, columns, training, base);
+    trees.addAll(Calibration.fitMerchantOffsets(training.columns(), training.observations()));
+    MissingValues corrected =
+        new MissingValues(PaymentSample.create(sample, rows, columns), intercept, trees);
+    trees.addAll(corrected.fitOffsets(trees, /* includesUnseen= */ true));
+    workCount += base.getWorkCount() + corrected.getWorkCount();
+    return corrected.drawPayments();
   }
 
   Forest getForest() {
@@ -183,34 +204,18 @@ final class ForestFit {
     return workCount;
   }
 
-  /** Returns the log loss of {@code model} on each recent row that is held out. */
-  double[] computeHoldoutLosses(Forest model) {
-    int[] fraudRows = selectRows(0, SampledRow::isFraud);
-    int firstRow =
-        fraudRows.length == 0 ? 0 : fraudRows[(int) (fraudRows.length * (1 - GATE_SHARE))];
-    int[] holdoutRows =
-        selectRows(firstRow, row -> holdout.containsRow(row) && sample.isLabeled(row));
-    Observations observations = createObservations(holdoutRows);
-    PredictionRecord record = new PredictionRecord(schema);
-    long[] keys = new long[model.inputs().size()];
-    double[] losses = new double[holdoutRows.length];
-    for (int index = 0; index < losses.length; index++) {
-      SampledRow row = rows.get(holdoutRows[index]);
-      losses[index] =
-          observations.computeLogLoss(
-              index,
-              model.computeMargin(
-                  RetiredFeatures.decodeWithoutRetired(record, row.record(), schema),
-                  row.eventTime(),
-                  keys));
-    }
-    return losses;
+  @Nullable String getRefusalReason() {
+    return refusalReason;
   }
 
-  private int[] selectRows(int firstRow, Predicate<SampledRow> condition) {
-    return IntStream.range(firstRow, rows.size())
-        .filter(row -> condition.test(rows.get(row)))
-        .toArray();
+  private int[] selectRows(Predicate<SampledRow> condition) {
+    return IntStream.range(0, rows.size()).filter(row -> condition.test(rows.get(row))).toArray();
+  }
+
+  private Dataset createDataset(List<Column> columns, int[] rowIndexes) {
+    return new Dataset(
+        columns.stream().map(column -> column.selectRows(rowIndexes)).toList(),
+        createObservations(rowIndexes));
   }
 
   private Observations createObservations(int[] rowIndexes) {

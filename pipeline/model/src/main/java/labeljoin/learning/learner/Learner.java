@@ -17,7 +17,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
-import labeljoin.learning.model.Input;
+import labeljoin.learning.model.MerchantTable;
 import labeljoin.learning.model.RetiredFeatures;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +44,12 @@ public final class Learner {
    * Rises with each change that makes the same rounds give other bytes. Release 0.1.0 recorded no
    * version, which decodes as 0.
    */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** The recommended number of changes in a chunk. */
   public static final int CHUNK_SIZE = 65_536;
 
-  private static final Envelope ENVELOPE = new Envelope("LJLR", 4, 3);
+  private static final Envelope ENVELOPE = new Envelope("LJLR", 5, 3);
 
   /** The state of releases before 0.3.0, which lacks some components. */
   private static final Envelope OLD_ENVELOPE = new Envelope("LJLS", 2);
@@ -83,7 +83,6 @@ public final class Learner {
   private record FitState(
       Forest servingForest,
       @Nullable String refusalReason,
-      int refusalCount,
       Map<String, String> notes,
       Calibration.Rates rates) {}
 
@@ -129,7 +128,6 @@ public final class Learner {
             new FitState(
                 Forest.createPrior(),
                 null,
-                0,
                 new TreeMap<>(),
                 new Calibration.Rates(Double.NaN, Double.NaN)),
             Times.NONE,
@@ -233,7 +231,7 @@ public final class Learner {
   public void train(List<TrainingChange> chunk) {
     PredictionRecord record = new PredictionRecord(schema);
     for (TrainingChange change : chunk) {
-      int merchantHash = Input.hashMerchant(record.decode(change.record()));
+      long merchantKey = MerchantTable.computeKey(record.decode(change.record()));
       int previousLabel = OutcomeMasks.getNewestLabel(change.before());
       int label = OutcomeMasks.getNewestLabel(change.after());
       int previousStage = OutcomeMasks.getStage(change.before());
@@ -252,7 +250,7 @@ public final class Learner {
       sample.applyChange(change, record.score, floors);
       if (change.previousRecord() != null) {
         merchants.addCounts(
-            Input.hashMerchant(record.decodeHeader(change.previousRecord())),
+            MerchantTable.computeKey(record.decodeHeader(change.previousRecord())),
             change.idHash(),
             change.eventTime(),
             0,
@@ -260,15 +258,12 @@ public final class Learner {
         previousLabel = 0;
       }
       merchants.addCounts(
-          merchantHash, change.idHash(), change.eventTime(), paymentCount, label - previousLabel);
+          merchantKey, change.idHash(), change.eventTime(), paymentCount, label - previousLabel);
       fitOutdated = true;
     }
   }
 
-  /**
-   * Ends the round. The quality gate takes the last candidate that it passed to be the serving
-   * model.
-   */
+  /** Ends the round. */
   public RoundResult finishRound() {
     sample.expireRows(cutTime);
     long exampleCount = fraudCounts.getExampleCount();
@@ -323,18 +318,14 @@ public final class Learner {
             schema,
             sample,
             watch,
+            merchants,
             rows,
             fraudCounts.summarizeSteps(sample, rows, cutTime),
             patterns,
             blends);
     // Fits that growth forces are few, and must not postpone the later ones.
     workCredit = Math.max(workCredit, 0) - fit.getWorkCount();
-    String refusalReason =
-        QualityGate.findRefusalReason(
-            fit.getForest(),
-            fit.computeHoldoutLosses(fit.getForest()),
-            fit.computeHoldoutLosses(fitState.servingForest()),
-            fitState.refusalCount());
+    String refusalReason = fit.getRefusalReason();
     if (refusalReason == null) {
       patterns = fit.getPatterns();
       if (!blends) {
@@ -345,18 +336,11 @@ public final class Learner {
         blendPauseCount =
             (int) Math.min(MAX_BLEND_PAUSE_COUNT, fit.getWorkCount() / WORK_PER_PAUSED_BLEND);
       }
-      fitState =
-          new FitState(fit.getForest(), null, 0, createNotes(fit, rows), fit.getRecentRates());
+      fitState = new FitState(fit.getForest(), null, createNotes(fit, rows), fit.getRecentRates());
     } else {
       fitState =
           new FitState(
-              fitState.servingForest(),
-              refusalReason,
-              fitState.refusalCount() + 1,
-              fitState.notes(),
-              fit.getRecentRates());
-      // The test of the newest rows must be reached even if no further example arrives.
-      fitOutdated = fitState.refusalCount() <= QualityGate.MAX_CONSECUTIVE_REFUSALS;
+              fitState.servingForest(), refusalReason, fitState.notes(), fit.getRecentRates());
     }
     return refusalReason == null;
   }
@@ -387,9 +371,6 @@ public final class Learner {
           "the predicted fraud rate rests on training.delay_prior for the fraud reported from "
               + String.join(", ", priorSteps)
               + " after a payment, because too few frauds are that old");
-    }
-    if (fitState.refusalCount() >= QualityGate.MAX_CONSECUTIVE_REFUSALS) {
-      notes.put("quality_gate", "passed after " + fitState.refusalCount() + " refusals");
     }
     notes.put("blend_weight", Double.toString(fit.getBlendWeight()));
     notes.put("fit_time", Times.formatTime(cutTime));

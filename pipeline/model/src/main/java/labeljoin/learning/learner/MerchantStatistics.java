@@ -1,15 +1,19 @@
 package labeljoin.learning.learner;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Sha256;
 import labeljoin.learning.model.MerchantCodes;
 import labeljoin.learning.model.MerchantTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each merchant's exponentially decayed payment and fraud counts, and the tables that serve them.
@@ -32,10 +36,13 @@ final class MerchantStatistics {
   /** The bits of a double's mantissa that a float lacks. */
   private static final long EXTRA_MANTISSA_MASK = (1L << (Double.PRECISION - Float.PRECISION)) - 1;
 
+  /** Releases before 0.4 have {@code hashes}, the high halves of the keys, instead of the keys. */
   record State(
-      int[] hashes,
+      int @Nullable [] hashes,
+      int @Nullable [] overlayHashes,
+      long @Nullable [] keys,
+      long @Nullable [] overlayKeys,
       long[] counts,
-      int[] overlayHashes,
       long scaleTime,
       long newestTime,
       long rebuildTime,
@@ -48,9 +55,9 @@ final class MerchantStatistics {
    * Two floats: the payment count in the high half, the fraud count in the low. Both are scaled to
    * {@code scaleTime}.
    */
-  private final Int2LongOpenHashMap counts;
+  private final Long2LongOpenHashMap counts;
 
-  private final IntOpenHashSet overlayHashes;
+  private final LongOpenHashSet overlayKeys;
   private long scaleTime;
   private long newestTime;
   private long rebuildTime;
@@ -60,8 +67,8 @@ final class MerchantStatistics {
 
   MerchantStatistics(PipelineConfig config, State state) {
     clockSpeed = config.clockSpeed();
-    counts = new Int2LongOpenHashMap(state.hashes(), state.counts());
-    overlayHashes = new IntOpenHashSet(state.overlayHashes());
+    counts = new Long2LongOpenHashMap(readKeys(state.keys(), state.hashes()), state.counts());
+    overlayKeys = new LongOpenHashSet(readKeys(state.overlayKeys(), state.overlayHashes()));
     scaleTime = state.scaleTime();
     newestTime = state.newestTime();
     rebuildTime = state.rebuildTime();
@@ -69,17 +76,36 @@ final class MerchantStatistics {
     tables = state.tables();
   }
 
+  private static long[] readKeys(long @Nullable [] keys, int @Nullable [] hashes) {
+    return keys != null
+        ? keys
+        : Arrays.stream(Objects.requireNonNull(hashes))
+            .mapToLong(hash -> (long) hash << Integer.SIZE)
+            .toArray();
+  }
+
   static State createState() {
     return new State(
-        new int[0], new long[0], new int[0], Times.NONE, Times.NONE, Times.NONE, false, List.of());
+        null,
+        null,
+        new long[0],
+        new long[0],
+        new long[0],
+        Times.NONE,
+        Times.NONE,
+        Times.NONE,
+        false,
+        List.of());
   }
 
   State getState() {
-    int[] hashes = sortHashes(counts.keySet());
+    long[] keys = sortKeys(counts.keySet());
     return new State(
-        hashes,
-        Arrays.stream(hashes).mapToLong(counts::get).toArray(),
-        sortHashes(overlayHashes),
+        null,
+        null,
+        keys,
+        sortKeys(overlayKeys),
+        Arrays.stream(keys).map(counts::get).toArray(),
         scaleTime,
         newestTime,
         rebuildTime,
@@ -92,16 +118,17 @@ final class MerchantStatistics {
    *
    * @param idHash the prediction's, which seeds the rounding
    */
-  void addCounts(int merchantHash, long idHash, long eventTime, int paymentCount, int fraudCount) {
+  void addCounts(long merchantKey, long idHash, long eventTime, int paymentCount, int fraudCount) {
+    adoptTruncatedKey(merchantKey);
     if ((paymentCount == 0 && fraudCount == 0)
-        || (counts.size() >= MAX_MERCHANT_COUNT && !counts.containsKey(merchantHash))) {
+        || (counts.size() >= MAX_MERCHANT_COUNT && !counts.containsKey(merchantKey))) {
       return;
     }
     newestTime = Math.max(newestTime, eventTime);
     if (scaleTime == Times.NONE || eventTime - scaleTime > MAX_HALF_LIVES * HALF_LIFE_MILLIS) {
       double factor = 1 / computeScale(eventTime);
       counts
-          .int2LongEntrySet()
+          .long2LongEntrySet()
           .fastForEach(
               entry ->
                   entry.setValue(
@@ -112,18 +139,34 @@ final class MerchantStatistics {
       scaleTime = eventTime;
     }
     double scale = computeScale(eventTime);
-    long packed = counts.get(merchantHash);
+    long packed = counts.get(merchantKey);
     counts.put(
-        merchantHash,
+        merchantKey,
         pack(
             getVolume(packed) + paymentCount * scale,
             getFraudCount(packed) + fraudCount * scale,
             HashCommon.murmurHash3(~idHash)));
     changedSinceRebuild = true;
     if (fraudCount != 0) {
-      overlayHashes.add(merchantHash);
+      overlayKeys.add(merchantKey);
       overlayChanged = true;
     }
+  }
+
+  /** The first merchant that a key of an earlier release matches takes over its counts. */
+  private void adoptTruncatedKey(long key) {
+    long truncatedKey = MerchantTable.truncateKey(key);
+    if (!counts.containsKey(key) && counts.containsKey(truncatedKey)) {
+      counts.put(key, counts.remove(truncatedKey));
+      if (overlayKeys.remove(truncatedKey)) {
+        overlayKeys.add(key);
+      }
+    }
+  }
+
+  /** Returns the merchant's decayed count of payments, as of the newest one of any merchant. */
+  double computeVolume(long merchantKey) {
+    return getVolume(counts.get(merchantKey)) / computeScale(newestTime);
   }
 
   /**
@@ -133,8 +176,8 @@ final class MerchantStatistics {
     if (changedSinceRebuild && cutTime >= rebuildTime) {
       double scale = computeScale(newestTime);
       counts.values().removeIf((long packed) -> computeCode(packed, scale) == 0);
-      tables = List.of(createTable(sortHashes(counts.keySet())));
-      overlayHashes.clear();
+      tables = List.of(createTable(sortKeys(counts.keySet())));
+      overlayKeys.clear();
       changedSinceRebuild = false;
       double millisPerMerchant =
           Math.max(REBUILD_MILLIS_PER_MERCHANT, REBUILD_WALL_MILLIS_PER_MERCHANT * clockSpeed);
@@ -142,7 +185,7 @@ final class MerchantStatistics {
           cutTime + Math.max(MIN_REBUILD_MILLIS, (long) (counts.size() * millisPerMerchant));
     } else if (overlayChanged) {
       trimOverlay();
-      tables = List.of(createTable(sortHashes(overlayHashes)), tables.getLast());
+      tables = List.of(createTable(sortKeys(overlayKeys)), tables.getLast());
     }
     overlayChanged = false;
     return tables;
@@ -150,26 +193,22 @@ final class MerchantStatistics {
 
   /** Keeps the merchants with the most fraud. The others wait for the next base table. */
   private void trimOverlay() {
-    if (overlayHashes.size() > MAX_OVERLAY_COUNT) {
-      long[] ranks =
-          overlayHashes
-              .intStream()
-              .mapToLong(hash -> counts.get(hash) << 32 | Integer.toUnsignedLong(hash))
-              .sorted()
-              .toArray();
-      for (int index = 0; index < ranks.length - MAX_OVERLAY_COUNT; index++) {
-        overlayHashes.remove((int) ranks[index]);
-      }
+    if (overlayKeys.size() > MAX_OVERLAY_COUNT) {
+      long[] keys = sortKeys(overlayKeys);
+      LongArrays.stableSort(
+          keys, (left, right) -> Integer.compare((int) counts.get(left), (int) counts.get(right)));
+      Arrays.stream(keys, 0, keys.length - MAX_OVERLAY_COUNT).forEach(overlayKeys::remove);
     }
   }
 
-  private RoundResult.Table createTable(int[] hashes) {
+  private RoundResult.Table createTable(long[] keys) {
     double scale = computeScale(newestTime);
-    byte[] bytes = MerchantTable.encode(hashes, hash -> computeCode(counts.get(hash), scale));
+    byte[] bytes = MerchantTable.encode(keys, key -> computeCode(counts.get(key), scale));
     return new RoundResult.Table(Sha256.computeHash(bytes), bytes);
   }
 
-  private double computeScale(long time) {
+  /** Returns the weight of a payment at {@code time}, up to a common factor. */
+  double computeScale(long time) {
     return StrictMath.exp(StrictMath.log(2) * ((double) time - scaleTime) / HALF_LIFE_MILLIS);
   }
 
@@ -177,8 +216,8 @@ final class MerchantStatistics {
     return MerchantCodes.encode(getVolume(packed) / scale, getFraudCount(packed) / scale);
   }
 
-  private static int[] sortHashes(it.unimi.dsi.fastutil.ints.IntSet hashes) {
-    int[] sorted = hashes.toIntArray();
+  private static long[] sortKeys(LongSet keys) {
+    long[] sorted = keys.toLongArray();
     Arrays.sort(sorted);
     return sorted;
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * inclusion probabilities.
  */
 final class Observations {
-  private static final double MAX_PROBABILITY = 0.9999;
+  static final double MAX_PROBABILITY = 0.9999;
   private static final double MIN_PROBABILITY = 1e-12;
 
   private static final double PRIOR_NEGATIVE_COUNT = 2;

@@ -215,7 +215,7 @@ final class PatternFit {
    */
   private Choice chooseCondition(int columnIndex, double[] sums) {
     Column column = columns.get(columnIndex);
-    int[] best = {0, 0};
+    int[] best = {1, 1};
     BinRanges.visitRanges(
         column,
         (lowBin, highBin) -> {

@@ -1,6 +1,8 @@
 package labeljoin.learning.learner;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import labeljoin.core.config.PipelineConfig;
@@ -25,7 +27,7 @@ final class RiskEncoder {
 
   private final int rowCount;
 
-  /** Rows that count toward no level. They get the final levels, as a request will. */
+  /** Rows that count toward no level. */
   private final int[] excludedRows;
 
   /** The steps in which the rows' windows become known, in order. */
@@ -93,8 +95,13 @@ final class RiskEncoder {
         (float) (expectedCount * exposure / factors.getExposure(row.getStage()));
   }
 
-  /** Returns the column of risk levels. Its input's table has the levels after all rows. */
-  Column createRiskColumn(StringValues strings) {
+  /**
+   * Returns the column of risk levels. Its input's table has the levels after all rows.
+   *
+   * @param usesFinalLevels whether the excluded rows get those, as a request will. They then depend
+   *     on later labels
+   */
+  Column createRiskColumn(StringValues strings, boolean usesFinalLevels) {
     float[] fraudCounts = new float[strings.getValueCount()];
     float[] expectedCounts = new float[strings.getValueCount()];
     byte[] bins = new byte[rowCount];
@@ -111,7 +118,7 @@ final class RiskEncoder {
         bins[row] = computeBin(strings.getValue(row), fraudCounts, expectedCounts);
       }
     }
-    for (int row : excludedRows) {
+    for (int row : usesFinalLevels ? excludedRows : new int[0]) {
       bins[row] = computeBin(strings.getValue(row), fraudCounts, expectedCounts);
     }
     long[] upperKeys = LongStream.rangeClosed(-MAX_LEVEL - 1, MAX_LEVEL).toArray();
@@ -133,19 +140,17 @@ final class RiskEncoder {
 
   private static RiskTable createTable(
       StringValues strings, float[] fraudCounts, float[] expectedCounts) {
-    long[] entries =
+    IntUnaryOperator getLevel = value -> computeLevel(fraudCounts[value], expectedCounts[value]);
+    int[] values =
         IntStream.range(1, fraudCounts.length)
-            .mapToLong(
-                value ->
-                    (long) strings.getHash(value) << 32
-                        | (computeLevel(fraudCounts[value], expectedCounts[value]) & 0xFF))
-            .filter(entry -> (byte) entry != 0)
-            .sorted()
+            .filter(value -> getLevel.applyAsInt(value) != 0)
             .toArray();
-    RiskTable table = new RiskTable(new int[entries.length], new byte[entries.length]);
-    for (int index = 0; index < entries.length; index++) {
-      table.hashes()[index] = (int) (entries[index] >> 32);
-      table.levels()[index] = (byte) entries[index];
+    IntArrays.quickSort(
+        values, (left, right) -> Long.compare(strings.getHash(left), strings.getHash(right)));
+    RiskTable table = new RiskTable(new long[values.length], new byte[values.length]);
+    for (int index = 0; index < values.length; index++) {
+      table.hashes()[index] = strings.getHash(values[index]);
+      table.levels()[index] = (byte) getLevel.applyAsInt(values[index]);
     }
     return table;
   }

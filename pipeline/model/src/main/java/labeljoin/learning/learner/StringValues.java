@@ -3,7 +3,7 @@ package labeljoin.learning.learner;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.model.Input;
@@ -51,12 +51,12 @@ final class StringValues {
     return values[row];
   }
 
-  int getHash(int value) {
-    return (int) keys.getLong(value);
+  long getHash(int value) {
+    return keys.getLong(value);
   }
 
   /** Returns a column with a bin for each required value, and each of the most frequent ones. */
-  Column createCategoryColumn(IntPredicate isRequiredHash) {
+  Column createCategoryColumn(LongPredicate isRequiredHash) {
     int[] counts = new int[keys.size()];
     for (int value : values) {
       counts[value]++;

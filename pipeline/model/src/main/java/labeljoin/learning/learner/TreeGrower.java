@@ -14,6 +14,9 @@ import labeljoin.learning.model.Input;
  * only interactions deepen a tree. An effect that holds everywhere gets a tree of its own, where it
  * is estimated from all rows instead of once in each branch.
  *
+ * <p>Missing values follow the larger side of a split on an ordered column. Letting them choose
+ * would let a few immature rows decide every tree.
+ *
  * <p>A gradient and its hessian share one long in fixed point: a histogram update is one exact
  * integer addition.
  */
@@ -75,6 +78,7 @@ final class TreeGrower {
 
   private final List<Column> columns;
   private final Options options;
+  private boolean ignoresMissingValues;
   private final long[] packedGradients;
   private final long[] gatheredGradients;
   private final int[] rows;
@@ -100,6 +104,11 @@ final class TreeGrower {
   /** Returns the number of histogram updates and bins scanned so far. */
   long getWorkCount() {
     return workCount;
+  }
+
+  /** From now on, rows that lack a column's value add nothing to the gain of a split on it. */
+  void ignoreMissingValues() {
+    ignoresMissingValues = true;
   }
 
   void setGradients(double[] gradients, double[] hessians) {
@@ -325,27 +334,26 @@ final class TreeGrower {
           case DERIVED_FEATURE -> DERIVED_FEATURE_PENALTY;
           case FEATURE, IMPORTED_FEATURE, MERCHANT, PAYMENT_HASH -> 0;
         };
-    double baseScore = computeScore(sum) + penalty * dispersion;
-    Candidate best = new Candidate(activeIndex, 0, 0, 0, 0);
     long missingSum = histogram[0];
+    long ignoredSum = ignoresMissingValues ? missingSum : 0;
+    double baseScore = computeScore(sum - ignoredSum) + penalty * dispersion;
+    Candidate best = new Candidate(activeIndex, 0, 0, 0, 0);
     long prefixSum = 0;
-    for (int bin = 0; bin < histogram.length - 1; bin++) {
+    for (int bin = ignoresMissingValues ? 1 : 0; bin < histogram.length - 1; bin++) {
       if (histogram[bin] == 0) {
         continue;
       }
-      prefixSum += histogram[bin];
-      long insideSum = column.categorical() ? histogram[bin] : prefixSum;
-      double gain = computeScore(insideSum) + computeScore(sum - insideSum) - baseScore;
+      prefixSum += bin == 0 ? 0 : histogram[bin];
+      boolean hasOneBin = bin == 0 || column.categorical();
+      boolean missingInside =
+          !hasOneBin && 2 * getHessian(prefixSum) > getHessian(sum - missingSum);
+      long insideSum = hasOneBin ? histogram[bin] : prefixSum + (missingInside ? missingSum : 0);
+      long testedSum = insideSum - (missingInside ? ignoredSum : 0);
+      double gain =
+          computeScore(testedSum) + computeScore(sum - ignoredSum - testedSum) - baseScore;
       if (gain > best.gain()) {
-        // Without missing values to learn from, they follow the larger side.
-        boolean missingInside = missingSum != 0 || 2 * getHessian(insideSum) > getHessian(sum);
-        int lowBin = column.categorical() ? bin : missingInside ? 0 : 1;
+        int lowBin = hasOneBin ? bin : missingInside ? 0 : 1;
         best = new Candidate(activeIndex, lowBin, bin, gain, insideSum);
-      }
-      if (missingSum != 0 && !column.categorical()) {
-        insideSum -= missingSum;
-        gain = computeScore(insideSum) + computeScore(sum - insideSum) - baseScore;
-        best = gain > best.gain() ? new Candidate(activeIndex, 1, bin, gain, insideSum) : best;
       }
     }
     return new Candidate(

@@ -1,6 +1,7 @@
 package labeljoin.learning.learner;
 
 import java.util.List;
+import java.util.stream.Stream;
 import labeljoin.learning.model.Forest;
 
 /** A node of a tree over binned columns. */
@@ -36,6 +37,14 @@ sealed interface TreeNode {
               split.inside().scaleLeaves(factor),
               split.outside().scaleLeaves(factor));
     };
+  }
+
+  /** Returns the splits of this tree, each before those below it. */
+  default Stream<Split> streamSplits() {
+    return this instanceof Split split
+        ? Stream.of(Stream.of(split), split.inside().streamSplits(), split.outside().streamSplits())
+            .flatMap(splits -> splits)
+        : Stream.of();
   }
 
   private void addValues(

@@ -29,7 +29,7 @@ final class ValuePatterns {
       Column column = columns.get(columnIndex);
       for (int bin = 1; column.categorical() && bin < column.upperKeys().length - 1; bin++) {
         Condition value = new Condition(columnIndex, bin, bin);
-        if (watch.isWatched(column.input(), (int) column.upperKeys()[bin])
+        if (watch.isWatched(column.input(), column.upperKeys()[bin])
             && knownPatterns.stream().noneMatch(pattern -> pattern.conditions().contains(value))) {
           FraudPattern pattern = new FraudPattern(List.of(allTimes, value), INITIAL_ODDS);
           proposals.add(

@@ -158,7 +158,7 @@ final class ValueWatch {
       if (valueKey == Input.MISSING) {
         continue;
       }
-      long key = computeKey(input, (int) valueKey);
+      long key = computeKey(input, valueKey);
       Counter counter = counters.get(key);
       if (counter == null) {
         if (fraudChange > 0) {
@@ -183,7 +183,7 @@ final class ValueWatch {
   }
 
   /** Returns whether {@code input}'s value with the given hash is watched in this round. */
-  boolean isWatched(Input input, int hash) {
+  boolean isWatched(Input input, long hash) {
     Counter counter = counters.get(computeKey(input, hash));
     return counter != null && counter.flaggedFloor > 0;
   }
@@ -216,8 +216,9 @@ final class ValueWatch {
             > MIN_RATE_RATIO * counter.expectedFraudCount;
   }
 
-  private static long computeKey(Input input, int hash) {
+  /** Values that share 32 bits of their hash are watched together, but each is fitted by itself. */
+  private static long computeKey(Input input, long hash) {
     long inputId = input.kind() == Input.Kind.MERCHANT ? -1 : input.index();
-    return inputId << 32 | Integer.toUnsignedLong(hash);
+    return inputId << 32 | Integer.toUnsignedLong((int) hash);
   }
 }

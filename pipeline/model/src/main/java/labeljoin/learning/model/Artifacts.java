@@ -11,7 +11,7 @@ import labeljoin.core.model.Model;
  * CorruptDataException}.
  */
 public final class Artifacts {
-  private static final Envelope ENVELOPE = new Envelope("LJMD", 1);
+  private static final Envelope ENVELOPE = new Envelope("LJMD", 2, 1);
 
   /** It names the merchant tables by SHA-256, so that the artifact's own hash covers them. */
   private record Content(List<String> tableHashes, Forest forest) {}
@@ -39,6 +39,11 @@ public final class Artifacts {
     inputIndexes[leaf] = Forest.LEAF;
     float[] values = Arrays.copyOf(forest.values(), leaf + 1);
     values[leaf] = shift;
+    float[] weights = forest.weights();
+    if (weights != null) {
+      weights = Arrays.copyOf(weights, leaf + 1);
+      weights[leaf] = 1;
+    }
     Forest shifted =
         new Forest(
             forest.intercept(),
@@ -48,7 +53,8 @@ public final class Artifacts {
             Arrays.copyOf(forest.lowKeys(), leaf + 1),
             Arrays.copyOf(forest.highKeys(), leaf + 1),
             Arrays.copyOf(forest.children(), leaf + 1),
-            values);
+            values,
+            weights);
     return encode(shifted, content.tableHashes());
   }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.record.PredictionRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Boosted trees, with their nodes in parallel arrays. A node whose key lies in {@code [lowKeys,
@@ -11,6 +12,8 @@ import labeljoin.core.record.PredictionRecord;
  *
  * @param inputIndexes by node: an index in {@code inputs}, {@link #LEAF} or {@link #ADDITIVE_LEAF}
  * @param values by node: a leaf's contribution to the log-odds
+ * @param weights by node: the share of recent payments that reach it, with splits on time resolved
+ *     for the present. No score depends on it. Null in an imported model, and before release 0.4
  */
 public record Forest(
     double intercept,
@@ -20,7 +23,8 @@ public record Forest(
     long[] lowKeys,
     long[] highKeys,
     int[] children,
-    float[] values) {
+    float[] values,
+    float @Nullable [] weights) {
   public static final int LEAF = -1;
 
   /** A leaf that applies its value with {@link #addOdds}. */
@@ -36,6 +40,7 @@ public record Forest(
             && highKeys.length == nodeCount
             && children.length == nodeCount
             && values.length == nodeCount
+            && (weights == null || weights.length == nodeCount)
             && Arrays.stream(roots).allMatch(root -> root >= 0 && root < nodeCount)
             && inputs.stream().allMatch(input -> input.kind() != null && input.index() >= 0);
     for (int node = 0; valid && node < nodeCount; node++) {
@@ -51,6 +56,18 @@ public record Forest(
     if (!valid) {
       throw new CorruptDataException("forest of " + nodeCount + " nodes has an index out of range");
     }
+  }
+
+  public Forest(
+      double intercept,
+      List<Input> inputs,
+      int[] roots,
+      int[] inputIndexes,
+      long[] lowKeys,
+      long[] highKeys,
+      int[] children,
+      float[] values) {
+    this(intercept, inputs, roots, inputIndexes, lowKeys, highKeys, children, values, null);
   }
 
   /** Returns a forest without trees that predicts {@link #PRIOR_FRAUD_RATE}. */

@@ -30,22 +30,22 @@ final class ForestModel implements Model {
       Arrays.fill(record.derivedFeatures, Float.NaN);
       return;
     }
-    int merchantHash = Input.hashMerchant(record);
+    long merchantKey = MerchantTable.computeKey(record);
     int code = MerchantTable.ABSENT;
     for (int index = 0; index < tables.length && code == MerchantTable.ABSENT; index++) {
-      code = tables[index].findCode(merchantHash);
+      code = tables[index].findCode(merchantKey);
     }
     MerchantCodes.decode(code == MerchantTable.ABSENT ? 0 : code, record.derivedFeatures);
   }
 
   @Override
   public void prefetchMerchants(PredictionRecord[] records, int count) {
-    int[] hashes = new int[count];
+    long[] keys = new long[count];
     for (int row = 0; row < count; row++) {
-      hashes[row] = Input.hashMerchant(records[row]);
+      keys[row] = MerchantTable.computeKey(records[row]);
     }
     for (MerchantTable table : tables) {
-      prefetchSum += table.touchBuckets(hashes);
+      prefetchSum += table.touchBuckets(keys);
     }
   }
 

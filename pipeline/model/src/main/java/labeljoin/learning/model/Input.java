@@ -1,7 +1,6 @@
 package labeljoin.learning.model;
 
 import labeljoin.core.record.DerivedFeatures;
-import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the feature's index in the schema or in {@link DerivedFeatures#NAMES}
  * @param riskTable if not null, the key is the risk level of the string instead of its hash
+ * @param fullHash whether a string's key is all 64 bits of its hash. Learners before release 0.4
+ *     used the low 32
  */
-public record Input(Kind kind, int index, @Nullable RiskTable riskTable) {
+public record Input(Kind kind, int index, @Nullable RiskTable riskTable, boolean fullHash) {
   /** The key of a missing value. It is below every other. */
   public static final long MISSING = Long.MIN_VALUE;
 
@@ -30,58 +31,63 @@ public record Input(Kind kind, int index, @Nullable RiskTable riskTable) {
      * versions of releases before 0.4 read it.
      */
     PAYMENT_HASH,
-    /** As {@link #FEATURE}, but the key of a string is all 64 bits of its hash. */
+    /** As {@link #FEATURE}, but always with {@code fullHash}. */
     IMPORTED_FEATURE
   }
 
-  public static int hashMerchant(PredictionRecord record) {
-    return (int) HASHER.hashBytesToLong(record.merchantId, 0, record.merchantIdLength);
+  public Input(Kind kind, int index, @Nullable RiskTable riskTable) {
+    this(kind, index, riskTable, true);
+  }
+
+  public static long hashMerchant(PredictionRecord record) {
+    return Math.max(
+        MISSING + 1, HASHER.hashBytesToLong(record.merchantId, 0, record.merchantIdLength));
+  }
+
+  /** Returns whether both inputs read the same value of a record. */
+  public boolean hasSameSource(Input other) {
+    return kind == other.kind && index == other.index;
   }
 
   /** Returns the key of {@code record}, taking {@code eventTime} as its time. */
   public long computeKey(PredictionRecord record, long eventTime) {
     long key =
         switch (kind) {
-          case FEATURE -> computeFeatureKey(record, index);
-          case IMPORTED_FEATURE -> computeImportedKey(record, index);
+          case FEATURE -> computeFeatureKey(record, index, fullHash);
+          case IMPORTED_FEATURE -> computeFeatureKey(record, index, true);
           case DERIVED_FEATURE ->
               index < record.derivedFeatures.length
                   ? convertToKey(record.derivedFeatures[index])
                   : MISSING;
-          case MERCHANT -> hashMerchant(record);
+          case MERCHANT -> fullHash ? hashMerchant(record) : (int) hashMerchant(record);
           case EVENT_TIME -> eventTime;
           case PAYMENT_HASH -> hashPayment(record);
         };
-    return riskTable == null || key == MISSING ? key : riskTable.findLevel((int) key);
+    return riskTable == null || key == MISSING ? key : riskTable.findLevel(key);
   }
 
   /** Missing values do not count, so that adding a feature to the schema changes no score. */
   private static long hashPayment(PredictionRecord record) {
-    long hash = hashMerchant(record);
+    long hash = (int) hashMerchant(record);
     for (int feature = 0; feature < record.getFeatureCount(); feature++) {
-      long key = computeFeatureKey(record, feature);
+      long key = computeFeatureKey(record, feature, false);
       hash = key == MISSING ? hash : HASHER.hashLongLongToLong(hash, key);
     }
     return HASHER.hashLongLongToLong(hash, 0) >>> 1;
   }
 
-  private static long computeFeatureKey(PredictionRecord record, int index) {
+  private static long computeFeatureKey(PredictionRecord record, int index, boolean fullHash) {
     if (index >= record.getFeatureCount() || !record.isPresent(index)) {
       return MISSING;
     }
     return switch (record.getType(index)) {
       case FLOAT32, FLOAT64 -> convertToKey(record.getNumber(index));
       case INT64, BOOL -> Math.max(MISSING + 1, record.getBits(index));
-      case STRING -> (int) hashString(record, index);
+      case STRING ->
+          fullHash
+              ? Math.max(MISSING + 1, hashString(record, index))
+              : (int) hashString(record, index);
     };
-  }
-
-  private static long computeImportedKey(PredictionRecord record, int index) {
-    return index < record.getFeatureCount()
-            && record.isPresent(index)
-            && record.getType(index) == FeatureType.STRING
-        ? Math.max(MISSING + 1, hashString(record, index))
-        : computeFeatureKey(record, index);
   }
 
   private static long hashString(PredictionRecord record, int index) {

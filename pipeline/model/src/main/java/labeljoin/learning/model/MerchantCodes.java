@@ -8,6 +8,9 @@ import labeljoin.core.record.DerivedFeatures;
  * each, the derived features compress to a few bits.
  */
 public final class MerchantCodes {
+  /** The index of the fraud rate in {@link DerivedFeatures#NAMES}. */
+  public static final int FRAUD_RATE_INDEX = 1;
+
   private static final int MAX_LEVEL = 15;
   private static final double MIN_VOLUME = 0.25;
   private static final double MIN_FRAUD_COUNT = 0.05;
@@ -26,10 +29,10 @@ public final class MerchantCodes {
   }
 
   /** Sets {@code derivedFeatures} in the order of {@link DerivedFeatures#NAMES}. */
-  static void decode(int code, float[] derivedFeatures) {
+  public static void decode(int code, float[] derivedFeatures) {
     int volumeLevel = code >> 4;
     int fraudLevel = code & MAX_LEVEL;
     derivedFeatures[0] = volumeLevel == 0 ? 0 : 1 << (2 * (volumeLevel - 1));
-    derivedFeatures[1] = fraudLevel == 0 ? 0 : 1f / (1 << (MAX_LEVEL - fraudLevel));
+    derivedFeatures[FRAUD_RATE_INDEX] = fraudLevel == 0 ? 0 : 1f / (1 << (MAX_LEVEL - fraudLevel));
   }
 }

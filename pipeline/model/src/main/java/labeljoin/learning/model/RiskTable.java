@@ -8,7 +8,7 @@ import labeljoin.core.format.CorruptDataException;
  *
  * @param hashes ascending
  */
-public record RiskTable(int[] hashes, byte[] levels) {
+public record RiskTable(long[] hashes, byte[] levels) {
   public RiskTable {
     if (hashes.length != levels.length) {
       throw new CorruptDataException(
@@ -16,12 +16,12 @@ public record RiskTable(int[] hashes, byte[] levels) {
     }
   }
 
-  int findLevel(int hash) {
+  int findLevel(long hash) {
     // A binary search without branches on the data, which would be mispredicted half of the time.
     int index = 0;
     for (int count = hashes.length; count > 1; count -= count >>> 1) {
       int half = count >>> 1;
-      index += half & ~(int) (((long) hash - hashes[index + half]) >> 63);
+      index += hashes[index + half] <= hash ? half : 0;
     }
     return hashes.length > 0 && hashes[index] == hash ? levels[index] : 0;
   }

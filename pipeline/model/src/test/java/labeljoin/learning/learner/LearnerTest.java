@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
@@ -109,21 +108,6 @@ class LearnerTest {
   }
 
   @Test
-  void learnsFromMissingValues() {
-    driver.trainRound(
-        driver.createChanges(
-            5000,
-            record -> {
-              if (record.getBits(0) % 10 == 0) {
-                record.clearFeatures();
-              }
-              return record.isPresent(0) ? 0.01 : 0.4;
-            }));
-    assertThat(driver.computeMeanScore(PredictionRecord::clearFeatures))
-        .isCloseTo(0.4, within(0.08));
-  }
-
-  @Test
   void learnsAStringWithThousandsOfValues() {
     driver.trainRound(
         driver.createChanges(
@@ -194,45 +178,20 @@ class LearnerTest {
     driver.advanceTime(24 * LearnerDriver.HOUR);
     Consumer<PredictionRecord> setFeature =
         record -> record.setBits(2, driver.random.nextInt(10) == 0 ? 1 : 0);
-    RoundResult result =
-        driver.trainRound(
-            driver.createChanges(
-                300,
-                record -> {
-                  setFeature.accept(record);
-                  return record.getBits(2) == 1 ? 0.25 : 0.005;
-                }));
-    assertThat(result.refitted()).isTrue();
+    for (int round = 0; round < 2; round++) {
+      RoundResult result =
+          driver.trainRound(
+              driver.createChanges(
+                  300,
+                  record -> {
+                    setFeature.accept(record);
+                    return record.getBits(2) == 1 ? 0.25 : 0.005;
+                  }));
+      assertThat(result.refitted()).isTrue();
+      assertThat(driver.computeMeanScore(setFeature) / 0.03).isBetween(0.75, 1.25);
+      assertThat(driver.computeMeanScore(_ -> {}) / 0.03).isBetween(0.75, 1.25);
+    }
     assertThat(driver.computeMeanScore(record -> record.setBits(2, 1))).isGreaterThan(0.1);
-    assertThat(driver.computeMeanScore(setFeature) / 0.03).isBetween(0.75, 1.25);
-    assertThat(driver.computeMeanScore(_ -> {}) / 0.03).isBetween(0.75, 1.25);
-  }
-
-  @Test
-  void keepsRefusingAFarWorseCandidate() {
-    double[] losses = new double[1000];
-    Arrays.fill(losses, 5);
-    assertThat(
-            QualityGate.findRefusalReason(
-                Forest.createPrior(),
-                losses,
-                new double[losses.length],
-                QualityGate.MAX_CONSECUTIVE_REFUSALS))
-        .isNotNull();
-  }
-
-  @Test
-  void replacesAnOutdatedModelThatIsBetterOnlyOnOlderRows() {
-    double[] candidateLosses = new double[1000];
-    double[] servingLosses = new double[1000];
-    Arrays.fill(candidateLosses, 0, 900, 1);
-    Arrays.fill(servingLosses, 900, 1000, 1);
-    Forest forest = Forest.createPrior();
-    int maxCount = QualityGate.MAX_CONSECUTIVE_REFUSALS;
-    assertThat(QualityGate.findRefusalReason(forest, candidateLosses, servingLosses, maxCount - 1))
-        .isNotNull();
-    assertThat(QualityGate.findRefusalReason(forest, candidateLosses, servingLosses, maxCount))
-        .isNull();
   }
 
   private List<PredictionRecord> blockAttackAndListApprovedPayments() {
@@ -505,12 +464,8 @@ class LearnerTest {
             .toList();
     RoundResult result = driver.trainRound(inverted);
     assertThat(result.candidate()).isNull();
-    assertThat(result.refusalReason()).startsWith("worse_than_serving: ");
-    for (int round = 0; round < 2 * QualityGate.MAX_CONSECUTIVE_REFUSALS; round++) {
-      assertThat(result.candidate()).isNull();
-      driver.createChanges(900, _ -> 0);
-      result = driver.trainRound(List.of());
-    }
+    assertThat(result.refusalReason()).startsWith("worse_than_constant: ");
+    result = driver.trainRound(driver.createChanges(900, LearnerTest::computeThresholdRisk));
     assertThat(result.candidate()).isNull();
     result =
         driver.trainRound(
@@ -518,7 +473,27 @@ class LearnerTest {
                 .map(change -> LearnerDriver.reviseChange(change, change.before()[0]))
                 .toList());
     assertThat(result.refitted()).isTrue();
-    assertThat(result.notes()).containsKey("quality_gate");
+  }
+
+  /**
+   * The former model has seen the later frauds of these merchants, and the next must forget them.
+   */
+  @Test
+  void publishesEveryFitWhileTheCompromisedMerchantsChange() {
+    for (int day = 0; day < 8; day++) {
+      int firstMerchant = 30 * day;
+      RoundResult result =
+          driver.trainRound(
+              driver.createChanges(
+                  6000,
+                  record -> {
+                    int merchant = driver.random.nextInt(600);
+                    record.setMerchantId("m" + merchant);
+                    return merchant >= firstMerchant && merchant < firstMerchant + 60 ? 0.9 : 0.002;
+                  }));
+      assertThat(result.refitted()).isTrue();
+      driver.advanceTime(22 * LearnerDriver.HOUR);
+    }
   }
 
   @Test
@@ -561,7 +536,7 @@ class LearnerTest {
             new long[1],
             new int[1],
             new float[] {Float.NaN});
-    assertThat(QualityGate.findRefusalReason(forest, new double[0], new double[0], 100))
+    assertThat(QualityGate.findRefusalReason(forest, new Observations(0), 0))
         .startsWith("non_finite_weights: ");
   }
 

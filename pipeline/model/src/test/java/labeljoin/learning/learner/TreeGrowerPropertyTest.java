@@ -43,15 +43,21 @@ class TreeGrowerPropertyTest {
           - computeScore(rows);
     }
 
-    /** A split takes one category, or the bins up to one, with or without the missing values. */
+    /**
+     * A split takes one category, or the bins up to one, with the missing values on the larger
+     * side.
+     */
     double findBestGain(int[] rows) {
       double bestGain = 0;
       for (int index = 0; index < columns.size(); index++) {
         Column column = columns.get(index);
         for (int bin = 0; bin < column.upperKeys().length - 1; bin++) {
-          for (int lowBin : column.categorical() ? List.of(bin) : List.of(0, 1)) {
-            bestGain = Math.max(bestGain, computeGain(rows, index, lowBin, bin));
-          }
+          int lastBin = column.upperKeys().length - 1;
+          boolean insideIsLarger =
+              sumValues(hessians, selectSide(rows, index, 1, bin, true))
+                  > sumValues(hessians, selectSide(rows, index, bin + 1, lastBin, true));
+          int lowBin = column.categorical() || bin == 0 ? bin : insideIsLarger ? 0 : 1;
+          bestGain = Math.max(bestGain, computeGain(rows, index, lowBin, bin));
         }
       }
       return bestGain;

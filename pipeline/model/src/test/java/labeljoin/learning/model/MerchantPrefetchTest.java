@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 class MerchantPrefetchTest {
   @Test
   void staysWithinATableWhoseOuterBucketsAreEmpty() {
-    for (int[] hashes : new int[][] {{}, {0}}) {
-      MerchantTable table = MerchantTable.wrap(MerchantTable.encode(hashes, _ -> 1));
-      assertThatCode(() -> table.touchBuckets(new int[] {Integer.MIN_VALUE, 0, Integer.MAX_VALUE}))
+    for (long[] keys : new long[][] {{}, {0}}) {
+      MerchantTable table = MerchantTable.wrap(MerchantTable.encode(keys, _ -> 1));
+      assertThatCode(() -> table.touchBuckets(new long[] {Long.MIN_VALUE, 0, Long.MAX_VALUE}))
           .doesNotThrowAnyException();
     }
   }

@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.format.Envelope;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
@@ -21,24 +24,52 @@ class ModelFormatTest {
       new Schema(List.of(new Schema.Feature("amount", FeatureType.FLOAT64, false)));
 
   @Property(tries = 200, seed = "1")
-  void tableFindsExactlyItsMerchants(@ForAll Set<Integer> hashes, @ForAll int otherHash) {
+  void tableFindsExactlyItsMerchants(@ForAll Set<Long> drawnKeys, @ForAll long drawnKey) {
+    // An odd key is not truncated.
+    long[] keys = drawnKeys.stream().mapToLong(key -> key | 1).sorted().distinct().toArray();
     MerchantTable table =
-        MerchantTable.wrap(
-            MerchantTable.encode(
-                hashes.stream().mapToInt(Integer::intValue).sorted().toArray(),
-                hash -> hash % 251 & 0xFF));
-    hashes.forEach(hash -> assertThat(table.findCode(hash)).isEqualTo(hash % 251 & 0xFF));
-    assertThat(table.findCode(otherHash) == MerchantTable.ABSENT)
-        .isEqualTo(!hashes.contains(otherHash));
+        MerchantTable.wrap(MerchantTable.encode(keys, key -> (int) (key % 251) & 0xFF));
+    Arrays.stream(keys).forEach(key -> assertThat(table.findCode(key)).isEqualTo(key % 251 & 0xFF));
+    assertThat(table.findCode(drawnKey | 1) == MerchantTable.ABSENT)
+        .isEqualTo(Arrays.binarySearch(keys, drawnKey | 1) < 0);
   }
 
   @Test
-  void largeTableTakesUnderFiveBytesAMerchant() {
-    int[] hashes = new SplittableRandom(1).ints(200_000).sorted().distinct().toArray();
-    MerchantTable table = MerchantTable.wrap(MerchantTable.encode(hashes, hash -> hash & 0xFF));
-    assertThat(table.getBytes().length).isLessThan(5 * hashes.length);
-    assertThat(Arrays.stream(hashes).allMatch(hash -> table.findCode(hash) == (hash & 0xFF)))
-        .isTrue();
+  void largeTableTakesUnderNineBytesAMerchant() {
+    long[] keys = new SplittableRandom(1).longs(200_000).sorted().toArray();
+    MerchantTable table = MerchantTable.wrap(MerchantTable.encode(keys, key -> (int) key & 0xFF));
+    assertThat(table.getBytes().length).isLessThan(9 * keys.length);
+    assertThat(Arrays.stream(keys).allMatch(key -> table.findCode(key) == (key & 0xFF))).isTrue();
+  }
+
+  @Test
+  void noTwoOfTwelveMillionMerchantsShareAKey() {
+    PredictionRecord record = new PredictionRecord(SCHEMA);
+    long[] keys = new long[12_000_000];
+    for (int index = 0; index < keys.length; index++) {
+      record.setMerchantId("m" + index);
+      keys[index] = MerchantTable.computeKey(record);
+    }
+    Arrays.sort(keys);
+    assertThat(IntStream.range(1, keys.length).filter(index -> keys[index] == keys[index - 1]))
+        .isEmpty();
+  }
+
+  @Test
+  void aTableOfFormatVersion1MatchesTheLow32BitsOfTheHash() {
+    PredictionRecord record = new PredictionRecord(SCHEMA);
+    record.setMerchantId("merchant");
+    int hash = (int) Input.hashMerchant(record);
+    ByteWriter writer = new ByteWriter(0);
+    writer.writeInt(8);
+    for (int bucket = 0; bucket <= 256; bucket++) {
+      writer.writeInt(bucket > (hash ^ Integer.MIN_VALUE) >>> 24 ? 1 : 0);
+    }
+    writer.writeInt(hash << 8 | 0x35);
+    MerchantTable table = MerchantTable.wrap(new Envelope("LJMT", 1).wrap(writer.toByteArray()));
+    assertThat(table.findCode(MerchantTable.computeKey(record))).isEqualTo(0x35);
+    assertThat(table.findCode(MerchantTable.computeKey(record) ^ 1L << 32))
+        .isEqualTo(MerchantTable.ABSENT);
   }
 
   @Property(seed = "1")
@@ -60,7 +91,7 @@ class ModelFormatTest {
   @Test
   void damagedBytesAreRefused() {
     byte[] artifact = Artifacts.createPrior();
-    byte[] table = MerchantTable.encode(new int[] {1}, _ -> 1);
+    byte[] table = MerchantTable.encode(new long[] {1}, _ -> 1);
     for (int length = 0; length < artifact.length; length++) {
       byte[] truncated = Arrays.copyOf(artifact, length);
       assertThatThrownBy(() -> Artifacts.load(truncated, List.of()))

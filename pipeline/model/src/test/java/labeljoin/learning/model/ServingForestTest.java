@@ -54,8 +54,8 @@ class ServingForestTest {
   }
 
   @Property(tries = 200, seed = "1")
-  void riskTableFindsExactlyItsHashes(@ForAll Set<Integer> hashes, @ForAll int otherHash) {
-    int[] sorted = hashes.stream().mapToInt(Integer::intValue).sorted().toArray();
+  void riskTableFindsExactlyItsHashes(@ForAll Set<Long> hashes, @ForAll long otherHash) {
+    long[] sorted = hashes.stream().mapToLong(Long::longValue).sorted().toArray();
     byte[] levels = new byte[sorted.length];
     IntStream.range(0, sorted.length).forEach(index -> levels[index] = (byte) (1 + index % 100));
     RiskTable table = new RiskTable(sorted, levels);

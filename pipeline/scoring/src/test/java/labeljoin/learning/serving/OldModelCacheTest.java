@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class OldModelCacheTest {
   private static final byte[] ARTIFACT = Artifacts.createPrior();
-  private static final byte[] TABLE = MerchantTable.encode(new int[] {1}, _ -> 1);
+  private static final byte[] TABLE = MerchantTable.encode(new long[] {1}, _ -> 1);
 
   private final Simulator simulator = new Simulator(1, TestClusters.createSpec(3));
   private final List<String> readHashes = new ArrayList<>();

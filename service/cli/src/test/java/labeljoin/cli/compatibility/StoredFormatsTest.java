@@ -25,7 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredFormatsTest {
   /** The components that a release has stored, and whose values no later one needs. */
   private static final Set<String> DELETED_COMPONENTS =
-      Set.of("labeljoin.learning.learner.Learner$State/formerFits");
+      Set.of(
+          "labeljoin.learning.learner.Learner$State/formerFits",
+          "labeljoin.learning.learner.Learner$State/fit/refusalCount");
 
   static List<String> readGoldenLines() throws IOException {
     return Files.readAllLines(StoredFormats.GOLDEN_FILE);

@@ -1,0 +1,154 @@
+package labeljoin.learning.learner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import org.junit.jupiter.api.Test;
+
+class MissingValuesTest {
+  private static final int NUMBER = 0;
+  private static final int TEXT = 1;
+
+  /** The mean of {@link #computeRisk}. */
+  private static final double FRAUD_RATE = (0.1 * 0.1 + 0.9 * 0.005) * (0.2 * 6 + 0.8);
+
+  private final LearnerDriver driver = new LearnerDriver();
+
+  private static double computeRisk(PredictionRecord record) {
+    return (record.getBits(NUMBER) >= 90 ? 0.1 : 0.005)
+        * (record.getString(TEXT).equals("text0") ? 6 : 1);
+  }
+
+  private static ToDoubleFunction<PredictionRecord> applyAfterRisk(
+      Consumer<PredictionRecord> fault) {
+    return record -> {
+      double risk = computeRisk(record);
+      fault.accept(record);
+      return risk;
+    };
+  }
+
+  private static Consumer<PredictionRecord> ignoreRisk(
+      ToDoubleFunction<PredictionRecord> drawRisk) {
+    return record -> {
+      var _ = drawRisk.applyAsDouble(record);
+    };
+  }
+
+  private void assertMeanScoreIsKept(Consumer<PredictionRecord> fault) {
+    assertThat(driver.computeMeanScore(fault) / FRAUD_RATE).isBetween(0.8, 1.25);
+  }
+
+  @Test
+  void aValueThatWasNeverMissingScoresAsItsExpectation() {
+    driver.trainRound(driver.createChanges(20_000, MissingValuesTest::computeRisk));
+    assertMeanScoreIsKept(record -> record.setMissing(NUMBER));
+    assertMeanScoreIsKept(record -> record.setMissing(TEXT));
+    assertMeanScoreIsKept(PredictionRecord::clearFeatures);
+    assertThat(
+            driver.computeMeanScore(
+                record -> {
+                  record.setMissing(NUMBER);
+                  record.setString(TEXT, "text0");
+                }))
+        .isCloseTo(6 * (0.1 * 0.1 + 0.9 * 0.005), within(0.025));
+  }
+
+  @Test
+  void unseenAndNewCategoriesScoreAsTheExpectation() {
+    Consumer<PredictionRecord> rename =
+        record -> record.setString(TEXT, "new_" + record.getString(TEXT));
+    driver.trainRound(driver.createChanges(20_000, MissingValuesTest::computeRisk));
+    assertMeanScoreIsKept(rename);
+    driver.trainRound(driver.createChanges(50, applyAfterRisk(rename)));
+    assertMeanScoreIsKept(rename);
+  }
+
+  @Test
+  void labelsOverrideThePriorOfANewCategory() {
+    driver.trainRound(driver.createChanges(20_000, MissingValuesTest::computeRisk));
+    driver.trainRound(
+        driver.createChanges(
+            5000,
+            record -> {
+              record.setString(TEXT, "text" + driver.random.nextInt(6));
+              return computeRisk(record);
+            }));
+    assertThat(driver.computeMeanScore(record -> record.setString(TEXT, "text5")))
+        .isCloseTo(FRAUD_RATE / 2, within(0.006));
+  }
+
+  /** Otherwise an outage of the feature would give every payment the rate of those few. */
+  @Test
+  void absenceIsNoEvidenceUnlessAnotherFeatureStatesIt() {
+    ToDoubleFunction<PredictionRecord> drawRisk =
+        record -> {
+          boolean guest = driver.random.nextInt(10) == 0;
+          if (guest) {
+            record.setMissing(NUMBER);
+          }
+          if (record.getFeatureCount() > 2) {
+            record.setBits(2, guest ? 1 : 0);
+          }
+          return guest ? 0.4 : 0.01;
+        };
+    driver.trainRound(driver.createChanges(10_000, drawRisk));
+    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
+    assertThat(driver.computeMeanScore(record -> record.setMissing(NUMBER)) / 0.049)
+        .isBetween(0.8, 1.25);
+
+    driver.learner = new Learner(LearnerDriver.CONFIG);
+    addFeatures(FeatureType.BOOL, 1);
+    driver.trainRound(driver.createChanges(10_000, drawRisk));
+    assertThat(
+            driver.computeMeanScore(
+                record -> {
+                  record.setMissing(NUMBER);
+                  record.setBits(2, 1);
+                }))
+        .isCloseTo(0.4, within(0.08));
+  }
+
+  @Test
+  void correlatedFeaturesKeepTheMeanScoreSinglyAndOnceTheyWereMissingTogether() {
+    addFeatures(FeatureType.FLOAT64, 3);
+    ToDoubleFunction<PredictionRecord> drawRisk =
+        record -> {
+          double activity = driver.random.nextGaussian();
+          IntStream.range(2, 5)
+              .forEach(
+                  index -> record.setFloat64(index, activity + 0.5 * driver.random.nextGaussian()));
+          return Math.min(1, 0.01 * Math.exp(activity) * (record.getBits(NUMBER) >= 90 ? 5 : 1));
+        };
+    double fraudRate = 0.014 * Math.exp(0.5);
+    Consumer<PredictionRecord> clearAll =
+        record -> IntStream.range(2, 5).forEach(record::setMissing);
+    Consumer<PredictionRecord> fill = ignoreRisk(drawRisk);
+    driver.trainRound(driver.createChanges(30_000, drawRisk));
+    assertThat(driver.computeMeanScore(fill.andThen(record -> record.setMissing(2))) / fraudRate)
+        .isBetween(0.8, 1.25);
+    driver.trainRound(
+        driver.createChanges(
+            20,
+            record -> {
+              clearAll.accept(record);
+              return 0;
+            }));
+    assertThat(driver.computeMeanScore(clearAll) / fraudRate).isBetween(0.8, 1.25);
+  }
+
+  private void addFeatures(FeatureType type, int count) {
+    List<Schema.Feature> features = new ArrayList<>(driver.schema.features());
+    IntStream.range(0, count)
+        .forEach(index -> features.add(new Schema.Feature("added" + index, type, false)));
+    driver.schema = new Schema(features);
+  }
+}
