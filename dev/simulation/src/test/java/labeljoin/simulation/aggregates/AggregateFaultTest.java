@@ -76,35 +76,40 @@ class AggregateFaultTest {
   }
 
   /** The copies that counted the payment are then gone or paused, and no cut has it yet. */
-  @ParameterizedTest
-  @ValueSource(longs = {1400, 5500})
-  void aRestartedCopyWaitsForAPaymentThatIsStillBeingLogged(long syncMillis) {
+  @Test
+  void aRestartedCopyWaitsForAPaymentThatIsNotLoggedYet() {
     fixture = new AggregateCluster(4, 9);
     simulator = fixture.simulator;
     List<SimulatedMachine> scorers = listMachines(node -> node.hasRole(Role.SCORER));
     SimulatedMachine writer = scorers.get(0);
     SimulatedMachine restarted = scorers.get(1);
-    simulator.getNetwork().block(writer.getId(), scorers.get(2).getId());
-    writer.getDisk().setSyncMicros(syncMillis * 1000);
+    long loggedMillis = simulator.getNowMillis() + 2500;
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, receiverId, endpoint, _) ->
+                (senderId.equals(writer.getId()) || receiverId.equals(writer.getId()))
+                    && (endpoint.name().startsWith("aggregates.")
+                        ? !senderId.equals(restarted.getId())
+                            && !receiverId.equals(restarted.getId())
+                        : endpoint.name().startsWith("log.")
+                            && simulator.getNowMillis() < loggedMillis));
     long time = simulator.getEventTime();
     CompletableFuture<ScoreReply> slow =
         fixture.cluster.score(writer.getId(), createRequest("slow", time, "m", "c", 1, 0), 10_000);
     simulator.runForMillis(10);
-    fixture.cluster.start(restarted.getId());
-    simulator.waitUntil("the slow call ends", slow::isDone, TIMEOUT_MILLIS);
+    restarted.getProcess().throwOnLoop("aggregates");
+    simulator.await(slow, TIMEOUT_MILLIS);
     writer.setPaused(true);
     simulator.await(
         fixture.cluster.score(restarted.getId(), createRequest("next", time, "m", "c", 1, 0), 1000),
         TIMEOUT_MILLIS);
     writer.setPaused(false);
-    writer.getDisk().setSyncMicros(500);
-    simulator.getNetwork().heal();
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
     fixture.applyCuts();
 
-    assertThat(slow.isCompletedExceptionally()).isEqualTo(syncMillis > 4000);
-    if (!slow.isCompletedExceptionally()) {
-      assertThat(fixture.readAggregates("next").getFirst()).doesNotContainEntry("card_count", 0.0);
-    }
+    assertThat(fixture.readAggregates("slow").getFirst()).containsKey("card_count");
+    assertThat(fixture.readAggregates("next").getFirst()).doesNotContainEntry("card_count", 0.0);
   }
 
   static LongStream listSeeds() {

@@ -1,0 +1,16 @@
+# Aggregates: rows in a B-tree, not tiles
+
+The plan was a packed list for a small key, and tiles of summed rows for a large one. Working through the contract gave tiles four special cases:
+
+- Adding to a tile is not idempotent, and a row arrives up to three times: from its scorer, from a peer and from the join.
+- While the join is down, tiles of unconfirmed rows need a second set, which must be swapped atomically for the cuts' tiles.
+- A request may be an hour late, and must not see later rows. So that hour needs tiles of a second each.
+- A replaced record must be subtracted from the tile that got it.
+
+A B-tree whose inner pages have their children's totals has none of them. It keeps every row, so counts, sums and maxima are exact at any size and time, and a small key is the same structure with one leaf.
+Rows that wait for a cut are ordinary rows, so they leave memory like any other. The cost is disk for every row of a hot key, and a write of one page for each level.
+
+Distinct counts do not add up. Merging about 100 sketches of 8 KB for each request would cost more than the rest of the call, so a large key keeps a running sketch for each window, and uses the contract's tolerances for it alone.
+UltraLogLog with 2^13 registers has a standard error of 0.86%. With 2^12, the promised 5% would be four standard errors, which a busy cluster exceeds daily.
+
+The pages are in RocksDB, behind an interface that the simulator fakes. The join's own tables are the alternative, and have not been measured against it. Nor are rows packed yet: each has 32 bytes and 8 for each input, before LZ4.
