@@ -3,5 +3,5 @@
 - **Found by** an independent tester, which is a model.
 - **Symptom.** A topic had 3,000 valid frauds, and all its 30 `withdrawn` messages were rejected. Nothing was held, and those payments kept label 1.
 - **Cause.** Only the fraud labels have a sample of their own.
-- **Open, and no fix was tried.** The connector would have to report which rejected messages have another label. Counting every other rejection would hold a topic of frauds for any ten unreadable messages.
-- **Test.** `SourceWatermarkTest.fraudLabelsDoNotDiluteTheRejectionsOfOtherLabels` is expected to fail.
+- **Fix:** The first rejected message holds its partition: see [source-facts.md](source-facts.md).
+- **Test:** `RejectedMessagesTest.oneRejectionInEachThousandMessagesHolds`.

@@ -8,5 +8,5 @@
   The first fix read every partition again at a truncation. That missed a reset which came first, and caused final-3; it remains for offsets without an epoch.
   Asking the leader at each assignment was rejected: it misses a restore under a running connector, and needs its own retries.
 - **Test:** `KafkaConnectorTest.detectsATruncationByTheLeaderEpochThatTheClusterHas`. With three brokers, an unclean election and resets to four offsets, 10, 10, 20 and 29 of 29 labels were stored before the fix, and no rejection was counted. With it, all were.
-- **Open (clients-83b):** An offset of 0.3.0 gets its epoch with the next message. Until then the truncated state equals an intact one, so it cannot be detected. `detectsATruncationAfterAResetAndNewMessages` is expected to fail.
+- **clients-83b:** An offset of 0.3.0 has no epoch, so a truncated partition looks like an intact one. Such a partition is read again from its first retained offset (`TopicReaderTest.countsTheRejectionsOfEveryTruncatedPartition`).
 - **Cost:** Three optional gRPC fields, one more component in a stored position, and one repeated fetch after a reset. By reading, a connector waits without an error if it is sent back with an epoch above the leader's, as after a rollback of all of Kafka together with a reset; `--retire-topic` ends that.

@@ -13,10 +13,9 @@ found by reading. In each, the connector alone decided that it had read everythi
 | Stop if the cluster's watermark is behind the one that the group committed | Misses a restore between two watermarks, and needs an operator to rewind |
 | The connector asks for the cluster's position, then sends the watermark | A restore between the two calls passes. That is likely: a connector spends the outage retrying its current call |
 | Offsets as log entries | Exact, but changes the log's and the cuts' formats |
-| **Each batch names its offset range. The scorer logs the labels, the controller commits the position, and the scorer then logs the watermark** | Chosen. One call, so a restore cannot fall inside it. It costs a metadata commit per batch that has messages, and ingestion from Kafka waits while there is no controller |
+| **Each batch names its offset range. The scorer logs the labels, and the controller commits the position with its watermark** | Chosen. One call, so a restore cannot fall inside it. It costs a metadata commit per batch that has messages, and ingestion from Kafka waits while there is no controller |
 
-The topic's id is stored with the position, since Kafka deletes a group's offsets with the topic. Offsets of 0.2.0 have no position in the cluster, which looks
-like a restore; new commits carry a marker, and an offset without one is trusted once.
+The topic's id is stored with the position, since Kafka deletes a group's offsets with the topic. [source-facts.md](source-facts.md) has the way from there into the cuts.
 
 ## Adding partitions
 
@@ -41,8 +40,7 @@ creates its clients again from the brokers that know the successor.
 
 ## Rejected messages
 
-A share alone would hold a quiet source for one bad message, and a count alone would hold a busy one daily. The hold needs both: 10 messages, and more than
-1 - `completeness_threshold` of a sample of up to 1,000. It does not end by itself, since later good messages do not deliver the missing labels.
+The first one holds its partition. [source-facts.md](source-facts.md) says why the earlier rule, 10 messages and 2% of a sample, was given up.
 
 ## Version numbers after a restore
 

@@ -3,6 +3,18 @@ package labeljoin.workload.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code POST /v1/labels}. */
+/**
+ * The body of {@code POST /v1/labels}.
+ *
+ * @param attributed if false, {@code partition} is 0 and is not sent
+ */
 public record LabelBatch(
-    String source, int partition, List<Label> labels, @Nullable Long watermark) {}
+    String source,
+    int partition,
+    List<Label> labels,
+    @Nullable Long watermark,
+    boolean attributed) {
+  public LabelBatch(String source, int partition, List<Label> labels, @Nullable Long watermark) {
+    this(source, partition, labels, watermark, true);
+  }
+}

@@ -54,7 +54,9 @@ final class RequestJson {
     return encodeObject(
         json -> {
           json.writeStringField("source", batch.source());
-          json.writeNumberField("partition", batch.partition());
+          if (batch.attributed()) {
+            json.writeNumberField("partition", batch.partition());
+          }
           json.writeArrayFieldStart("labels");
           for (Label label : batch.labels()) {
             json.writeStartObject();

@@ -263,7 +263,8 @@ public final class Replay {
     for (int start = 0; start < labels.size(); start += MAX_LABEL_BATCH_SIZE) {
       List<Label> part =
           labels.subList(start, Math.min(labels.size(), start + MAX_LABEL_BATCH_SIZE));
-      cluster.sendLabels(new LabelBatch(settings.source(), 0, part, null), history);
+      cluster.sendLabels(
+          new LabelBatch(settings.source(), 0, part, null, /* attributed= */ false), history);
     }
     for (Pipeline.Source source : cluster.getPipeline().sources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
