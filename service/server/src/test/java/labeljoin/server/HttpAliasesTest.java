@@ -2,7 +2,10 @@ package labeljoin.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
+import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.record.Alias;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,14 @@ class HttpAliasesTest {
     assertRefused(sendLabel("\"alias\": null"), "labels[0].request_id is required");
     assertRefused(sendLabel("\"alias\": \"\""), "labels[0].alias must have 1 to 128 bytes");
 
+    assertThat(sendLabel("\"alias\": \"a\"").status())
+        .as("a source's first needs the controller")
+        .isEqualTo(503);
+    assertThat(scorer.log.labelAppends).isEmpty();
+    SourceStates.SourceState aliased =
+        new SourceStates.SourceState(
+            List.of(new SourceStates.PartitionCount(0, 1)), 0, List.of(), false, true);
+    scorer.state.setValue(StateKeys.SOURCES, new SourceStates(List.of(aliased, aliased)));
     assertThat(sendLabel("\"alias\": \"a\", \"request_id\": null").status()).isEqualTo(200);
     assertThat(scorer.get("/v1/held-labels").body())
         .startsWith("{\"alias\":\"a\",")

@@ -26,6 +26,17 @@ class StoredFormatsTest {
   /** The components that a release has stored, and whose values no later one needs. */
   private static final Set<String> DELETED_COMPONENTS =
       Set.of(
+          "labeljoin.control.completeness.DeliveryHistory$Saved/feedStarts",
+          "labeljoin.control.source.LegacySources$OldPartition/positions/0/recentRejectedOffsets",
+          "labeljoin.control.source.LegacySources$OldSource/fraudSampleMessageCount",
+          "labeljoin.control.source.LegacySources$OldSource/fraudSampleRejectedCount",
+          "labeljoin.control.source.LegacySources$OldSource/sampleMessageCount",
+          "labeljoin.control.source.LegacySources$OldSource/sampleRejectedCount",
+          "labeljoin.control.source.LegacySources$OldSource/state/importEndTime",
+          "labeljoin.control.source.LegacySources$OldSource/state/recentImports",
+          "labeljoin.core.cluster.SourceStates/sources/0/held",
+          "labeljoin.core.cluster.SourceStates/sources/0/importEndTime",
+          "labeljoin.core.cluster.SourceStates/sources/0/recentImports",
           "labeljoin.learning.learner.Learner$State/formerFits",
           "labeljoin.learning.learner.Learner$State/fit/refusalCount");
 

@@ -152,7 +152,9 @@ public final class KafkaConnector {
   private List<Node> readTopic(Map<String, Object> kafkaProperties) throws InterruptedException {
 
     announceTopic(/* isWithdrawn= */ false);
-    try (Admin admin = Admin.create(kafkaProperties)) {
+    Admin admin = null;
+    try {
+      admin = Admin.create(kafkaProperties);
       TopicWatcher topic = new TopicWatcher(admin, settings.topic);
       try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(kafkaProperties);
           RejectedMessages rejected =
@@ -179,6 +181,11 @@ public final class KafkaConnector {
       throw new ConnectorException(
           "cannot read topic " + settings.topic + ": " + (e.getCause() == null ? e : e.getCause()),
           e);
+    } finally {
+      // The default would wait for a call that no broker answers.
+      if (admin != null) {
+        admin.close(Duration.ZERO);
+      }
     }
   }
 
