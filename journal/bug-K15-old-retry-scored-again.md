@@ -1,5 +1,7 @@
 # K15: an old retry was scored again while the join was up
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 Found by an independent tester, which is a model. During a node's pause of 1.15 s, over half of 200 old retries got another answer.
 
 ## Cause

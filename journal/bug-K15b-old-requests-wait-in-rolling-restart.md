@@ -1,5 +1,7 @@
 # K15b: old requests waited for the failovers of a rolling restart
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** a model that ran the check `operations`. It failed in 4 of 4 runs, at load averages of about 100 to 190 on 32 cores. One run at a load below 50 passed.
 - **Symptom.** While the controller's node restarted, retries beyond the horizon got no reply within the check's 3 s. No answer was wrong.
 - **Cause.** Since the fix of [K15](bug-K15-old-retry-scored-again.md), such a request waits for its logged answer. A node that got SIGTERM handed over nothing. By the logs, its term timed out

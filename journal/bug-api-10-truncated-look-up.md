@@ -1,5 +1,7 @@
 # api-10: A look-up truncated its reply, and old retries were scored again
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 ## How it showed
 
 An independent tester, a model, found it on a running cluster of release 0.3.0. 352 of 4,000 old payments of 3 kB got a new score, although their records were joined.

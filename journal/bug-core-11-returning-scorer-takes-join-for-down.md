@@ -1,5 +1,7 @@
 # core-11: a scorer took its own partition for an outage of the join
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** an independent tester, which is a model.
 - **Symptom.** A scorer was cut off for 8 s while the join ran. Old retries around the partition's end got 200 with another version and score.
 - **Cause.** `JoinMonitor` judged the join by this scorer's own connections, and those of the log recovered first.

@@ -1,5 +1,7 @@
 # core-35: a slow failover changed the answers to old retries
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** an independent tester, which is a model.
 - **Symptom.** The node of the controller and of ZooKeeper's leader stopped accepting connections. The failover took 5.3 to 6.4 s on a loaded machine, and from 4.7 s on, old retries were scored again.
 - **Cause.** After 4 s without a controller, one failed look-up opened the breaker, although two joiners answered.

@@ -1,5 +1,7 @@
 # core-65: an old retry missed a record whose append was slow
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** an independent tester, which is a model.
 - **Symptom.** The log stalled for 2.7 s while a version took effect. A payment got version N, and its immediate retry N + 1.
 - **Cause.** Look-ups reuse a flush from 2 s after the last change. That allows 1 s for skew and 1 s for an append, but nothing bounds an append.

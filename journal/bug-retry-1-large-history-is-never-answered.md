@@ -1,5 +1,7 @@
 # retry-1: an old retry of an id with 16 MiB of records got 503 for good
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** CI, where `ExtremeValuesTest.keepsRecordsOfTheLargestSize` once timed out on `/v1/score`. A model found the cause by reading; that run left no logs.
 - **Symptom.** On three processes without a fault, the tenth record of 2 MB with one id and an event time beyond the retry horizon got 503 on every attempt. On a slow machine, that test's attempts pass the horizon.
 - **Cause.** A look-up had to return all records of a key in one reply of 16 MiB, and those of a batch in 64 MiB. Since [K15](bug-K15-old-retry-scored-again.md), a failed look-up is a 503.

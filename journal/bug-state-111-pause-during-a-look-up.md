@@ -1,5 +1,7 @@
 # state-111: a scorer that was paused during a look-up scored with an outdated version
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** an independent tester, which is a model.
 - **Symptom.** A new payment beyond the retry horizon got version 9, 3 s after version 10 had taken effect. Its retry on another scorer got version 10.
 - **Cause.** The schedule's freshness was checked before the look-up, and the version chosen after it.

@@ -1,5 +1,7 @@
 # state-61: a slow join counted as down
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** independent testers, which are models.
 - **Symptom.** Old retries were scored again, with another version, in 3 of 5 slow restarts of a whole cluster, and once under overload alone.
 - **Cause.** `JoinMonitor` took 4 s without a controller, or 10 s without a completed flush, for an outage, even while every process ran or cuts were joined. A flush also started over

@@ -1,5 +1,7 @@
 # state-71: coordinators that could not vote blocked old payments
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** an independent tester, which is a model. The fix of [state-61](bug-state-61-slow-join-counts-as-down.md) caused it.
 - **Symptom.** With two of three coordinators on empty or full disks, new payments beyond the horizon got 503 for 116 s.
 - **Cause.** An election counted as possible while a majority of the coordinators' processes answered.

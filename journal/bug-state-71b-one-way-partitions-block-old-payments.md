@@ -1,5 +1,7 @@
 # state-71b, state-71c: a join that was stuck by a partition blocked old payments
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** independent testers, which are models, as the rest of [state-71](bug-state-71-faulty-coordinators-block-old-payments.md). A model then ran 30 faults of disks and links in the simulator.
 - **Symptom.** New payments beyond the retry horizon got 503 for 2 minutes, although no cut could be joined.
 - **Cause.** Every node answered the scorer, so the join looked slow.

@@ -1,5 +1,7 @@
 # state-82: joiners with stalled disks blocked old payments
 
+Since 0.4 [an old request needs no look-up](old-requests.md), which closes what is left open here about its score or its 503.
+
 - **Found by** an independent tester, which is a model. It was a regression: 5abe40b1 scores these payments after 8 s.
 - **Symptom.** While fsync hung on every joiner, new payments beyond the retry horizon got 503 for all 40 s observed. Full disks had the same effect in the simulator.
 - **Cause.** `JoinMonitor.hasBlockingFault` counted only joiners whose membership is down, so only the 2-minute limit applied.

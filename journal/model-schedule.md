@@ -35,7 +35,7 @@ effective. A slow commit would eat that margin, so the controller then commits a
   not loaded, so on a saturated node scoring would have waited for the lowest-priority thread. Found
   by reading, not by a failure.
 - One failed download first counted as "cannot be had". A single timeout on a wiped scorer would then
-  have served the prior. It now takes three attempts.
+  have served the prior. It now takes three attempts, and the prior never replaces a published version: the scorer answers 503.
 
 ## Left open
 

@@ -32,7 +32,7 @@ class VersionClockTest {
     "false, 15000", "false, -15000", "false, 86400000", "false, -86400000",
     "true, 15000", "true, -15000", "true, 86400000", "true, -86400000"
   })
-  void anOldRequestGetsTheNewestVersionFromBothZonesThatDisagree(
+  void aRequestGetsTheVersionOfItsEventTimeFromBothZonesThatDisagree(
       boolean losesPower, long offsetMillis) {
     List<ModelManifest> manifests = fixture.reader.getManifests(0);
     fixture.runAdminCommand(ModelAdmin::pause);
@@ -48,7 +48,8 @@ class VersionClockTest {
     fixture.simulator.runForMillis(20_000);
 
     for (String nodeId : List.of("n1", "n2")) {
-      assertThat(scorePayment(nodeId, manifests.get(2).effectiveFrom())).isEqualTo(newestVersion);
+      assertThat(scorePayment(nodeId, manifests.get(2).effectiveFrom()))
+          .isEqualTo(manifests.get(2).version());
       assertThat(scorePayment(nodeId, fixture.simulator.getEventTime())).isEqualTo(newestVersion);
     }
   }

@@ -2,6 +2,7 @@ package labeljoin.cli.api;
 
 import static labeljoin.cli.api.ApiCaller.createLabel;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.cluster.ClusterDirectory;
 import labeljoin.client.LabeljoinClient;
+import labeljoin.client.ScoreRequest;
 import labeljoin.client.ScoreResult;
 import labeljoin.core.config.ClusterSpec;
 import org.junit.jupiter.api.AfterAll;
@@ -131,7 +133,18 @@ class ServingScenariosTest {
       assertThat(api.score("old", time, Map.of("amount", 1))).isEqualTo(answer);
     }
     assertThat(api.score("old", time, Map.of("amount", 2)).get("model_version").asInt())
-        .isGreaterThan(answer.get("model_version").asInt());
+        .isEqualTo(answer.get("model_version").asInt());
+
+    int newestVersion = payments.getLast().result().modelVersion();
+    ScoreRequest backtest = client.createRequest("backtest", time.toEpochMilli(), "m");
+    assertThat(client.score(backtest.setModelVersion(newestVersion)).join().modelVersion())
+        .isEqualTo(newestVersion);
+    api.flush();
+    assertThat(api.get("/v1/predictions/backtest").at("/records/0/derived_features").valueStream())
+        .allMatch(JsonNode::isNull);
+    ScoreRequest unknown = client.createRequest("unknown", time.toEpochMilli(), "m");
+    assertThatThrownBy(client.score(unknown.setModelVersion(1_000_000))::join)
+        .hasMessageContaining("NOT_FOUND");
   }
 
   @Test

@@ -11,8 +11,10 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import labeljoin.cli.CommandRunner;
@@ -95,6 +97,7 @@ class CompatibilityTest {
       ApiCaller.waitUntil(
           "the newest version is reproduced",
           () -> reproducesVersion(api, api.get("/v1/status").get("model_version").asInt()));
+      assertOldRetriesKeepTheirScores(api);
       for (LocalNode node : cluster.getNodes()) {
         assertThat(Files.readString(cluster.getLogFile(node.id())))
             .doesNotContainIgnoringCase("suspect", "damaged", "corrupt");
@@ -129,9 +132,23 @@ class CompatibilityTest {
                   .as(path)
                   .isEqualTo(lines.valueStream().map(JsonNode::asText).toList()));
       assertStoredAliasesResolve(api);
+      assertOldRetriesKeepTheirScores(api);
     } finally {
       cluster.stop();
     }
+  }
+
+  /** The stored payments were backfilled, so each retry names the version that scored it. */
+  private static void assertOldRetriesKeepTheirScores(ApiCaller api) {
+    Set<Integer> versions = new HashSet<>();
+    for (int index = 0; index < 330; index += 9) {
+      JsonNode record = api.get("/v1/predictions/r" + index).at("/records/0");
+      assertThat(api.post("/v1/score", record).get("score"))
+          .as(record.toString())
+          .isEqualTo(record.get("score"));
+      versions.add(record.get("model_version").asInt());
+    }
+    assertThat(versions).hasSizeGreaterThan(1);
   }
 
   private static boolean reproducesVersion(ApiCaller api, int version) {
