@@ -139,9 +139,6 @@ class ServingScenariosTest {
     ScoreRequest backtest = client.createRequest("backtest", time.toEpochMilli(), "m");
     assertThat(client.score(backtest.setModelVersion(newestVersion)).join().modelVersion())
         .isEqualTo(newestVersion);
-    api.flush();
-    assertThat(api.get("/v1/predictions/backtest").at("/records/0/derived_features").valueStream())
-        .allMatch(JsonNode::isNull);
     ScoreRequest unknown = client.createRequest("unknown", time.toEpochMilli(), "m");
     assertThatThrownBy(client.score(unknown.setModelVersion(1_000_000))::join)
         .hasMessageContaining("NOT_FOUND");

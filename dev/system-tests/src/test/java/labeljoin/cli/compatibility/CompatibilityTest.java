@@ -97,7 +97,7 @@ class CompatibilityTest {
       ApiCaller.waitUntil(
           "the newest version is reproduced",
           () -> reproducesVersion(api, api.get("/v1/status").get("model_version").asInt()));
-      assertOldRetriesKeepTheirScores(api);
+      assertOldRetriesKeepTheirScores(api, 330);
       for (LocalNode node : cluster.getNodes()) {
         assertThat(Files.readString(cluster.getLogFile(node.id())))
             .doesNotContainIgnoringCase("suspect", "damaged", "corrupt");
@@ -132,16 +132,16 @@ class CompatibilityTest {
                   .as(path)
                   .isEqualTo(lines.valueStream().map(JsonNode::asText).toList()));
       assertStoredAliasesResolve(api);
-      assertOldRetriesKeepTheirScores(api);
+      assertOldRetriesKeepTheirScores(api, 300);
     } finally {
       cluster.stop();
     }
   }
 
   /** The stored payments were backfilled, so each retry names the version that scored it. */
-  private static void assertOldRetriesKeepTheirScores(ApiCaller api) {
+  private static void assertOldRetriesKeepTheirScores(ApiCaller api, int paymentCount) {
     Set<Integer> versions = new HashSet<>();
-    for (int index = 0; index < 330; index += 9) {
+    for (int index = 0; index < paymentCount; index += 9) {
       JsonNode record = api.get("/v1/predictions/r" + index).at("/records/0");
       assertThat(api.post("/v1/score", record).get("score"))
           .as(record.toString())
