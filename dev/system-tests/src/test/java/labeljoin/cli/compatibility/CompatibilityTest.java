@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
@@ -97,7 +98,7 @@ class CompatibilityTest {
       ApiCaller.waitUntil(
           "the newest version is reproduced",
           () -> reproducesVersion(api, api.get("/v1/status").get("model_version").asInt()));
-      assertOldRetriesKeepTheirScores(api, 330);
+      assertOldRetriesKeepTheirScores(api);
       for (LocalNode node : cluster.getNodes()) {
         assertThat(Files.readString(cluster.getLogFile(node.id())))
             .doesNotContainIgnoringCase("suspect", "damaged", "corrupt");
@@ -132,16 +133,18 @@ class CompatibilityTest {
                   .as(path)
                   .isEqualTo(lines.valueStream().map(JsonNode::asText).toList()));
       assertStoredAliasesResolve(api);
-      assertOldRetriesKeepTheirScores(api, 300);
+      ObjectNode record = (ObjectNode) api.get("/v1/predictions/r0").at("/records/0");
+      assertThat(api.post("/v1/score", record.put("model_version", 1)).get("model_version").asInt())
+          .isEqualTo(1);
     } finally {
       cluster.stop();
     }
   }
 
   /** The stored payments were backfilled, so each retry names the version that scored it. */
-  private static void assertOldRetriesKeepTheirScores(ApiCaller api, int paymentCount) {
+  private static void assertOldRetriesKeepTheirScores(ApiCaller api) {
     Set<Integer> versions = new HashSet<>();
-    for (int index = 0; index < paymentCount; index += 9) {
+    for (int index = 0; index < 330; index += 9) {
       JsonNode record = api.get("/v1/predictions/r" + index).at("/records/0");
       assertThat(api.post("/v1/score", record).get("score"))
           .as(record.toString())

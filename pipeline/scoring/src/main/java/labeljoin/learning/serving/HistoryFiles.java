@@ -165,7 +165,7 @@ final class HistoryFiles {
     loop.onComplete(
         readFile(period, hash),
         content -> storeFile(hash, content),
-        failure -> scheduleRetry(hash, failure.toString()));
+        failure -> scheduleRetry(hash, failure.getMessage()));
   }
 
   private void storeFile(String hash, byte[] content) {
@@ -177,7 +177,7 @@ final class HistoryFiles {
       disk.writeAtomically(DIRECTORY + "/" + hash, content, ModelDirectory.MAX_UNSYNCED_BYTES);
     } catch (UncheckedIOException e) {
       tryDelete(hash + ".tmp");
-      scheduleRetry(hash, e.toString());
+      scheduleRetry(hash, e.getMessage());
       return;
     }
     storedNames.add(hash);
@@ -187,7 +187,7 @@ final class HistoryFiles {
     startCopy();
   }
 
-  private void scheduleRetry(String hash, String cause) {
+  private void scheduleRetry(String hash, @Nullable String cause) {
     if (++failureCount == 1) {
       LOGGER.warn("cannot copy model file {}; retrying: {}", hash, cause);
     }

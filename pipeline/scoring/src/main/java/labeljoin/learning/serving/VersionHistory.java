@@ -194,7 +194,7 @@ final class VersionHistory {
         }
       }
     } catch (UncheckedIOException e) {
-      scheduleRetry(e.toString());
+      scheduleRetry(e.getMessage());
     }
   }
 
@@ -244,10 +244,10 @@ final class VersionHistory {
           applyChange(chain.getNewestNumber());
           fetchPage(sourceIds);
         },
-        failure -> skipSource(sourceIds, failure.toString()));
+        failure -> skipSource(sourceIds, failure.getMessage()));
   }
 
-  private void skipSource(List<String> sourceIds, String cause) {
+  private void skipSource(List<String> sourceIds, @Nullable String cause) {
     if (sourceIds.isEmpty()) {
       scheduleRetry(cause);
       finishFetch();
@@ -262,7 +262,7 @@ final class VersionHistory {
     fetch.complete(true);
   }
 
-  private void scheduleRetry(String cause) {
+  private void scheduleRetry(@Nullable String cause) {
     if (retryScheduled) {
       return;
     }
