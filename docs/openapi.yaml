@@ -674,6 +674,7 @@ components:
       properties:
         cut: {type: [integer, "null"], description: Null only in a stale status.}
         time: {$ref: "#/components/schemas/OptionalTime"}
+        expiry_time: {$ref: "#/components/schemas/OptionalTime", description: Predictions with an earlier event time have expired.}
         windows:
           type: object
           additionalProperties:

@@ -153,8 +153,7 @@ class ClockScenarioTest {
   void aConsumerOfTheChangesMissesNoneDuringAWrongStepOfEveryZone() {
     stepAllClocks(100 * DAY_MILLIS, true);
     SimulatedReader reader = new SimulatedReader(cluster);
-    long afterCut = reader.flush();
-    assertThat(readExamples()).isEmpty();
+    long afterCut = reader.flush(); assertThat(readExamples()).hasSize(PAYMENT_COUNT);
     long labelTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     sendBatch(
         new LabelBatch(
@@ -175,7 +174,7 @@ class ClockScenarioTest {
       simulator.runForMillis(60_000);
       stepAllClocks(400 * DAY_MILLIS, true);
     }
-    assertThat(readExamples()).as("reads go by the agreed time").isEmpty();
+    assertThat(readExamples()).as("reads go by the expiry time").hasSize(PAYMENT_COUNT);
     assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains("labeljoin clock confirm"));
 
@@ -226,15 +225,11 @@ class ClockScenarioTest {
     score(new ScoreRequest("new", now - DAY_MILLIS, "m", Map.of(), 0));
     sendBatch(new LabelBatch("issuer", 0, List.of(), now));
 
-    assertThat(readExamples())
-        .extracting(example -> example.record().request().requestId())
-        .containsExactly("new");
-    assertThat(cluster.flush().expiryLag()).isCloseTo(90 * DAY_MILLIS, within(TIMEOUT_MILLIS));
+    simulator.runForMillis(20_000); assertThat(readExamples()).hasSize(PAYMENT_COUNT + 1); assertThat(cluster.flush().expiryLag()).isCloseTo(90 * DAY_MILLIS, within(TIMEOUT_MILLIS));
 
     cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
 
-    assertThat(cluster.flush().expiryLag()).isZero();
-    assertThat(readExamples()).hasSize(1);
+    assertThat(cluster.flush().expiryLag()).isZero(); assertThat(readExamples()).extracting(example -> example.record().request().requestId()).containsExactly("new");
   }
 
   @ParameterizedTest
@@ -431,7 +426,7 @@ class ClockScenarioTest {
     stepAllClocks(300_000, false);
     simulator.runForMillis(15_000);
 
-    assertThat(cluster.flush().getExpiryTime()).isLessThan(simulator.getEventTime() + 1000);
+    assertThat(cluster.flush().getDeletionTime()).isLessThan(simulator.getEventTime() + 1000);
   }
 
   @Test

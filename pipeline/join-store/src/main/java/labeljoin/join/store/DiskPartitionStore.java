@@ -125,13 +125,13 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
-  public void recordJoinedCut(long joinedCut, long monotonicMillis) {
-    state.recordJoinedCut(joinedCut, monotonicMillis);
+  public long findOverdueTime(long deletionTime) {
+    return state.findOverdueTime(deletionTime);
   }
 
   @Override
-  public @Nullable String findOverdueWindow() {
-    return state.findOverdueWindow();
+  public @Nullable String findPostponingWindow() {
+    return state.findPostponingWindow();
   }
 
   @Override
@@ -174,7 +174,7 @@ final class DiskPartitionStore implements PartitionStore {
 
   @Override
   public long getPredictionCount() {
-    return state.blocks.estimateRowCount(state.getLiveFromTime());
+    return state.blocks.estimateRowCount(state.getExpiryTime());
   }
 
   @Override
@@ -194,14 +194,14 @@ final class DiskPartitionStore implements PartitionStore {
   public Cursor<ExampleColumns> readExampleChanges(
       long afterCut,
       long cut,
-      long liveFromTime,
-      long maxLiveFromTime,
+      long minDeletionTime,
+      long maxDeletionTime,
       ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes) {
     checkCuts(0, cut);
     return new ExampleChangeCursor(
-        state, afterCut, cut, liveFromTime, maxLiveFromTime, filter, layout, batchBytes);
+        state, afterCut, cut, minDeletionTime, maxDeletionTime, filter, layout, batchBytes);
   }
 
   @Override

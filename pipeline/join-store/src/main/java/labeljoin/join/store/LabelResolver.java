@@ -2,11 +2,14 @@ package labeljoin.join.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -113,7 +116,7 @@ public final class LabelResolver {
                 : labelsByValue.computeIfAbsent(label.getValue(), _ -> new ArrayList<>()))
             .add(label);
       }
-      List<Label> selected = new ArrayList<>();
+      Set<Label> selected = Collections.newSetFromMap(new IdentityHashMap<>());
       labelsByValue.values().stream()
           .flatMap(List::stream)
           .min(Comparator.comparing(Label::decidingEvent, PRECEDENCE))
@@ -127,7 +130,7 @@ public final class LabelResolver {
     /**
      * Adds those of {@code labels} that would be the first to enter a window with {@code value}.
      */
-    private static void addEarliest(List<Label> labels, LabelValue value, List<Label> output) {
+    private static void addEarliest(List<Label> labels, LabelValue value, Set<Label> output) {
       for (Function<Label, Earliest> getEarliest :
           List.<Function<Label, Earliest>>of(Label::all, Label::timed)) {
         labels.stream()

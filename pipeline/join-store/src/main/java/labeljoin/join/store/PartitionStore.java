@@ -119,16 +119,13 @@ public interface PartitionStore extends AutoCloseable {
   @Nullable OutboxPage readOutbox(long cut, long position, long endPosition);
 
   /**
-   * Says that every partition has applied {@code joinedCut}, which starts the time for which the
-   * change feed has its late examples. Call it on opening, and soon after each advance.
+   * Returns the event time before which predictions are past the retention at {@code deletionTime}
+   * and have all examples, or {@link Times#NONE} if the applied cut has reached that time.
    */
-  void recordJoinedCut(long joinedCut, long monotonicMillis);
+  long findOverdueTime(long deletionTime);
 
-  /**
-   * Returns a window whose examples of expired predictions are being given up, or soon will be, or
-   * null.
-   */
-  @Nullable String findOverdueWindow();
+  /** Returns a window whose frontier keeps predictions beyond the retention, or null. */
+  @Nullable String findPostponingWindow();
 
   /** Lets the store drop the outboxes up to {@code lastCut}, which no partition will replay. */
   void expireOutbox(long lastCut);
@@ -187,16 +184,14 @@ public interface PartitionStore extends AutoCloseable {
   /**
    * Returns batches like {@link #readExamples}, in cut order. The rows of one have the same cut.
    *
-   * @param liveFromTime earlier predictions have expired, even if the applied cut's time lags
-   *     behind that
-   * @param maxLiveFromTime earlier predictions may have expired, so a change of one that is not
-   *     hidden fails the scan with {@code UNAVAILABLE}
+   * @param minDeletionTime what has expired by this time is hidden, even if the applied cut is earlier
+   * @param maxDeletionTime a change of another prediction that is {@link #findOverdueTime overdue} then fails the scan with {@code UNAVAILABLE}
    */
   Cursor<ExampleColumns> readExampleChanges(
       long afterCut,
       long cut,
-      long liveFromTime,
-      long maxLiveFromTime,
+      long minDeletionTime,
+      long maxDeletionTime,
       ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes);

@@ -35,7 +35,6 @@ public record StoreOptions(
     @Nullable ColdOptions cold) {
   public static final int MAX_BLOCK_ROW_COUNT = 4096;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
-  private static final long MIN_EMISSION_DELAY_WALL_MILLIS = 60_000;
 
   public StoreOptions {
     if (blockRowCount < 1 || blockRowCount > MAX_BLOCK_ROW_COUNT) {
@@ -96,22 +95,6 @@ public record StoreOptions(
    */
   public long getRewriteDelayMillis() {
     return getErasureDelayMillis() / 2;
-  }
-
-  /**
-   * Returns how long an expired prediction may wait for a frontier. That is what the erasure
-   * deadline of docs/semantics.md leaves after the dedupe window, {@link #getErasureDelayMillis},
-   * and 1/40 of the retention for the trainer's checkpoint. As in the training sample, a prediction
-   * lasts for at least 1.5 times the longest window.
-   */
-  public long getMaxEmissionDelayMillis() {
-    long retention = config.retentionMillis();
-    long deadlineMillis = Math.max(retention / 8, config.dedupeWindowMillis() + retention / 10);
-    long remainingMillis =
-        deadlineMillis - config.dedupeWindowMillis() - getErasureDelayMillis() - retention / 40;
-    return Math.max(
-        Math.max(remainingMillis, (long) (MIN_EMISSION_DELAY_WALL_MILLIS * config.clockSpeed())),
-        config.windows().getLast().lengthMillis() / 2 * 3 - retention);
   }
 
   /**

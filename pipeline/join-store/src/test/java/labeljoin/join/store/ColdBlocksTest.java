@@ -12,7 +12,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.ConfigParser;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
@@ -145,7 +144,8 @@ class ColdBlocksTest {
   @Test
   void anExpiredRecordLeavesAnObjectThatHasLiveRows() {
     uploadMixedFile(150);
-    advanceDays(10);
+    // The record expires only now, and its deadline is 22.5 days.
+    advanceDays(20);
     assertThat(readColdText()).contains("kept-secret").doesNotContain("expired-secret");
   }
 
@@ -232,22 +232,12 @@ class ColdBlocksTest {
   void anOldCopyNamesNoExpiredObjectOnceItsClockIsConfirmed() {
     long outageMillis = 200 * DAY;
     fixture.time += outageMillis;
-    fixture
-        .stores
-        .getFirst()
-        .beginCut(
-            new CutSummary(
-                ++fixture.cut,
-                fixture.time,
-                fixture.frontiers.clone(),
-                new double[fixture.frontiers.length],
-                new long[0],
-                outageMillis),
-            fixture.schema);
-    fixture.endCut();
+    fixture.expiryLag = outageMillis;
+    fixture.applyCut(List.of());
     fixture.finishMaintenance(fixture.cut);
     assertThat(writeCheckpoint().coldFiles()).isNotEmpty();
-
+    fixture.advanceTime(fixture.time);
+    fixture.expiryLag = 0;
     fixture.applyCut(List.of());
     fixture.finishMaintenance(fixture.cut);
     assertThat(writeCheckpoint().coldFiles()).isEmpty();

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.Expiry;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinReader.ExampleQuery;
@@ -170,8 +171,10 @@ class DamageTest {
 
       long time = ORIGIN + 184 * DAY;
       long[] frontiers = {time, time, time, time, time};
+      Expiry expiry = new Expiry(time - fixture.config.retentionMillis(), time);
       store.beginCut(
-          new CutSummary(cut + 1, time, frontiers, new double[0], new long[0]), fixture.schema);
+          new CutSummary(cut + 1, time, frontiers, new double[0], new long[0]).withExpiry(expiry),
+          fixture.schema);
       byte[] entries =
           StoreFixture.encodeEntries(
               List.of(
@@ -194,7 +197,8 @@ class DamageTest {
 
       // The first use of this id has expired.
       store.beginCut(
-          new CutSummary(cut + 2, time, frontiers, new double[0], new long[0]), fixture.schema);
+          new CutSummary(cut + 2, time, frontiers, new double[0], new long[0]).withExpiry(expiry),
+          fixture.schema);
       entries =
           StoreFixture.encodeEntries(
               List.of(fixture.createRecord("p45", ORIGIN + 150 * HOUR, 0, 1)));

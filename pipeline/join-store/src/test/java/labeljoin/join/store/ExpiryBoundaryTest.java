@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
@@ -94,9 +94,6 @@ class ExpiryBoundaryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "join-1b: nothing is known of an expired prediction that never had a label",
-      withExceptions = AssertionError.class)
   void theFirstLabelOfAnExpiredPredictionLabelsNoLaterUse() {
     fixture.applyCut(List.of(createPayment(ORIGIN)));
     advanceAndExpire(ORIGIN + RETENTION + 2 * DAY);
@@ -106,7 +103,35 @@ class ExpiryBoundaryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {MINUTE, 30 * DAY})
+  @ValueSource(booleans = {true, false})
+  void aLabelThatNamesAnExpiredPredictionLabelsNoLaterUse(boolean labelArrivesFirst) {
+    fixture.applyCut(List.of(createPayment(ORIGIN)));
+    advanceAndExpire(ORIGIN + RETENTION + 2 * DAY);
+    LabelEvent label =
+        new LabelEvent(
+            "pay", ORIGIN + 9 * DAY, 0, LabelValue.FRAUD, 0, 0, false, true, null, ORIGIN, false);
+    List<Object> entries = List.of(label, createPayment(ORIGIN + 8 * DAY));
+    fixture.applyCut(labelArrivesFirst ? entries : entries.reversed());
+    assertThat(listLabels()).containsExactly(0);
+    assertThat(getStore().getHeldLabelCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 1", "false, 1, 0", "true, 1, 1"})
+  void aLabelPrecedesItsPredictionByAtMostTwoDaysFromTheUpgradeOn(
+      boolean legacy, long excessMillis, int expectedLabel) {
+    fixture.makesLegacyCuts = legacy;
+    fixture.setTime(ORIGIN + DAY);
+    fixture.applyCut(
+        List.of(createPayment(ORIGIN), createFraud("pay", ORIGIN - 2 * DAY - excessMillis)));
+    fixture.makesLegacyCuts = false;
+    fixture.applyCut(List.of(createFraud("pay", ORIGIN - 2 * DAY - excessMillis)));
+    assertThat(listLabels()).containsExactly(expectedLabel);
+    assertThat(fixture.lookUp("pay", fixture.cut).labels()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {MINUTE, 30 * DAY, 1000 * DAY})
   void aFrontierThatArrivesAfterTheExpiryEmitsTheExampleWithItsLabel(long lagMillis) {
     fixture = createFixture(1, 60, 60);
     fixture.applyCut(List.of(createPayment(ORIGIN)));
@@ -115,8 +140,8 @@ class ExpiryBoundaryTest {
     fixture.applyCut(List.of());
     expireData();
     long afterCut = fixture.cut;
-    assertThat(fixture.lookUp("pay", afterCut).records()).isEmpty();
-    assertThat(fixture.readChanges(getStore(), 0, afterCut)).isEmpty();
+    assertThat(fixture.lookUp("pay", afterCut).records()).hasSize(1);
+    assertThat(fixture.readChanges(getStore(), 0, afterCut)).hasSize(1);
 
     fixture.setTime(fixture.time);
     fixture.applyCut(List.of(createFraud("pay", ORIGIN + 6 * DAY)));
@@ -132,12 +157,15 @@ class ExpiryBoundaryTest {
     assertThat(fixture.readChanges(getStore(), afterCut, fixture.cut))
         .extracting(Example::windowIndex, example -> example.outcome().label())
         .containsExactly(tuple(1, 1));
+    assertThat(fixture.readExamples(1)).hasSize(1);
     fixture.advanceTime(fixture.time + 30_000);
+    assertThat(fixture.readExamples(1)).isEmpty();
     assertThat(fixture.readChanges(getStore(), afterCut, fixture.cut)).isEmpty();
   }
 
   @Test
   void aCutThatAnEarlierReleaseJoinedGetsNoFurtherExampleInItsReplay() {
+    fixture.makesLegacyCuts = true;
     fixture.applyCut(List.of(createPayment(ORIGIN)));
     advanceAndExpire(ORIGIN + RETENTION - MINUTE);
     long afterCut = fixture.cut;
@@ -150,6 +178,7 @@ class ExpiryBoundaryTest {
         .containsExactly(tuple(ORIGIN + HOUR, 0));
 
     fixture.reopenStore(0);
+    fixture.makesLegacyCuts = false;
     fixture.advanceTime(ORIGIN + RETENTION + 2 * HOUR);
     assertThat(
             Descriptions.sumActivity(
@@ -179,72 +208,55 @@ class ExpiryBoundaryTest {
   }
 
   @Test
-  void aPredictionThatExpiresDuringAnOutageLeavesTheChangeFeed() {
-    fixture.setTime(ORIGIN + DAY);
-    fixture.applyCut(List.of(createPayment(ORIGIN)));
-    long outageMillis = 30 * DAY;
-    getStore()
-        .beginCut(
-            new CutSummary(
-                ++fixture.cut,
-                fixture.time + outageMillis,
-                fixture.frontiers,
-                new double[2],
-                new long[] {fixture.time},
-                outageMillis - MINUTE),
-            fixture.schema);
-    fixture.endCut();
-    assertThatThrownBy(() -> fixture.readChanges(getStore(), 0, fixture.cut))
-        .isInstanceOfSatisfying(
-            ServiceException.class,
-            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
-    assertThat(fixture.readChanges(getStore(), 1, fixture.cut)).isEmpty();
-
-    fixture.time += outageMillis;
-    applyLaggingCut(outageMillis - MINUTE, List.of());
-    assertThat(fixture.readChanges(getStore(), 0, fixture.cut)).isEmpty();
+  void aPredictionThatAnEarlierReleaseGaveUpDoesNotReturn() {
+    fixture = createFixture(1, 180, 60);
+    fixture.makesLegacyCuts = true;
+    fixture.applyCut(
+        List.of(createPayment(ORIGIN), fixture.createRecord("kept", ORIGIN + 2 * DAY, 0, 1)));
+    fixture.time = ORIGIN + 179 * DAY;
+    passDaysWithoutWatermarks(10);
+    fixture.makesLegacyCuts = false;
+    passDaysWithoutWatermarks(10);
+    fixture.advanceTime(fixture.time);
+    assertThat(fixture.readExamples(1))
+        .extracting(Example::eventTime)
+        .containsExactly(ORIGIN + 2 * DAY);
   }
 
   @Test
-  void theFeedHasALateExampleDuringAnExpiryLag() {
-    fixture.applyCut(List.of(createPayment(ORIGIN)));
-    fixture.advanceTime(ORIGIN + RETENTION - HOUR);
-    fixture.setTime(ORIGIN + RETENTION + MINUTE);
-    applyLaggingCut(HOUR + MINUTE, List.of());
-    assertThat(fixture.readChanges(getStore(), 2, 3))
-        .extracting(Example::windowIndex)
-        .containsExactly(1);
-  }
-
-  @Test
-  void aLabelOfAPaymentThatExpiredInAnOutageIsHeld() {
-    fixture.applyCut(List.of(createPayment(ORIGIN)));
+  void readsAndLabelsFollowTheExpiryTimeWhileDeletionLags() {
+    LabelEvent unknown = createFraud("unknown", ORIGIN);
+    fixture.applyCut(List.of(createPayment(ORIGIN), unknown));
     fixture.advanceTime(ORIGIN + RETENTION - HOUR);
     fixture.setTime(ORIGIN + RETENTION + HOUR);
-    LabelEvent label = createFraud("pay", fixture.time);
-    applyLaggingCut(2 * HOUR, List.of(label));
-    assertThat(fixture.lookUp("pay", fixture.cut).labels()).containsExactly(label);
-    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut))).containsExactly(label);
+    applyLaggingCut(2 * HOUR, List.of());
+    applyLaggingCut(2 * HOUR, List.of(createFraud("pay", ORIGIN)));
+    assertThat(listLabels()).containsExactly(1);
+    assertThat(fixture.readChanges(getStore(), 0, fixture.cut)).hasSize(4);
+    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut)))
+        .containsExactly(unknown);
+
+    LabelEvent late = createFraud("pay", fixture.time);
+    fixture.applyCut(List.of(late));
+    assertThat(listLabels()).isEmpty();
+    assertThat(fixture.readChanges(getStore(), 0, fixture.cut)).isEmpty();
+    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut))).containsExactly(late);
+    assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
+        .containsExactly(unknown);
   }
 
   @Test
-  void aHeldLabelBecomesUnmatchedDuringAnExpiryLag() {
+  void aLabelBecomesUnmatchedWhileAFrontierPostponesTheExpiry() {
     LabelEvent label = createFraud("unknown", ORIGIN);
     fixture.applyCut(List.of(label));
-    fixture.setTime(ORIGIN + RETENTION - HOUR);
-    fixture.applyCut(List.of(createFraud("recent", fixture.time)));
-    fixture.setTime(ORIGIN + RETENTION + HOUR);
-    for (long lagMillis : new long[] {2 * HOUR, 2 * HOUR, 0}) {
-      applyLaggingCut(lagMillis, List.of());
-      fixture.reopenStore(0);
-      assertThat(getStore().getHeldLabelCount()).isEqualTo(1);
-      assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
-          .containsExactly(label);
-    }
+    passDaysWithoutWatermarks(8);
+    assertThat(getStore().getHeldLabelCount()).isZero();
+    assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
+        .containsExactly(label);
   }
 
   @Test
-  void earlyLabelsOutlastAWrongStepThatAWatermarkCorroborated() {
+  void earlyLabelsOutlastAWrongStep() {
     fixture.setTime(ORIGIN + 2 * HOUR);
     fixture.applyCut(List.of(createFraud("before", ORIGIN)));
     fixture.time += 365 * DAY;
@@ -263,28 +275,6 @@ class ExpiryBoundaryTest {
   }
 
   @Test
-  void aLabelIsHeldByTheClockOnceAWatermarkHasPassedTheOutage() {
-    fixture.applyCut(List.of(createPayment(ORIGIN)));
-    fixture.advanceTime(ORIGIN + RETENTION - 3 * HOUR);
-    fixture.setTime(ORIGIN + RETENTION - HOUR);
-    applyLaggingCut(2 * HOUR, List.of());
-    getStore()
-        .beginCut(
-            new CutSummary(
-                ++fixture.cut,
-                ORIGIN + RETENTION + MINUTE,
-                fixture.frontiers.clone(),
-                new double[2],
-                new long[] {fixture.time},
-                2 * HOUR),
-            fixture.schema);
-    LabelEvent label = createFraud("pay", ORIGIN + RETENTION);
-    fixture.applyEntries(List.of(label));
-    fixture.endCut();
-    assertThat(fixture.lookUp("pay", fixture.cut).labels()).containsExactly(label);
-  }
-
-  @Test
   void aVisiblePaymentClaimsTheEarlyLabelThatAWrongStepMadeUnmatched() {
     fixture.setTime(ORIGIN + 2 * DAY);
     fixture.applyCut(List.of(createFraud("pay", ORIGIN)));
@@ -297,21 +287,22 @@ class ExpiryBoundaryTest {
     assertThat(getStore().getHeldLabelCount()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "join-45: claims go by the time of deletion, since a step of the clock may be undone",
-      withExceptions = AssertionError.class)
-  void aPaymentClaimsNoUnmatchedLabelDuringAnExpiryLag() {
+  @ParameterizedTest
+  @ValueSource(longs = {30 * MINUTE, 2 * HOUR})
+  void aPaymentClaimsNoUnmatchedLabelDuringAnExpiryLag(long lagMillis) {
     LabelEvent label = createFraud("pay", ORIGIN);
     fixture.applyCut(List.of(label));
     fixture.advanceTime(ORIGIN + RETENTION - HOUR);
     fixture.setTime(ORIGIN + RETENTION + HOUR);
-    applyLaggingCut(2 * HOUR, List.of());
-    applyLaggingCut(2 * HOUR, List.of(createPayment(fixture.time - 2 * HOUR)));
+    applyLaggingCut(lagMillis, List.of());
+    boolean unmatched =
+        fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)).contains(label);
+    applyLaggingCut(lagMillis, List.of(createPayment(ORIGIN + DAY)));
 
-    assertThat(listLabels()).containsExactly(0);
+    assertThat(unmatched).isEqualTo(lagMillis < HOUR);
+    assertThat(listLabels()).containsExactly(unmatched ? 0 : 1);
     assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
-        .containsExactly(label);
+        .hasSize(unmatched ? 1 : 0);
   }
 
   @Test
@@ -351,33 +342,9 @@ class ExpiryBoundaryTest {
         .containsExactly(earlyLabel);
   }
 
-  @Test
-  void aLabelOfAPaymentThatExpiredBeforeASecondOutageIsHeld() {
-    fixture.applyCut(List.of(createPayment(ORIGIN), createFraud("unknown", ORIGIN)));
-    fixture.advanceTime(ORIGIN + RETENTION - 3 * HOUR);
-    fixture.setTime(ORIGIN + RETENTION - HOUR);
-    applyLaggingCut(2 * HOUR, List.of());
-    // The payment expires, and the label of "unknown" becomes unmatched.
-    applyCutWithoutNewWatermark(ORIGIN + RETENTION + MINUTE, 2 * HOUR, List.of());
-    LabelEvent label = createFraud("pay", ORIGIN + RETENTION);
-    applyCutWithoutNewWatermark(ORIGIN + RETENTION + MINUTE + 2 * HOUR, 4 * HOUR, List.of(label));
-    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut))).containsExactly(label);
-  }
-
-  @Test
-  void withTheDefaultsAnExpiredRecordWaitsEightDaysForItsExample() {
-    assertExampleIsEmittedAfterExpiry(8);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "erasure-3: a record is erased on time even if a frontier has not reached it",
-      withExceptions = AssertionError.class)
-  void aFrontierEmitsTheExampleAfterAnyLag() {
-    assertExampleIsEmittedAfterExpiry(9);
-  }
-
-  private void assertExampleIsEmittedAfterExpiry(int lagDays) {
+  @ParameterizedTest
+  @ValueSource(ints = {9, 400})
+  void aFrontierEmitsTheExampleAfterAnyLag(int lagDays) {
     fixture = createFixture(1, 180, 60);
     fixture.applyCut(List.of(createPayment(ORIGIN)));
     fixture.time = ORIGIN + 179 * DAY;
@@ -403,65 +370,33 @@ class ExpiryBoundaryTest {
   }
 
   @Test
-  void aLateExampleStaysInTheFeedUntilItsCutHasBeenJoinedForAWhile() {
-    long cut = emitLateExample();
-    getStore().recordJoinedCut(cut - 1, 0);
-    // Another partition is down for a minute.
-    IntStream.range(0, 60).forEach(_ -> fixture.advanceTime(fixture.time + 1000));
-    for (int second = 60; second < 75; second++) {
-      getStore().recordJoinedCut(fixture.cut, 1000L * second);
-      assertThat(fixture.readChanges(getStore(), cut - 1, cut)).hasSize(1);
-      fixture.advanceTime(fixture.time + 1000);
-      fixture.finishMaintenance(fixture.cut);
-    }
-    getStore().recordJoinedCut(fixture.cut, 75_000);
-    assertThat(fixture.readChanges(getStore(), cut - 1, cut)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "core-102: a store that opens does not know which cuts were readable before",
-      withExceptions = AssertionError.class)
   void aReopenedStoreHidesAnExampleThatExpiredDuringItsOutage() {
-    fixture.setTime(ORIGIN);
-    fixture.applyCut(List.of(createPayment(ORIGIN)));
-    fixture.advanceTime(ORIGIN + HOUR);
-    long cut = fixture.cut;
-    getStore().recordJoinedCut(cut, 0);
-    if (fixture.readChanges(getStore(), cut - 1, cut).size() != 1) {
-      throw new IllegalStateException("cut " + cut + " has emitted no example");
-    }
-
+    long cut = emitLateExample();
     fixture.reopenStore(0);
-    getStore().recordJoinedCut(cut, RETENTION);
-    fixture.advanceTime(ORIGIN + RETENTION + MINUTE);
-    getStore().recordJoinedCut(fixture.cut, RETENTION + 1000);
-
+    assertThat(fixture.readChanges(getStore(), cut - 1, cut)).hasSize(1);
+    fixture.advanceTime(fixture.time + RETENTION);
     assertThat(fixture.readChanges(getStore(), cut - 1, cut)).isEmpty();
   }
 
   @Test
   void aStalledJoinNeitherShowsNorDropsALateExample() {
     long cut = emitLateExample();
-    Supplier<List<ExampleColumns>> readChanges =
-        () ->
+    LongFunction<List<ExampleColumns>> readChanges =
+        clockTime ->
             StoreFixture.drainCursor(
                 getStore()
                     .readExampleChanges(
                         cut - 1,
                         cut,
-                        ORIGIN + 1,
-                        ORIGIN + 1,
-                        ChangeFilter.ALL,
+                        clockTime, clockTime,
+                        new ChangeFilter(Shard.ALL, null),
                         fixture.getLayout(),
                         1024));
-    getStore().recordJoinedCut(cut, 0);
-    assertThat(readChanges.get()).hasSize(1);
-    getStore().recordJoinedCut(cut, 15_000);
-    assertThatThrownBy(readChanges::get).hasMessageContaining("the join is stalled");
-    fixture.advanceTime(fixture.time + MINUTE);
-    getStore().recordJoinedCut(fixture.cut, MINUTE);
-    assertThat(readChanges.get()).hasSize(1);
+    assertThatThrownBy(() -> readChanges.apply(fixture.time + 1))
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    assertThat(readChanges.apply(fixture.time)).hasSize(1);
   }
 
   @Test
@@ -475,52 +410,35 @@ class ExpiryBoundaryTest {
     assertThat(StoreFixture.drainCursor(first)).hasSize(1);
 
     fixture.advanceTime(fixture.time + 2 * DAY);
-    fixture.advanceTime(fixture.time + MINUTE);
+    fixture.advanceTime(fixture.time + DAY);
     fixture.finishMaintenance(fixture.cut);
     assertThatThrownBy(() -> StoreFixture.drainCursor(second)).hasMessageContaining("expired");
   }
 
   @Test
-  void aFrontierThatStandsStillIsReportedAndKeepsNoRecordForEver() {
+  void aFrontierThatPostponesTheExpiryIsReported() {
     fixture = createFixture(1, 60, 60);
     fixture.applyCut(List.of(createPayment(ORIGIN)));
-    passDaysWithoutWatermarks(74);
-    assertThat(getStore().findOverdueWindow()).isNull();
-    passDaysWithoutWatermarks(2);
-    assertThat(getStore().findOverdueWindow()).isEqualTo("60d");
+    passDaysWithoutWatermarks(60);
+    assertThat(getStore().findPostponingWindow()).isNull();
+    passDaysWithoutWatermarks(1);
+    assertThat(getStore().findPostponingWindow()).isEqualTo("60d");
+    passDaysWithoutWatermarks(40);
     assertThat(hasBlocks()).isTrue();
 
-    passDaysWithoutWatermarks(17);
-    assertThat(hasBlocks()).isFalse();
-    assertThat(getStore().findOverdueWindow()).isEqualTo("60d");
-    long afterCut = fixture.cut;
     fixture.advanceTime(fixture.time);
-    assertThat(getStore().findOverdueWindow()).isNull();
-    var query = new TrainingQuery(afterCut, fixture.cut, Long.MIN_VALUE, Long.MAX_VALUE, 0);
-    assertThat(fixture.readAll(store -> store.readTrainingChanges(query))).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 180, 60", "1, 30, 7", "8640, 6, 1"})
-  void aFrontierThatStandsStillDoesNotPostponeTheErasure(
-      int speed, int retentionDays, int windowDays) {
-    assertErasedOnTime(speed, retentionDays, windowDays);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "erasure-2: a record waits for its example for 1.5 times the longest window",
-      withExceptions = AssertionError.class)
-  void aRetentionNearTheLongestWindowDoesNotPostponeTheErasure() {
-    assertErasedOnTime(1, 60, 60);
+    assertThat(getStore().findPostponingWindow()).isNull();
+    passDaysWithoutWatermarks(7);
+    assertThat(hasBlocks()).isFalse();
   }
 
   /** The record's file also has a live row, so it must be rewritten, which takes the longest. */
-  private void assertErasedOnTime(int speed, int retentionDays, int windowDays) {
+  @ParameterizedTest
+  @CsvSource({"1, 180, 60", "1, 30, 7", "8640, 6, 1", "1, 60, 60"})
+  void aRecordIsErasedByTheDeadlineAtAnyRetention(int speed, int retentionDays, int windowDays) {
     fixture = createFixture(speed, retentionDays, windowDays);
     long retention = retentionDays * DAY;
-    fixture.setTime(ORIGIN + windowDays * DAY / 2);
-    fixture.time = ORIGIN + retention / 2;
+    fixture.setTime(ORIGIN + retention / 2);
     fixture.applyCut(
         List.of(createPayment(ORIGIN), fixture.createRecord("live", ORIGIN + retention / 4, 0, 1)));
     // On a fast clock, the checkpoints and the deletion of files get 3 of the further 5 minutes.
@@ -528,8 +446,7 @@ class ExpiryBoundaryTest {
         ORIGIN + retention + Math.max(retention / 8, DAY + retention / 10) + 2 * MINUTE * speed;
     long stepMillis = retention / 512;
     while (fixture.time + stepMillis <= deadline) {
-      fixture.time += stepMillis;
-      fixture.applyCut(List.of());
+      fixture.advanceTime(fixture.time + stepMillis);
       // The trainer's checkpoint is up to 1/64 of the retention old.
       fixture.finishMaintenance(Math.max(0, fixture.cut - 8));
       getStore().writeCheckpoint();
@@ -573,54 +490,10 @@ class ExpiryBoundaryTest {
     return fixture.cut;
   }
 
-  @Test
-  void aWatermarkPastTheOutageSettlesTheFeedAlthoughItTrailsTheClock() {
-    fixture.setTime(ORIGIN + DAY);
-    fixture.applyCut(List.of(createPayment(ORIGIN), createPayment(ORIGIN + 2 * DAY)));
-    fixture.advanceTime(ORIGIN + 3 * DAY);
-    fixture.time = ORIGIN + RETENTION - HOUR;
-    for (long watermark : new long[] {ORIGIN, fixture.time}) {
-      getStore()
-          .beginCut(
-              new CutSummary(
-                  ++fixture.cut,
-                  fixture.time,
-                  fixture.frontiers,
-                  new double[2],
-                  new long[] {watermark},
-                  DAY),
-              fixture.schema);
-      fixture.endCut();
-      fixture.time += 2 * HOUR;
-    }
-    assertThat(fixture.readChanges(getStore(), 0, fixture.cut))
-        .extracting(Example::eventTime)
-        .containsExactly(ORIGIN + 2 * DAY);
-  }
-
   private void applyLaggingCut(long lagMillis, List<?> entries) {
-    getStore()
-        .beginCut(
-            new CutSummary(
-                ++fixture.cut,
-                fixture.time,
-                fixture.frontiers.clone(),
-                new double[2],
-                new long[] {fixture.time},
-                lagMillis),
-            fixture.schema);
-    fixture.applyEntries(entries);
-    fixture.endCut();
-  }
-
-  private void applyCutWithoutNewWatermark(long time, long lagMillis, List<?> entries) {
-    long[] watermarks = {fixture.time};
-    var summary =
-        new CutSummary(
-            ++fixture.cut, time, fixture.frontiers.clone(), new double[2], watermarks, lagMillis);
-    getStore().beginCut(summary, fixture.schema);
-    fixture.applyEntries(entries);
-    fixture.endCut();
+    fixture.expiryLag = lagMillis;
+    fixture.applyCut(entries);
+    fixture.expiryLag = 0;
   }
 
   private void advanceAndExpire(long time) {

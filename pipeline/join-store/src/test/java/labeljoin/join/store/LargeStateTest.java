@@ -155,13 +155,14 @@ class LargeStateTest {
             .stores
             .getFirst()
             .readExamples(query, fixture.getLayout(), StoreFixture.BATCH_BYTES);
+    fixture.advanceTime(ORIGIN + 100 * DAY);
     fixture.advanceTime(ORIGIN + 400 * DAY);
     fixture.stores.getFirst().writeCheckpoint();
     fixture.finishMaintenance(0);
     assertThat(describeTraining(fixture)).isNotEmpty().isEqualTo(expected);
-    fixture.finishMaintenance(2);
-
-    assertThat(StoreFixture.drainCursor(examples)).isEmpty();
+    fixture.finishMaintenance(3);
+    assertThatThrownBy(() -> StoreFixture.drainCursor(examples))
+        .hasMessageContaining("were erased");
     assertThatThrownBy(() -> describeTraining(fixture))
         .isInstanceOfSatisfying(
             ServiceException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.EXPIRED));

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
@@ -93,18 +92,13 @@ final class NaiveJoin {
 
   private CutSummary summary;
 
-  /** The lowest frontier of each cut before the current one. */
-  private final List<Long> emittedTimes = new ArrayList<>(List.of(Long.MIN_VALUE));
-
   NaiveJoin(PipelineConfig config, IdHasher hasher) {
     this.config = config;
     this.hasher = hasher;
   }
 
   void applyCut(CutSummary cut, List<Object> entries) {
-    if (summary != null) {
-      emittedTimes.add(Arrays.stream(summary.frontiers()).min().orElseThrow());
-    }
+
     summary = cut;
     cutTimes.add(cut.time());
     effectsByCut.add(new ArrayList<>());
@@ -179,7 +173,7 @@ final class NaiveJoin {
   }
 
   long getHeldCount() {
-    return held.stream().filter(arrival -> isLive(arrival.event.labelTime())).count();
+    return held.stream().filter(arrival -> isWithinRetention(arrival.event.labelTime())).count();
   }
 
   List<String> listExamples(ExampleQuery query) {
@@ -196,12 +190,7 @@ final class NaiveJoin {
   List<String> listChanges(long afterCut, long cut) {
     return payments.stream()
         .flatMap(payment -> payment.history.stream())
-        .filter(
-            example ->
-                isLive(example.eventTime())
-                    || (example.eventTime() > emittedTimes.get((int) example.cut() - 1)
-                        && cutTimes.get((int) example.cut())
-                            >= summary.time() - 15_000 * config.clockSpeed()))
+        .filter(example -> isLive(example.eventTime()))
         .filter(example -> example.cut() > afterCut && example.cut() <= cut)
         .map(Descriptions::describeAsExported)
         .toList();
@@ -324,14 +313,14 @@ final class NaiveJoin {
         paymentsById.computeIfAbsent(record.getRequestId(), _ -> new ArrayList<>());
     List<Payment> fitting =
         uses.stream()
-            .filter(payment -> isMutable(payment.getTime() + config.dedupeWindowMillis()))
+            .filter(payment -> isLive(payment.getTime() + config.dedupeWindowMillis()))
             .filter(
                 payment ->
                     Math.abs(payment.getTime() - record.eventTime) <= config.dedupeWindowMillis())
             .sorted(Comparator.comparingLong(Payment::getTime))
             .toList();
     if (!fitting.isEmpty()) {
-      boolean carried = isMutable(fitting.getFirst().getTime());
+      boolean carried = isLive(fitting.getFirst().getTime());
       if ((carried || isLive(record.eventTime))
           && fitting.stream()
               .flatMap(payment -> payment.records.stream())
@@ -347,14 +336,14 @@ final class NaiveJoin {
     payment.records.add(logged);
     payments.add(payment);
     uses.add(payment);
-    if (isMutable(record.eventTime)) {
+    if (isLive(record.eventTime)) {
       claimLabels(payment);
     }
   }
 
   private void claimLabels(Payment payment) {
     List<Arrival> claimed = new ArrayList<>();
-    for (Payment other : getMutablePayments(payment.requestId)) {
+    for (Payment other : getLivePayments(payment.requestId)) {
       List<Arrival> moved =
           other.labels.stream()
               .filter(arrival -> payment.equals(findOwner(arrival.event)))
@@ -373,16 +362,19 @@ final class NaiveJoin {
       if (!arrival.event.aliased()
           && arrival.event.requestId().equals(payment.requestId)
           && (arrival.event.eventTime() == null || arrival.event.eventTime() == payment.getTime())
-          && !belongsToEarlierUse(arrival.event, payment)
-          && (isLive(payment.getTime())
-              || paymentsById.get(payment.requestId).stream()
-                  .noneMatch(other -> other.wasLabeled && other.getTime() > payment.getTime()))
-          && (isLive(arrival.event.labelTime()) || arrival.cut == summary.number())) {
+          && !isTooEarly(arrival.event, payment)
+          && (isWithinRetention(arrival.event.labelTime()) || arrival.cut == summary.number())) {
         held.remove(arrival);
         claimed.add(arrival);
       }
     }
     claimed.forEach(arrival -> matchLabel(payment, arrival));
+  }
+
+  private boolean isTooEarly(LabelEvent event, Payment payment) {
+    long maxLead = Math.max(2 * StoreFixture.DAY, config.dedupeWindowMillis());
+    return (event.eventTime() == null && payment.getTime() - event.labelTime() > maxLead)
+        || belongsToEarlierUse(event, payment);
   }
 
   private boolean belongsToEarlierUse(LabelEvent event, Payment payment) {
@@ -392,9 +384,9 @@ final class NaiveJoin {
             .filter(other -> other.wasLabeled && other.getTime() < payment.getTime())
             .anyMatch(
                 other ->
-                    isMutable(other.getTime())
+                    isLive(other.getTime())
                         || (other.getTime() + 2 * config.retentionMillis() >= event.labelTime()
-                            && isMutable(other.getTime() + 2 * config.retentionMillis())));
+                            && isLive(other.getTime() + 2 * config.retentionMillis())));
   }
 
   private void applyAlias(Alias alias) {
@@ -406,7 +398,7 @@ final class NaiveJoin {
     for (Arrival arrival : List.copyOf(held)) {
       if (arrival.event.aliased()
           && arrival.event.requestId().equals(alias.name())
-          && (isLive(arrival.event.labelTime()) || arrival.cut == summary.number())) {
+          && (isWithinRetention(arrival.event.labelTime()) || arrival.cut == summary.number())) {
         held.remove(arrival);
         resolved.add(arrival.event);
         forwarded.add(new Arrival(summary.number(), summary.time(), arrival.event));
@@ -416,10 +408,10 @@ final class NaiveJoin {
 
   private void applyLabel(LabelEvent event) {
     Payment owner = event.aliased() ? null : findOwner(event);
-    if (owner != null && belongsToEarlierUse(event, owner)) {
+    if (owner != null && isTooEarly(event, owner)) {
       owner = null;
     }
-    boolean matched = owner != null && isLive(owner.getTime());
+    boolean matched = owner != null;
     long previousTime = cutTimes.get(cutTimes.size() - 2);
     if (held.stream()
             .anyMatch(
@@ -436,8 +428,7 @@ final class NaiveJoin {
     distinctEvents.add(arrival);
     if (!matched) {
       held.add(arrival);
-    }
-    if (owner != null) {
+    } else {
       matchLabel(owner, arrival);
     }
   }
@@ -483,7 +474,7 @@ final class NaiveJoin {
   }
 
   private Payment findOwner(LabelEvent event) {
-    List<Payment> live = getMutablePayments(event.requestId());
+    List<Payment> live = getLivePayments(event.requestId());
     if (event.eventTime() != null) {
       return live.stream()
           .filter(payment -> payment.getTime() == event.eventTime())
@@ -496,17 +487,15 @@ final class NaiveJoin {
         .orElse(live.isEmpty() ? null : live.getFirst());
   }
 
-  private List<Payment> getMutablePayments(String requestId) {
+  private List<Payment> getLivePayments(String requestId) {
     return paymentsById.getOrDefault(requestId, List.of()).stream()
-        .filter(payment -> isMutable(payment.getTime()))
+        .filter(payment -> isLive(payment.getTime()))
         .sorted(Comparator.comparingLong(Payment::getTime))
         .toList();
   }
 
   private void emitExamples(Payment payment) {
-    for (int window = 0;
-        window < config.windows().size() && isMutable(payment.getTime());
-        window++) {
+    for (int window = 0; window < config.windows().size() && isLive(payment.getTime()); window++) {
       Example last = payment.getExample(window, summary.number());
       Outcome outcome = resolve(payment, window);
       byte[] record = payment.getRecord(summary.number());
@@ -549,20 +538,11 @@ final class NaiveJoin {
         && first.sourceIndex() == second.sourceIndex();
   }
 
-  private boolean isMutable(long time) {
-    long retention = config.retentionMillis();
-    long waitMillis =
-        LongStream.of(
-                retention / 40,
-                retention / 20 - config.dedupeWindowMillis(),
-                (long) (StoreFixture.MINUTE * config.clockSpeed()),
-                config.windows().getLast().lengthMillis() * 3 / 2 - retention)
-            .max()
-            .orElseThrow();
-    return isLive(time) || (time > emittedTimes.getLast() && isLive(time + waitMillis));
+  private boolean isLive(long time) {
+    return time >= summary.expiry().time();
   }
 
-  private boolean isLive(long time) {
+  private boolean isWithinRetention(long time) {
     return time + config.retentionMillis() >= summary.time();
   }
 

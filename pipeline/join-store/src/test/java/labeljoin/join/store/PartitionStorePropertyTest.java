@@ -64,7 +64,15 @@ class PartitionStorePropertyTest {
     run.runCuts();
   }
 
-  /** An expired prediction waits 10 ticks for a frontier. */
+  /** Labels precede their predictions by up to 100 hours, and so by more than the limit. */
+  @Property(tries = 10, seed = "4", shrinking = ShrinkingMode.OFF)
+  void everyQueryMatchesTheNaiveJoinWithVeryEarlyLabels(@ForAll long seed) {
+    new RandomRun(
+            seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 100h")))
+        .runCuts();
+  }
+
+  /** The frontiers postpone every expiry. */
   @Property(tries = 20, seed = "3", shrinking = ShrinkingMode.OFF)
   void everyQueryMatchesTheNaiveJoinAtTheMinimumRetention(@ForAll long seed) {
     new RandomRun(seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 20h")))

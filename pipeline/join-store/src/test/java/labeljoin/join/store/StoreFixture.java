@@ -15,6 +15,7 @@ import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.Expiry;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
@@ -63,6 +64,17 @@ final class StoreFixture {
   long cut;
   long time = ORIGIN;
   long[] frontiers;
+
+  /** How far deletion is behind {@code time} in the next cuts. */
+  long expiryLag;
+
+  /** Whether the next cuts are those of release 0.3.1, which have no {@link Expiry}. */
+  boolean makesLegacyCuts;
+
+  /** Predictions may expire in the cut after that of their last example. */
+  private long completeTime = Times.NONE;
+
+  private Expiry expiry = Expiry.NONE;
 
   /** The budget of the stores that are opened next. */
   long memoryBytes;
@@ -163,8 +175,17 @@ final class StoreFixture {
   }
 
   CutSummary beginCut() {
+    expiry = expiry.advance(time - expiryLag - config.retentionMillis(), completeTime);
+    completeTime = Expiry.computeCompleteTime(frontiers);
     var summary =
-        new CutSummary(++cut, time, frontiers.clone(), new double[frontiers.length], new long[0]);
+        new CutSummary(
+                ++cut,
+                time,
+                frontiers.clone(),
+                new double[frontiers.length],
+                new long[0],
+                expiryLag)
+            .withExpiry(makesLegacyCuts ? null : expiry);
     stores.forEach(store -> store.beginCut(summary, schema));
     return summary;
   }

@@ -38,10 +38,10 @@ public final class JoinClient implements JoinReader {
   /** The slowest link, about 17 Mbit/s, on which a look-up of any size finishes in time. */
   private static final long MIN_LINK_BYTES_PER_MILLISECOND = 2 << 10;
 
-  /** Half of the wall time within which an expired prediction must leave the change feed. */
+  /** Half of the wall time within which an expired prediction must leave the example calls. */
   private static final long MAX_EXPIRY_DELAY_MILLIS = 15_000;
 
-  private final NodeContext context;
+  private final NodeContext context; private final ClusterClock clock;
   private final ClusterState state;
   private final EventLoop keyLoop;
   private final EventLoop scanLoop;
@@ -51,7 +51,7 @@ public final class JoinClient implements JoinReader {
   private final AtomicLong nextScanId;
 
   public JoinClient(NodeContext context, ClusterState state) {
-    this.context = context;
+    this.context = context; clock = context.getClusterClock();
     this.state = state;
     keyLoop = context.createLoop(Loop.JOIN_LOOK_UP);
     scanLoop = context.createLoop(Loop.JOIN_SCAN);
@@ -82,12 +82,7 @@ public final class JoinClient implements JoinReader {
             ScanKind.EXAMPLES,
             0,
             query.cut(),
-            query,
-            null,
-            null,
-            layout,
-            null,
-            Times.NONE,
+            query, null, null, layout, null, clock.isConfirmed() ? toDeletionTime(clock.getEventTime()) : Times.NONE,
             Times.NONE);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
@@ -106,42 +101,27 @@ public final class JoinClient implements JoinReader {
             null,
             layout,
             filter,
-            computeLiveFromTime(),
-            computeMaxLiveFromTime());
+            computeMinDeletionTime(), computeMaxDeletionTime());
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
-  /**
-   * Returns the event time before which predictions have expired, however far the join lags. A
-   * consumer's cursor passes a hidden change permanently, so a step of the clock counts only once a
-   * cut corroborates it.
-   */
-  private long computeLiveFromTime() {
-    ClusterClock clock = context.getClusterClock();
+  /** A consumer's cursor passes a hidden change for good, so a step of the clock counts only once a cut has it. */
+  private long computeMinDeletionTime() {
     CutSummary newest = state.get(StateKeys.NEWEST_CUT);
-    long time = clock.getEventTime();
-    if (newest == null
-        || !clock.isConfirmed()
-        || newest.number() == 0
-        || newest.getCorroboratedTime() < clock.getLastStepTime()) {
-      return Times.NONE;
-    }
-    return toLiveFromTime(time - (newest.time() - newest.getCorroboratedTime()));
+    return newest == null || newest.number() == 0 || !clock.isConfirmed() || newest.time() < clock.getLastStepTime()
+        ? Times.NONE
+        : toDeletionTime(clock.getEventTime());
   }
 
-  /** Returns the event time before which predictions may have expired. */
-  private long computeMaxLiveFromTime() {
-    ClusterClock clock = context.getClusterClock();
-    // Without any reference, the wall clock is no evidence against the time of the applied cut.
-    return clock.isBounded() || clock.hasUncheckedStep()
-        ? toLiveFromTime(clock.getLatestPossibleTime())
-        : Times.NONE;
+  /** Without any reference, the wall clock is no evidence against the time of the applied cut. */
+  private long computeMaxDeletionTime() {
+    return clock.isBounded() || clock.hasUncheckedStep() ? toDeletionTime(clock.getLatestPossibleTime()) : Times.NONE;
   }
 
-  private long toLiveFromTime(long time) {
-    return time
-        - context.getCluster().config().retentionMillis()
-        - context.getClusterClock().toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
+  /** Returns the deletion time that a read at {@code clockTime} must reflect, however far the join lags. */
+  private long toDeletionTime(long clockTime) {
+    CutSummary newest = state.get(StateKeys.NEWEST_CUT);
+    return clockTime - (newest == null ? 0 : newest.expiryLag()) - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
   }
 
   @Override

@@ -77,7 +77,7 @@ public final class Joiner {
   private @Nullable ColdBucket bucket;
   private volatile String uploadNamePrefix = "";
   private volatile @Nullable String bucketProblem;
-  private @Nullable String overdueWindow;
+  private @Nullable String postponingWindow;
   private long reportSequence;
   private long reportedCut = -1;
   private long lastReportMillis;
@@ -155,8 +155,8 @@ public final class Joiner {
     monitor.checkProgress(partitions.listRunners(), newest == null ? 0 : newest.number());
     updatePartitions();
     reportBucketProblem();
-    reportOverdueWindow();
-    partitions.listRunners().forEach(PartitionRunner::recordJoinedCut);
+    reportPostponingWindow();
+
     if (!state.getMembership().isLarge()
         || monitor.findProblem() != null
         || context.getClock().getMonotonicMillis() - lastReportMillis
@@ -193,20 +193,20 @@ public final class Joiner {
     }
   }
 
-  private void reportOverdueWindow() {
+  private void reportPostponingWindow() {
     String window =
         partitions.listRunners().stream()
-            .map(PartitionRunner::getOverdueWindow)
+            .map(PartitionRunner::getPostponingWindow)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
-    if (Objects.equals(window, overdueWindow)) {
+    if (Objects.equals(window, postponingWindow)) {
       return;
     }
-    overdueWindow = window;
+    postponingWindow = window;
     Health health = Health.GOOD;
     if (window != null) {
-      WaitReason reason = WaitReason.Code.FRONTIER_BEHIND_RETENTION.createReason(window);
+      WaitReason reason = WaitReason.Code.EXPIRY_POSTPONED.createReason(window);
       LOGGER.warn("{}", reason.formatText());
       health = new Health(0, List.of(reason), List.of());
     }

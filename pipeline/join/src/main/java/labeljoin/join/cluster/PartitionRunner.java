@@ -79,7 +79,7 @@ final class PartitionRunner implements CutFeed.Sink {
   private volatile @Nullable PartitionStore store;
   private volatile @Nullable String readProblem;
   private volatile @Nullable String transferProblem;
-  private volatile @Nullable String overdueWindow;
+  private volatile @Nullable String postponingWindow;
   private CheckpointPointer newestCheckpoint;
   private @Nullable String parentCatalogName;
   private List<String> proposedNames = List.of();
@@ -145,7 +145,7 @@ final class PartitionRunner implements CutFeed.Sink {
                           : PartitionStore.open(options, catalog.manifestName());
                   store.dropLostObjects(newestCheckpoint.listLostKeys());
                   store.setLastLegacyCut(newestCheckpoint.lastLegacyCut());
-                  store.recordJoinedCut(getJoinedCut(), context.getClock().getMonotonicMillis());
+
                   heldLabelCounts.add(store.getHeldLabelCount());
                   publishReport(store);
                 }));
@@ -208,19 +208,9 @@ final class PartitionRunner implements CutFeed.Sink {
     loop.execute(finishedTaskCount::incrementAndGet);
   }
 
-  /** Passes the joined cut to the store. */
-  void recordJoinedCut() {
-    loop.execute(
-        () ->
-            runGuarded(
-                () ->
-                    Objects.requireNonNull(store)
-                        .recordJoinedCut(getJoinedCut(), context.getClock().getMonotonicMillis())));
-  }
-
-  /** See {@link PartitionStore#findOverdueWindow}. */
-  @Nullable String getOverdueWindow() {
-    return overdueWindow;
+  /** See {@link PartitionStore#findPostponingWindow}. */
+  @Nullable String getPostponingWindow() {
+    return postponingWindow;
   }
 
   boolean isWaitingForBucket() {
@@ -287,7 +277,7 @@ final class PartitionRunner implements CutFeed.Sink {
         openStore -> {
           openStore.endCut();
           policy.recordCut();
-          overdueWindow = openStore.findOverdueWindow();
+          postponingWindow = openStore.findPostponingWindow();
           recordHeldLabelCount(openStore);
           boolean isBackupCut = openStore.getAppliedCut() == JoinBackup.getBackupCut(state);
           if (isBackupCut) {

@@ -79,8 +79,8 @@ final class QueryProtocol {
       JoinReader.@Nullable AggregateQuery aggregates,
       ExampleColumns.@Nullable Layout layout,
       @Nullable ChangeFilter changeFilter,
-      long changesLiveFromTime,
-      long changesMaxLiveFromTime) {
+      long minDeletionTime,
+      long maxDeletionTime) {
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
       return new ScanQuery(
           kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE);

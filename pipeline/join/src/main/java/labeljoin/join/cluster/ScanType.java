@@ -12,6 +12,7 @@ import labeljoin.core.format.Codec;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.FeatureType;
@@ -137,16 +138,28 @@ record ScanType<T>(
         (store, request) ->
             query.kind() == QueryProtocol.ScanKind.EXAMPLES
                 ? store.readExamples(
-                    Objects.requireNonNull(query.examples()), layout, request.pageBytes())
+                    hideOverdue(
+                        Objects.requireNonNull(query.examples()),
+                        store.findOverdueTime(query.minDeletionTime())),
+                    layout,
+                    request.pageBytes())
                 : store.readExampleChanges(
                     query.afterCut(),
-                    query.cut(),
-                    query.changesLiveFromTime(),
-                    query.changesMaxLiveFromTime(),
+                    query.cut(), query.minDeletionTime(), query.maxDeletionTime(),
                     Objects.requireNonNull(query.changeFilter()),
                     layout,
                     request.pageBytes()),
         new ColumnEncoding(layout));
+  }
+
+  private static ExampleQuery hideOverdue(ExampleQuery query, long overdueTime) {
+    long fromTime = Math.max(query.fromTime(), overdueTime);
+    return new ExampleQuery(
+        query.windowIndex(),
+        query.cut(),
+        fromTime,
+        Math.max(fromTime, query.toTime()),
+        query.shard());
   }
 
   private static <T> ScanType<T> createForRows(

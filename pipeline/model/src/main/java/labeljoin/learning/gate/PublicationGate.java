@@ -176,16 +176,16 @@ public final class PublicationGate {
       level.acceptFeeds(today);
       highScores.clearBands();
     }
-    sample.trimRows(cut.getExpiryTime() - config.retentionMillis());
-    fraudSample.trimRows(cut.getExpiryTime() - config.retentionMillis());
-    highScores.finishRound(today, cut.getExpiryTime() - config.retentionMillis());
+    sample.trimRows(cut.getDeletionTime() - config.retentionMillis());
+    fraudSample.trimRows(cut.getDeletionTime() - config.retentionMillis());
+    highScores.finishRound(today, cut.getDeletionTime() - config.retentionMillis());
 
     RoundResult.Candidate candidate = learned;
     sourceFraudRows =
         fraudSample.mergeBySource(
             sourceFraudRows,
             LevelMove.RECENT_FRAUD_COUNT,
-            cut.getExpiryTime() - config.retentionMillis());
+            cut.getDeletionTime() - config.retentionMillis());
     LevelGuard.Samples samples = getSamples();
     LevelGuard.Correction correction =
         level.reviewRound(

@@ -138,7 +138,7 @@ final class VersionHistory {
 
   /** Returns whether versions within the retention are absent. Thread-safe. */
   boolean hasGap() {
-    return chain.selectNumber(getExpiryTime()).isEmpty();
+    return chain.selectNumber(getDeletionTime()).isEmpty();
   }
 
   /** Completes when the history has no gap, or no source fills it. Thread-safe. */
@@ -146,11 +146,11 @@ final class VersionHistory {
     return loop.submit(this::fetchMissingVersions).thenCompose(fetch -> fetch);
   }
 
-  private long getExpiryTime() {
+  private long getDeletionTime() {
     CutSummary cut = state.get(StateKeys.NEWEST_CUT);
     return cut == null || cut.number() == 0
         ? Times.NONE
-        : cut.getExpiryTime() - context.getCluster().config().retentionMillis();
+        : cut.getDeletionTime() - context.getCluster().config().retentionMillis();
   }
 
   private void addVersion(PublishedVersion version) {
@@ -161,7 +161,7 @@ final class VersionHistory {
 
   private boolean dropExpiredVersions() {
     Map<Integer, PublishedVersion> expired =
-        versions.headMap(chain.selectNumber(getExpiryTime()).orElse(0));
+        versions.headMap(chain.selectNumber(getDeletionTime()).orElse(0));
     if (expired.isEmpty()) {
       return false;
     }

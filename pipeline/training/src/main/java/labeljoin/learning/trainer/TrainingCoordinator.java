@@ -312,7 +312,7 @@ public final class TrainingCoordinator implements ControllerModule {
 
     private void expireIfDue() {
       CutSummary newest = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
-      long now = newest.getExpiryTime();
+      long now = newest.getDeletionTime();
       if (newest.number() > 0 && now >= nextExpiryTime) {
         nextExpiryTime = now + VersionLedger.getPeriodLength(term.getContext());
         long expiryTime = now - term.getContext().getCluster().config().retentionMillis();

@@ -77,6 +77,7 @@ public final class CutLoop {
   private final LogCollector collector;
   private final SourceRegistry sources;
   private final FrontierPlanner planner;
+  private final ExpiryPlanner expiryPlanner;
   private final Clock clock;
   private final LongConsumer cutCounter;
   private final DoubleConsumer roundDurations;
@@ -109,6 +110,7 @@ public final class CutLoop {
     this.collector = collector;
     this.sources = sources;
     this.planner = planner;
+    expiryPlanner = new ExpiryPlanner(term.getContext().getCluster().config());
     snapshots = new SnapshotGate(store.getNewestSummary(), Long.MAX_VALUE);
     clock = term.getContext().getClock();
     cutTimeReadMillis = clock.getMonotonicMillis();
@@ -123,6 +125,13 @@ public final class CutLoop {
     term.publish(StateKeys.CUTS_IDLE, false);
     term.subscribe(StateKeys.MEMBERSHIP, _ -> wakeUp());
     term.subscribe(StateKeys.HEALTH, _ -> rescheduleRound());
+    term.subscribe(
+        StateKeys.JOIN_PROGRESS,
+        progress -> {
+          if (!isJoinFarBehind()) {
+            expiryPlanner.recordJoinedCut(progress.joinedCut(), clock.getMonotonicMillis());
+          }
+        });
     sources.setChangeListener(this::wakeUp);
     runRound();
   }
@@ -239,7 +248,8 @@ public final class CutLoop {
               plan.completeness(),
               watermarks,
               lag.lag(),
-              progress);
+              progress,
+              expiryPlanner.planExpiry(previous, time - lag.lag()));
       commit =
           store
               .commitCut(summary, proposal, clamp, lag)
@@ -263,7 +273,7 @@ public final class CutLoop {
         term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_TRUSTED_STEP_MILLIS);
     long zoneTime = agreedClock.findZoneTime().orElse(Long.MAX_VALUE);
     if (previous.expiryLag() > 0 && zoneTime < previous.time() - maxStep) {
-      agreedClock.setTime(Math.max(zoneTime, previous.getExpiryTime()));
+      agreedClock.setTime(Math.max(zoneTime, previous.getDeletionTime()));
     }
   }
 

@@ -33,7 +33,7 @@ record ExpiryLag(long lag, long releaseTime) {
     }
     long maxStep = clock.toEventDuration(ClusterClock.MAX_TRUSTED_STEP_MILLIS);
     if (time < previous.time()) {
-      long remainingLag = time - previous.getExpiryTime();
+      long remainingLag = time - previous.getDeletionTime();
       return remainingLag <= maxStep ? NONE : new ExpiryLag(remainingLag, releaseTime);
     }
     long step = time - previous.time() - clock.toEventDuration(elapsedMillis);

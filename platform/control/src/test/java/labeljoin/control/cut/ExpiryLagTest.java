@@ -58,7 +58,7 @@ class ExpiryLagTest {
   void neverFollowsAWrongStep() {
     addCut(72 * HOUR, 0);
     runFor(26 * HOUR);
-    assertThat(cut.getExpiryTime()).isEqualTo(26 * HOUR);
+    assertThat(cut.getDeletionTime()).isEqualTo(26 * HOUR);
   }
 
   private void runFor(long durationMillis) {
@@ -72,7 +72,7 @@ class ExpiryLagTest {
     lag = lag.advance(cut, time, elapsedMillis, clock);
     CutSummary next =
         new CutSummary(cut.number() + 1, time, new long[0], new double[0], new long[0], lag.lag());
-    assertThat(next.getExpiryTime()).isGreaterThanOrEqualTo(cut.getExpiryTime());
+    assertThat(next.getDeletionTime()).isGreaterThanOrEqualTo(cut.getDeletionTime());
     cut = next;
   }
 }

@@ -82,8 +82,8 @@ public record WaitReason(Code code, List<String> arguments) {
         "%s waits for a complete copy of its checkpoint on one of the joiners %s"),
     CHECKPOINT_ZONE_MISSING("join checkpoints wait for a joiner in a second zone"),
     COLD_STORAGE_FAILING("cold storage on joiner %s: %s"),
-    FRONTIER_BEHIND_RETENTION(
-        "the frontier of window %s is far behind retention: expired predictions that it does not pass soon are erased without that example; send the missing watermarks"),
+    EXPIRY_POSTPONED(
+        "the frontier of window %s postpones expiry: predictions are kept beyond retention until they have that example; send the missing watermarks"),
 
     // Training
     TRAINING_PAUSED("Training is paused until `labeljoin models resume`."),

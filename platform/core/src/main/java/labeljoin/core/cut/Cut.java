@@ -27,6 +27,9 @@ public record Cut(CutSummary summary, List<Segment> segments, long previousHash)
     if (!summary.sourceProgress().equals(SourceProgress.NONE)) {
       stream.putByteArray(Codec.encode(summary.sourceProgress()));
     }
+    if (summary.expiry() != null) {
+      stream.putLong(summary.expiry().time()).putLong(summary.expiry().completeTime());
+    }
     for (Segment segment : segments) {
       stream
           .putString(segment.streamId())

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What stays known of a cut for the retention period. Cut 0 is the empty prefix.
@@ -17,6 +18,7 @@ import labeljoin.core.config.Times;
  * @param watermarks by {@link PipelineConfig#getFeedIndex feed index}; {@link Times#NONE} at first
  * @param expiryLag the forward steps of the clock that deletion has not followed yet, in event time
  * @param sourceProgress absent in the cuts of releases up to 0.3.1
+ * @param expiry null in cut 0 and in the cuts of releases up to 0.3.1
  */
 public record CutSummary(
     long number,
@@ -25,12 +27,13 @@ public record CutSummary(
     double[] completeness,
     long[] watermarks,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long expiryLag,
-    SourceProgress sourceProgress) {
+    SourceProgress sourceProgress,
+    @Nullable Expiry expiry) {
   public CutSummary {
     sourceProgress = Objects.requireNonNullElse(sourceProgress, SourceProgress.NONE);
   }
 
-  /** Creates a summary without source progress. */
+  /** Creates a summary without source progress or an expiry. */
   public CutSummary(
       long number,
       long time,
@@ -38,7 +41,7 @@ public record CutSummary(
       double[] completeness,
       long[] watermarks,
       long expiryLag) {
-    this(number, time, frontiers, completeness, watermarks, expiryLag, SourceProgress.NONE);
+    this(number, time, frontiers, completeness, watermarks, expiryLag, SourceProgress.NONE, null);
   }
 
   /** Creates a summary without an expiry lag or source progress. */
@@ -55,8 +58,18 @@ public record CutSummary(
         partition < own.size() ? own.get(partition) : Times.NONE);
   }
 
-  /** Returns the time by which data is deleted. It never decreases. */
+  public CutSummary withExpiry(@Nullable Expiry newExpiry) {
+    return new CutSummary(
+        number, time, frontiers, completeness, watermarks, expiryLag, sourceProgress, newExpiry);
+  }
+
+  /** Returns {@link Expiry#time}, or {@link Times#NONE}. */
   public long getExpiryTime() {
+    return expiry == null ? Times.NONE : expiry.time();
+  }
+
+  /** Returns the clock's time as far as deletion follows it. It never decreases. */
+  public long getDeletionTime() {
     return time - expiryLag;
   }
 
@@ -75,6 +88,13 @@ public record CutSummary(
   /** Returns this cut as if it had been made at its {@link #getCorroboratedTime}. */
   public CutSummary withCorroboratedTime() {
     return new CutSummary(
-        number, getCorroboratedTime(), frontiers, completeness, watermarks, 0, sourceProgress);
+        number,
+        getCorroboratedTime(),
+        frontiers,
+        completeness,
+        watermarks,
+        0,
+        sourceProgress,
+        expiry);
   }
 }

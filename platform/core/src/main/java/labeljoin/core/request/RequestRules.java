@@ -148,14 +148,14 @@ public final class RequestRules {
     if (cut != null
         && cut.number() > 0
         && (expired
-            ? mayHaveStepped(cut) && eventTime >= cut.getExpiryTime() - retentionMillis
+            ? mayHaveStepped(cut) && eventTime >= cut.getDeletionTime() - retentionMillis
             : eventTime < cut.time() - retentionMillis)) {
       throw ServiceException.unavailable(
           "event_time %s may be older than the retention: this scorer's clock reads %s, and deletion goes by %s"
               .formatted(
                   Times.formatTime(eventTime),
                   Times.formatTime(now),
-                  Times.formatTime(cut.getExpiryTime())));
+                  Times.formatTime(cut.getDeletionTime())));
     }
     if (expired) {
       throw refuseTime(

@@ -18,7 +18,6 @@ import labeljoin.core.join.Pages;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.request.RequestRules;
-import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadService {
   public static final long FLUSH_TIMEOUT_MILLIS = 30_000;
 
-  /** Half of the wall time within which an expired prediction must leave the exports. */
-  private static final long MAX_EXPIRY_DELAY_MILLIS = 15_000;
-
   /** A streamed result as of {@code cut}. */
   public record Snapshot<T>(long cut, Pages<T> pages) {}
 
@@ -40,7 +36,7 @@ public final class ReadService {
       String window, @Nullable Long cut, long fromTime, long toTime, Shard shard) {}
 
   private final PipelineConfig config;
-  private final ClusterClock clock;
+
   private final ClusterState state;
   private final Cuts cuts;
   private final JoinReader join;
@@ -50,7 +46,7 @@ public final class ReadService {
       NodeContext context, ClusterState state, Cuts cuts, JoinReader join, StatusService status) {
     this.status = status;
     this.config = context.getCluster().config();
-    clock = context.getClusterClock();
+
     this.state = state;
     this.cuts = cuts;
     this.join = join;
@@ -103,15 +99,7 @@ public final class ReadService {
   public CompletableFuture<Snapshot<ExampleColumns>> readExamples(
       ExampleFilter filter, boolean omitFeatures) {
     int windowIndex = getWindowIndex(filter.window());
-    // The join hides expired predictions by the time of its applied cut, which may lag.
-    long fromTime =
-        clock.isConfirmed()
-            ? Math.max(
-                filter.fromTime(),
-                clock.getEventTime()
-                    - config.retentionMillis()
-                    - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS))
-            : filter.fromTime();
+
     return readCut(filter.cut())
         .thenApply(
             cut ->
@@ -121,8 +109,8 @@ public final class ReadService {
                         new JoinReader.ExampleQuery(
                             windowIndex,
                             cut.number(),
-                            fromTime,
-                            Math.max(fromTime, filter.toTime()),
+                            filter.fromTime(),
+                            Math.max(filter.fromTime(), filter.toTime()),
                             filter.shard()),
                         omitFeatures)));
   }

@@ -81,7 +81,8 @@ class WatermarkWaitsTest {
 
   private static CutSummary createCut(
       long[] frontiers, SourceProgress progress, long... watermarks) {
-    return new CutSummary(1, NOW, frontiers, new double[frontiers.length], watermarks, 0, progress);
+    return new CutSummary(
+        1, NOW, frontiers, new double[frontiers.length], watermarks, 0, progress, null);
   }
 
   private static List<String> listReasons(long[] frontiers, long... watermarks) {

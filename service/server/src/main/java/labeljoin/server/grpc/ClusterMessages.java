@@ -33,6 +33,7 @@ public final class ClusterMessages {
     PipelineConfig config = api.getConfig();
     Cut.Builder cut = Cut.newBuilder().setNumber(summary.number());
     setTime(summary.time(), cut::setTimeMs);
+    setTime(summary.getExpiryTime(), cut::setExpiryTimeMs);
     setTime(summary.sourceProgress().aliasWatermark(), cut::setAliasWatermarkMs);
     for (int index = 0; index < config.windows().size(); index++) {
       WindowState.Builder window =

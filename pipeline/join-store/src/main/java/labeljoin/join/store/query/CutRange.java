@@ -12,10 +12,10 @@ final class CutRange {
   final int windowCount;
 
   /** These cuts cannot change an earlier prediction. */
-  final long mutableAtStartTime;
+  final long startExpiryTime;
 
   private final StoreState state;
-  private final long mutableAtEndTime;
+  private final long endExpiryTime;
   private final long[] startFrontiers;
   private final long[] endFrontiers;
 
@@ -27,8 +27,8 @@ final class CutRange {
     startFrontiers = state.cuts.getFrontiers(afterCut);
     endFrontiers = state.cuts.getFrontiers(cut);
     windowCount = endFrontiers.length;
-    mutableAtStartTime = state.getMutableFromTime(afterCut, afterCut);
-    mutableAtEndTime = state.getMutableFromTime(Math.max(afterCut, cut - 1), cut);
+    startExpiryTime = state.expiry.getTimeAfter(afterCut);
+    endExpiryTime = Math.max(startExpiryTime, state.expiry.getTime(cut));
   }
 
   static void checkCutIsKept(StoreState state, long cut) {
@@ -54,7 +54,7 @@ final class CutRange {
       }
     }
     if (afterCut < state.blocks.getDroppedCut()
-        || Math.max(earliestTime, Math.max(fromTime, mutableAtStartTime)) <= droppedTime) {
+        || Math.max(earliestTime, Math.max(fromTime, startExpiryTime)) <= droppedTime) {
       throw new ServiceException(
           ErrorCode.EXPIRED,
           "predictions that the cuts after " + afterCut + " changed have expired");
@@ -70,7 +70,7 @@ final class CutRange {
     return eventTime <= endFrontiers[window]
         && arrivalCut <= cut
         && !wasEmittedBefore(window, eventTime, arrivalCut)
-        && (eventTime >= mutableAtEndTime || wasMutableAtEmission(window, eventTime, arrivalCut));
+        && (eventTime >= endExpiryTime || wasLiveAtEmission(window, eventTime, arrivalCut));
   }
 
   boolean emitsAnyExample(long eventTime, long arrivalCut) {
@@ -86,7 +86,7 @@ final class CutRange {
   boolean mayEmitFor(int window, Extent rows) {
     return rows.minCut() <= cut
         && rows.minTime() <= endFrontiers[window]
-        && rows.maxTime() >= mutableAtStartTime
+        && rows.maxTime() >= startExpiryTime
         && (rows.maxCut() > afterCut
             || (rows.maxTime() > startFrontiers[window]
                 && endFrontiers[window] > startFrontiers[window]));
@@ -105,7 +105,7 @@ final class CutRange {
   boolean emitsForAll(int window, Extent rows) {
     return rows.maxCut() <= cut
         && rows.maxTime() <= endFrontiers[window]
-        && rows.minTime() >= mutableAtEndTime
+        && rows.minTime() >= endExpiryTime
         && (rows.minCut() > afterCut || rows.minTime() > startFrontiers[window]);
   }
 
@@ -123,7 +123,7 @@ final class CutRange {
   boolean canCountExamples(Miniblock miniblock) {
     Extent rows = miniblock.extent;
     return miniblock.hasTimes()
-        && rows.minTime() >= mutableAtEndTime
+        && rows.minTime() >= endExpiryTime
         && (rows.maxCut() <= afterCut || (rows.minCut() > afterCut && rows.maxCut() <= cut));
   }
 
@@ -134,11 +134,11 @@ final class CutRange {
     return Math.max(0, miniblock.countRowsUpTo(endFrontiers[window]) - earlierCount);
   }
 
-  private boolean wasMutableAtEmission(int window, long eventTime, long arrivalCut) {
-    if (eventTime < mutableAtStartTime) {
+  private boolean wasLiveAtEmission(int window, long eventTime, long arrivalCut) {
+    if (eventTime < startExpiryTime) {
       return false;
     }
     long emissionCut = state.cuts.findEmissionCut(window, eventTime, arrivalCut);
-    return eventTime >= state.getMutableFromTime(emissionCut - 1, emissionCut);
+    return eventTime >= state.expiry.getTime(emissionCut);
   }
 }

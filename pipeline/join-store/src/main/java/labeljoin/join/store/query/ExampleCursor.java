@@ -12,6 +12,7 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
   private final StoreState state;
   private final ExampleQuery query;
   private final long maxTime;
+  private final ScanExpiry expiry;
   private final RowScanner rows;
   private final ExampleCollector collector;
 
@@ -20,6 +21,7 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
     this.state = state;
     collector = new ExampleCollector(state, layout, batchBytes);
     this.query = query;
+    expiry = new ScanExpiry(state);
     CutRange.checkCutIsKept(state, query.cut());
     long frontier = state.cuts.getFrontiers(query.cut())[query.windowIndex()];
     maxTime = frontier < query.toTime() ? frontier : Math.max(Times.NONE + 1, query.toTime()) - 1;
@@ -49,7 +51,7 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
   }
 
   private long getMinTime() {
-    return Math.max(query.fromTime(), state.getVisibleFromTime());
+    return Math.max(query.fromTime(), expiry.getMinTime());
   }
 
   private boolean isSelected(ScannedRow row) {

@@ -20,7 +20,7 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     this.query = query;
     range = new CutRange(state, query.afterCut(), query.cut());
     boolean sampled = query.sampleShift() >= BlockInfo.SAMPLE_SHIFT;
-    long fromTime = Math.max(query.fromTime(), range.mutableAtStartTime);
+    long fromTime = Math.max(query.fromTime(), range.startExpiryTime);
     scanner = new ChangeScanner(state, range, sampled, fromTime, query.toTime(), miniblocks);
   }
 

@@ -20,7 +20,7 @@ public final class UnclaimedLabelCursor implements Cursor<LabelEvent> {
   private final StoreState state;
   private final long cut;
   private final boolean unmatched;
-  private final long liveFromTime;
+  private final long heldFromTime;
   private final long endPosition;
   private final long positionCount;
   private final Cursor<HeldEvent> overflowEvents;
@@ -32,8 +32,7 @@ public final class UnclaimedLabelCursor implements Cursor<LabelEvent> {
     this.state = state;
     this.cut = cut;
     CutRange.checkCutIsKept(state, cut);
-    liveFromTime =
-        state.getLiveFromTime(Math.min(state.cuts.getClockTime(cut), state.held.getTime()));
+    heldFromTime = state.expiry.getRetainedTime(cut);
     position = (long) state.options.range().startSlot() << SLOT_TO_POSITION_SHIFT;
     endPosition = (long) state.options.range().endSlot() << SLOT_TO_POSITION_SHIFT;
     positionCount = endPosition - position;
@@ -50,7 +49,7 @@ public final class UnclaimedLabelCursor implements Cursor<LabelEvent> {
     long retentionMillis = state.options.config().retentionMillis();
     for (HeldEvent held : page) {
       if (held.arrivalCut() <= cut
-          && (held.event().labelTime() < liveFromTime) == unmatched
+          && (held.event().labelTime() < heldFromTime) == unmatched
           && held.getExpiryTime(retentionMillis) >= state.getAppliedTime()) {
         output.add(held.event());
       }

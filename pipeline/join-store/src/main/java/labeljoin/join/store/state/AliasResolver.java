@@ -42,7 +42,7 @@ final class AliasResolver {
     }
     String requestId = state.aliases.findRequestId(aliasHash, event.requestId());
     if (requestId == null) {
-      state.held.holdEvent(aliasHash, event, cut, Times.NONE);
+      state.held.holdEvent(aliasHash, event, cut);
       annotator.recordHeldEvent(aliasHash, event);
     } else {
       forwardEvent(aliasHash, event, requestId);

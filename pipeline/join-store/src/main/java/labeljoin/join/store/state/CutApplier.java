@@ -31,6 +31,9 @@ public final class CutApplier {
 
   private static final long MIN_ATTEMPT_DELAY_WALL_MILLIS = 600_000;
 
+  /** A label time that is a date, in any time zone, precedes its payment by less than this. */
+  private static final long MIN_LABEL_LEAD_MILLIS = 2 * 86_400_000;
+
   private final int[] batchPositions = new int[BATCH_ENTRY_COUNT];
   private final long[] batchHashes = new long[BATCH_ENTRY_COUNT];
   private final StoreState state;
@@ -41,17 +44,14 @@ public final class CutApplier {
   private final long cut;
   private final long time;
   private final long clockTime;
-  private final long corroboratedTime;
+
   private final long maxAttemptDelay;
-  private final long liveFromTime;
 
-  /**
-   * An earlier prediction's events are held. It is after {@code liveFromTime} while deletion lags.
-   */
-  private final long matchableFromTime;
+  /** How long a label event may precede its prediction; unlimited before release 0.4. */
+  private final long maxLabelLead;
 
-  /** See {@link StoreState#getMutableFromTime}. */
-  private final long mutableFromTime;
+  /** Earlier predictions have expired. */
+  private final long expiryTime;
 
   /** See {@link PartitionStore#setLastLegacyCut}. */
   private final boolean legacy;
@@ -65,35 +65,29 @@ public final class CutApplier {
     range = state.options.range();
 
     cut = summary.number();
-    time = summary.getExpiryTime();
+    time = summary.getDeletionTime();
     clockTime = summary.time();
     maxAttemptDelay =
         Math.max(
             state.options.config().dedupeWindowMillis(),
             (long) (MIN_ATTEMPT_DELAY_WALL_MILLIS * state.options.config().clockSpeed()));
-    liveFromTime = state.getLiveFromTime(time);
+    maxLabelLead =
+        summary.expiry() == null
+            ? DeadlineTable.TIME_LIMIT
+            : Math.max(MIN_LABEL_LEAD_MILLIS, state.options.config().dedupeWindowMillis());
     annotator = new Annotator(state, cut, state.cuts.getFrontiers(state.getAppliedCut()));
     aliasResolver = new AliasResolver(state, annotator, cut);
     state.cuts.appendCut(summary);
     legacy = cut <= state.lastLegacyCut;
     if (legacy) {
-      state.minRetainedTime = Math.max(state.minRetainedTime, liveFromTime);
+      state.expiry.minRetainedTime =
+          Math.max(state.expiry.minRetainedTime, state.expiry.getRetainedTime(cut));
     }
-    mutableFromTime = state.getMutableFromTime(state.getAppliedCut(), cut);
-    corroboratedTime = summary.getCorroboratedTime();
+    state.expiry.appendCut(state.getAppliedCut(), summary);
+    expiryTime = state.expiry.getTime(cut);
     state.directory.setTime(time);
-    long previousHoldTime = state.held.getTime();
-    // Watermarks always trail the clock, so they only have to pass its last step.
-    long holdTime =
-        corroboratedTime < state.cuts.getLastStepTime()
-            ? Math.clamp(previousHoldTime, corroboratedTime, clockTime)
-            : clockTime;
-    state.held.advanceTime(legacy ? time : holdTime, time);
-    matchableFromTime = state.getLiveFromTime(state.held.getTime());
+    state.held.advanceTime(time);
     state.journal.beginCut(cut);
-    if (state.held.getTime() < previousHoldTime) {
-      state.held.removeMatchedEvents(matchableFromTime, annotator::recordClaimedEvent);
-    }
   }
 
   /** Returns the number of bytes before the first entry that waits for the bucket. */
@@ -175,7 +169,7 @@ public final class CutApplier {
     sealOutbox();
     state.annotations.writeSummaries(cut);
     state.journal.flushChunk();
-    state.corroboratedTime = corroboratedTime;
+
     state.finishCut(cut, time);
   }
 
@@ -224,13 +218,13 @@ public final class CutApplier {
         mayTakeLabel ? findOtherUses(array, offset, idHash, eventTime) : List.of();
     long rowId = state.blocks.appendRow(array, offset, length, idHash, eventTime, cut);
     state.uses.addRow(array, offset, idHash, rowId, eventTime);
-    if (eventTime < mutableFromTime) {
+    if (eventTime < expiryTime) {
       return;
     }
     if (!otherUses.isEmpty()) {
       moveLabels(new Row(rowId, idHash, eventTime, cut), otherUses);
     }
-    // An earlier mutable use would have the expired uses' events already.
+    // An earlier live use would have the expired uses' events already.
     if (mayTakeLabel
         && !legacy
         && (otherUses.isEmpty() || otherUses.getFirst().eventTime() > eventTime)) {
@@ -246,17 +240,17 @@ public final class CutApplier {
   /** A record is kept until its own expiry, also if the examples of its prediction are final. */
   private void applyAttempt(List<Row> rows, byte[] record, long scoredTime) {
     Row row = rows.getFirst();
-    boolean mutable = row.eventTime() >= mutableFromTime;
-    if ((mutable || (!legacy && RecordFields.getEventTime(record, 0) >= liveFromTime))
+    boolean live = row.eventTime() >= expiryTime;
+    if ((live || (!legacy && RecordFields.getEventTime(record, 0) >= expiryTime))
         && rows.stream().noneMatch(other -> hasRecord(other, record))) {
       annotator.addAttempt(
-          row, record, !mutable || scoredTime > getArrivalTime(row) + maxAttemptDelay);
+          row, record, !live || scoredTime > getArrivalTime(row) + maxAttemptDelay);
     }
   }
 
   private List<Row> findAttemptedRows(byte[] array, int offset, long idHash) {
     return state.uses.findAttemptedRows(
-        array, offset, idHash, legacy ? Long.MIN_VALUE : state.minRetainedTime, mutableFromTime);
+        array, offset, idHash, legacy ? Long.MIN_VALUE : state.expiry.minRetainedTime, expiryTime);
   }
 
   /** Returns the predictions from which a new one at {@code eventTime} may take a label. */
@@ -264,19 +258,19 @@ public final class CutApplier {
     return !mayTakeLabel(idHash, eventTime)
         ? List.of()
         : state.uses.findNeighbors(
-            idHash, RecordFields.copyId(array, offset), eventTime, mutableFromTime);
+            idHash, RecordFields.copyId(array, offset), eventTime, expiryTime);
   }
 
   private boolean mayTakeLabel(long idHash, long eventTime) {
-    return eventTime >= mutableFromTime
+    return eventTime >= expiryTime
         && !state.movableLabels.findFiltered(idHash, eventTime, eventTime).isEmpty();
   }
 
   /** Returns the time of the cut that holds the row's first record, which was scored before it. */
   private long getArrivalTime(Row row) {
     return row.arrivalCut() < state.cuts.getFirstCut()
-        ? mutableFromTime
-        : Math.max(mutableFromTime, state.cuts.getClockTime(row.arrivalCut()));
+        ? expiryTime
+        : Math.max(expiryTime, state.cuts.getClockTime(row.arrivalCut()));
   }
 
   private boolean hasRecord(Row row, byte[] record) {
@@ -299,36 +293,34 @@ public final class CutApplier {
             : early && event.labelTime() < findMinLabelTime(owner))) {
       owner = null;
     }
-    // The API shows no expired prediction, so it lists an event of one as held.
-    boolean held = owner == null || owner.eventTime() < matchableFromTime;
-    if ((held || early) && state.held.containsEvent(idHash, event, state.getAppliedTime())) {
+    if ((owner == null || early)
+        && state.held.containsEvent(idHash, event, state.getAppliedTime())) {
       return;
     }
-    if (held) {
-      state.held.holdEvent(idHash, event, cut, owner == null ? Times.NONE : owner.eventTime());
+    if (owner == null) {
+      state.held.holdEvent(idHash, event, cut);
       annotator.recordHeldEvent(idHash, event);
-    }
-    if (owner != null) {
-      annotator.addLabel(owner, state.annotations.loadPrediction(owner, cut), event, cut, !held);
+    } else {
+      annotator.addLabel(owner, state.annotations.loadPrediction(owner, cut), event, cut, true);
     }
   }
 
   /** Returns the only prediction to which the event may belong. */
   private @Nullable Row findCandidate(LabelEvent event, byte[] requestId, long idHash) {
     long time = Objects.requireNonNullElse(event.eventTime(), event.labelTime());
-    return state.uses.findOwner(idHash, requestId, time, mutableFromTime);
+    return state.uses.findOwner(idHash, requestId, time, expiryTime);
   }
 
   private long findMinLabelTime(Row row) {
-    return legacy ? Long.MIN_VALUE : state.labeledUses.findMinLabelTime(row, mutableFromTime);
+    return legacy
+        ? Long.MIN_VALUE
+        : Math.max(
+            row.eventTime() - maxLabelLead, state.labeledUses.findMinLabelTime(row, expiryTime));
   }
 
   /** Gives the new prediction {@code row} the held events that belong to no other use of its id. */
   private void claimLabels(Row row, byte[] requestId) {
-    if (row.eventTime() < matchableFromTime
-        && state.labeledUses.hasUse(row.idHash(), row.eventTime() + 1, Long.MAX_VALUE)) {
-      return;
-    }
+
     String id = new String(requestId, StandardCharsets.UTF_8);
     Prediction prediction = state.annotations.loadPrediction(row, cut);
     state.held.claimEvents(

@@ -21,8 +21,8 @@ import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The expiry time and frontiers of each applied cut, on disk in delta-encoded chunks. A number that
- * a restore skipped has the values of the cut before it.
+ * The deletion time and frontiers of each applied cut, on disk in delta-encoded chunks. A number
+ * that a restore skipped has the values of the cut before it.
  */
 public final class CutTable {
   /**
@@ -88,29 +88,18 @@ public final class CutTable {
     return numbering.getNextCut(cut);
   }
 
-  public long getExpiryTime(long cut) {
+  public long getDeletionTime(long cut) {
     return getValue(getIndex(cut), TIME_COLUMN);
   }
 
   /** Returns what the cluster clock read at {@code cut}. */
   public long getClockTime(long cut) {
-    return getExpiryTime(cut) + getExpiryLag(cut);
+    return getDeletionTime(cut) + getExpiryLag(cut);
   }
 
-  /**
-   * Returns what the cluster clock read just after the last step that deletion still lags, or
-   * {@link Times#NONE}.
-   */
-  long getLastStepTime() {
-    for (Map.Entry<Long, Long> change : expiryLags.descendingMap().entrySet()) {
-      if (change.getValue() == 0) {
-        break;
-      }
-      if (change.getValue() > getExpiryLag(change.getKey() - 1)) {
-        return change.getKey() < firstCut ? Times.NONE : getClockTime(change.getKey());
-      }
-    }
-    return Times.NONE;
+  /** Returns {@code cut}, or if a restore has skipped that number the cut before it. */
+  long findAppliedCut(long cut) {
+    return numbering.getCut(getIndex(cut));
   }
 
   private long getExpiryLag(long cut) {
@@ -125,7 +114,7 @@ public final class CutTable {
   }
 
   /**
-   * Returns the first kept cut whose expiry time is at least {@code time}, or one past the last
+   * Returns the first kept cut whose deletion time is at least {@code time}, or one past the last
    * cut.
    */
   public long findFirstCutAt(long time) {
@@ -172,7 +161,7 @@ public final class CutTable {
     int offset = getOffset(index);
     for (int column = 0; column < columnCount; column++) {
       long value =
-          column == TIME_COLUMN ? summary.getExpiryTime() : summary.frontiers()[column - 1];
+          column == TIME_COLUMN ? summary.getDeletionTime() : summary.frontiers()[column - 1];
       if (value < getValue(index - 1, column)) {
         throw new IllegalArgumentException(
             "the time or a frontier decreases in cut " + summary.number());

@@ -3,21 +3,17 @@ package labeljoin.join.store.state;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.file.Varints;
 
-/**
- * A label event that found no live prediction, or no alias, when it arrived.
- *
- * @param ownerTime the event time of the expired prediction that has the event too, or {@link
- *     Times#NONE}
- */
-public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime, long ownerTime) {
+/** A label event that found no live prediction, or no alias, when it arrived. */
+public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime) {
   private static final int CLAIMED = 1;
   private static final int ALIASED = 2;
+
+  /** Only release 0.3.1 set it, and wrote an unused event time after the event. */
   private static final int MATCHED = 4;
 
   /** Returns the time until which it is listed: one retention after it became unmatched. */
@@ -27,16 +23,11 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime, lon
 
   void encode(ByteWriter writer, boolean claimed) {
 
-    boolean matched = ownerTime != Times.NONE;
-    writer.writeByte(
-        (claimed ? CLAIMED : 0) | (event.aliased() ? ALIASED : 0) | (matched ? MATCHED : 0));
+    writer.writeByte((claimed ? CLAIMED : 0) | (event.aliased() ? ALIASED : 0));
     LabelEvent.writeId(writer, event.requestId());
     Varints.writeUnsigned(writer, arrivalCut);
     Varints.writeSigned(writer, arrivalTime);
     LabelCodec.writeEvent(writer, event, arrivalTime);
-    if (matched) {
-      Varints.writeSigned(writer, ownerTime);
-    }
   }
 
   /**
@@ -53,8 +44,10 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime, lon
       long arrivalTime = Varints.readSigned(reader);
       LabelEvent event =
           LabelCodec.readEvent(reader, arrivalTime).withName(requestId, (flags & ALIASED) != 0);
-      long ownerTime = (flags & MATCHED) == 0 ? Times.NONE : Varints.readSigned(reader);
-      var held = new HeldEvent(event, arrivalCut, arrivalTime, ownerTime);
+      if ((flags & MATCHED) != 0) {
+        Varints.readSigned(reader);
+      }
+      var held = new HeldEvent(event, arrivalCut, arrivalTime);
       LabelEvent key = held.event.getKey();
       if ((flags & CLAIMED) == 0) {
         events.put(key, held);

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -17,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.HashRange;
@@ -42,7 +40,7 @@ public final class HeldLabels {
   /**
    * What the manifest keeps.
    *
-   * @param time see {@link HeldLabels#getTime}; null before release 0.3.1
+   * @param time that of {@code heldCount} in release 0.3.1; otherwise null, for the deletion time
    */
   record State(
       SortedTable.State events,
@@ -72,11 +70,9 @@ public final class HeldLabels {
   private static final int MAX_CACHED_COUNT = 64;
   private static final int MAX_CLAIM_COUNT = 4096;
   private static final int SLOT_SHIFT = 48;
-  private static final int SCAN_PAGE_BYTES = 64 << 10;
 
-  private final StoreDirectory directory;
   private final HashRange range;
-  private final IdHasher hasher;
+
   private final long retentionMillis;
   private final SortedTable events;
   private final HashIndex index;
@@ -94,9 +90,6 @@ public final class HeldLabels {
 
   private final ByteWriter value = new ByteWriter(256);
   private long heldCount;
-  private long time;
-
-  /** Never falls, so every decision that cannot be undone uses it instead of {@code time}. */
   private long deletionTime;
 
   HeldLabels(
@@ -105,9 +98,9 @@ public final class HeldLabels {
       FilterBudget budget,
       State state,
       OverflowTable.State overflowState) {
-    this.directory = directory;
+
     range = options.range();
-    hasher = options.hasher();
+
     retentionMillis = options.config().retentionMillis();
     events = new SortedTable(directory, options, "held", 4096, this::compactEvents, state.events);
     index =
@@ -119,7 +112,9 @@ public final class HeldLabels {
     maxInlineCount = options.getMaxInlineCount();
     heldCount = state.heldCount;
     deletionTime = directory.getTime();
-    time = Objects.requireNonNullElse(state.time, deletionTime);
+    if (state.time != null && state.time != deletionTime) {
+      recountEvents();
+    }
   }
 
   public long getSizeBytes() {
@@ -164,26 +159,14 @@ public final class HeldLabels {
 
   /** Counts the held events again, since a split has taken some away. */
   void recountEvents() {
-    heldCount = sumDeadlines(time, DeadlineTable.TIME_LIMIT);
+    heldCount = sumDeadlines(deletionTime, DeadlineTable.TIME_LIMIT);
   }
 
-  /** Returns the time by which events become unmatched. Deletion may lag behind it. */
-  public long getTime() {
-    return time;
-  }
-
-  /**
-   * {@code newTime} is at least {@code newDeletionTime}, and falls when a step of the clock is
-   * undone.
-   */
-  void advanceTime(long newTime, long newDeletionTime) {
-    deletionTime = newDeletionTime;
-    if (newTime < time) {
-      heldCount += sumDeadlines(newTime, time);
-    } else if (heldCount > 0) {
-      heldCount -= sumDeadlines(time, newTime);
+  void advanceTime(long newDeletionTime) {
+    if (heldCount > 0) {
+      heldCount -= sumDeadlines(deletionTime, newDeletionTime);
     }
-    time = newTime;
+    deletionTime = newDeletionTime;
   }
 
   boolean mayHaveEvents(long idHash) {
@@ -216,9 +199,9 @@ public final class HeldLabels {
             encoded -> hasEvent.test(HeldEvent.decodeAll(encoded, _ -> {})));
   }
 
-  void holdEvent(long idHash, LabelEvent event, long cut, long ownerTime) {
+  void holdEvent(long idHash, LabelEvent event, long cut) {
     lastClaims.remove(idHash);
-    HeldEvent held = new HeldEvent(event, cut, deletionTime, ownerTime);
+    HeldEvent held = new HeldEvent(event, cut, deletionTime);
     long expiryTime = held.getExpiryTime(retentionMillis);
     if (mayHaveEvents(idHash) && loadEvents(idHash).size() >= maxInlineCount) {
       overflow.addEntry(
@@ -258,7 +241,7 @@ public final class HeldLabels {
             deletionTime,
             (held, overflowKey) -> {
               Long namedTime = held.event().eventTime();
-              if ((!isHeld(held, deletionTime) && held.arrivalCut() != cut)
+              if ((!isHeld(held) && held.arrivalCut() != cut)
                   || (namedTime == null && held.event().labelTime() < minLabelTime)) {
                 return;
               }
@@ -276,45 +259,6 @@ public final class HeldLabels {
         lastClaims.removeFirst();
       }
     }
-  }
-
-  /**
-   * Removes the events with an {@link HeldEvent#ownerTime} from {@code liveFromTime}, and passes on
-   * each with its id hash. It reads all events, so call it only when a step of the clock is undone.
-   */
-  void removeMatchedEvents(long liveFromTime, BiConsumer<Long, LabelEvent> listener) {
-    BiConsumer<ByteWriter, @Nullable Long> removeMatched =
-        (encoded, overflowKey) -> {
-          for (HeldEvent held : decodeUnclaimed(encoded)) {
-            if (held.ownerTime() >= liveFromTime) {
-              long idHash = hasher.hash(held.event().requestId());
-              removeEvent(idHash, held, overflowKey);
-              listener.accept(idHash, held.event());
-            }
-          }
-        };
-    long lastKey = getEventsKey(getLastHash());
-    for (long key = getEventsKey(getFirstHash()); ; ) {
-      directory.recordProgress();
-      SortedTable.Page page = events.readPage(key, lastKey, SCAN_PAGE_BYTES);
-      page.values().forEach((_, encoded) -> removeMatched.accept(encoded, null));
-      if (page.lastKey() == lastKey) {
-        break;
-      }
-      key = page.lastKey() + 1;
-    }
-    long endKey = OverflowTable.createKey(getLastHash(), OverflowTable.MAX_SEQUENCE);
-    for (long key = OverflowTable.createKey(getFirstHash(), 0); key < endKey; ) {
-      key =
-          overflow.scanPage(
-              key,
-              endKey,
-              (overflowKey, encoded) -> {
-                removeMatched.accept(encoded, overflowKey);
-                return true;
-              });
-    }
-    largeSets.clear();
   }
 
   private void removeEvent(long idHash, HeldEvent held, @Nullable Long overflowKey) {
@@ -348,15 +292,15 @@ public final class HeldLabels {
         index.saveState(files),
         deadlines.table.saveState(files),
         heldCount,
-        time);
+        null);
   }
 
   OverflowTable.State saveOverflowState(List<PagedFile> files) {
     return overflow.saveState(files);
   }
 
-  private boolean isHeld(HeldEvent held, long nowTime) {
-    return held.event().labelTime() >= nowTime - retentionMillis;
+  private boolean isHeld(HeldEvent held) {
+    return held.event().labelTime() >= deletionTime - retentionMillis;
   }
 
   /**
@@ -405,9 +349,9 @@ public final class HeldLabels {
   }
 
   private void countEvent(long idHash, HeldEvent held, int change) {
-    if (isHeld(held, deletionTime)) {
+    if (isHeld(held)) {
       deadlines.addChange(idHash, held.event().labelTime(), change);
-      heldCount += isHeld(held, time) ? change : 0;
+      heldCount += change;
     }
   }
 

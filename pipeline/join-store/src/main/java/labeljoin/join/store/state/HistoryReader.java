@@ -72,7 +72,7 @@ public final class HistoryReader {
             records.add(record);
             size.addBytes(record.length + RECORD_OVERHEAD_BYTES);
           });
-      if (row.eventTime() < state.getVisibleFromTime()) {
+      if (row.eventTime() < state.getExpiryTime()) {
         continue;
       }
       state.annotations.visitLabels(
@@ -99,7 +99,7 @@ public final class HistoryReader {
     }
     byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
     long window = state.options.config().dedupeWindowMillis();
-    long minTime = Math.max(state.getVisibleFromTime(), state.minRetainedTime + window) - window;
+    long minTime = Math.max(state.getExpiryTime(), state.expiry.minRetainedTime + window) - window;
     return finder.findRows(idHash, id, minTime, Long.MAX_VALUE);
   }
 
@@ -111,15 +111,15 @@ public final class HistoryReader {
     if (row.arrivalCut() > cut) {
       return;
     }
-    long visibleFromTime = state.getVisibleFromTime();
-    boolean expired = row.eventTime() < visibleFromTime;
+    long expiryTime = state.getExpiryTime();
+    boolean expired = row.eventTime() < expiryTime;
     if (!expired) {
       visitor.accept(finder.readFirstRecord(row));
     }
     state.annotations.visitAttempts(
         row,
         attempt -> {
-          if (attempt.cut() <= cut && !(expired && attempt.eventTime() < visibleFromTime)) {
+          if (attempt.cut() <= cut && !(expired && attempt.eventTime() < expiryTime)) {
             visitor.accept(state.attempts.readRecord(attempt));
           }
           return attempt.cut() <= cut;

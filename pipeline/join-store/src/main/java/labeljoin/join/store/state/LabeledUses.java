@@ -50,36 +50,24 @@ final class LabeledUses {
    * Returns the label time below which an event belongs to an earlier use than {@code row}. The
    * limit of an entry applies to the event's time, so that every later use refuses the same events.
    */
-  long findMinLabelTime(Row row, long mutableFromTime) {
+  long findMinLabelTime(Row row, long expiryTime) {
     long rangeMillis = RETENTION_COUNT * retentionMillis;
     long minLabelTime = Long.MIN_VALUE;
     table.readValue(row.idHash(), value);
     for (ByteReader reader = openValue(value); reader.getRemaining() > 0; ) {
       long eventTime = Varints.readSigned(reader);
-      if (eventTime >= mutableFromTime - rangeMillis && eventTime < row.eventTime()) {
+      if (eventTime >= expiryTime - rangeMillis && eventTime < row.eventTime()) {
         minLabelTime =
             Math.max(
                 minLabelTime,
-                eventTime >= mutableFromTime ? row.eventTime() : eventTime + rangeMillis + 1);
+                eventTime >= expiryTime ? row.eventTime() : eventTime + rangeMillis + 1);
       }
     }
     return Math.min(minLabelTime, row.eventTime());
   }
 
-  /** The interval {@code [fromTime, toTime)} must be longer than the retention. */
-  boolean hasUse(long idHash, long fromTime, long toTime) {
-    table.readValue(idHash, value);
-    for (ByteReader reader = openValue(value); reader.getRemaining() > 0; ) {
-      long eventTime = Varints.readSigned(reader);
-      if (eventTime >= fromTime && eventTime < toTime) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  void expireUses(long mutableFromTime) {
-    table.getRuns().expireRuns(mutableFromTime - RETENTION_COUNT * retentionMillis);
+  void expireUses(long expiryTime) {
+    table.getRuns().expireRuns(expiryTime - RETENTION_COUNT * retentionMillis);
   }
 
   /** Keeps the first and the last time of each retention, which decide every query. */

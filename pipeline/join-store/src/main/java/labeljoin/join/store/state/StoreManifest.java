@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param aliases null before format version 6
  * @param labeledUses null before format version 7
  * @param lateLabels null before format version 7
- * @param minRetainedTime see {@link StoreState#minRetainedTime}; null before format version 7
+ * @param minRetainedTime see {@link ExpiryTable#minRetainedTime}; null before format version 7
+ * @param expiry null before format version 8
  */
 record StoreManifest(
     HashRange range,
@@ -32,7 +33,8 @@ record StoreManifest(
     @Nullable Aliases aliases,
     SortedTable.@Nullable State labeledUses,
     OverflowTable.@Nullable State lateLabels,
-    @Nullable Long minRetainedTime) {
+    @Nullable Long minRetainedTime,
+    ExpiryTable.@Nullable State expiry) {
   /**
    * The aliases, and the label events that they have resolved.
    *
@@ -71,6 +73,7 @@ record StoreManifest(
         Long.MIN_VALUE,
         HeldLabels.State.EMPTY,
         SortedTable.State.EMPTY,
+        null,
         null,
         null,
         null,

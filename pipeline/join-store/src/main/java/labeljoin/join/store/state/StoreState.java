@@ -1,12 +1,12 @@
 package labeljoin.join.store.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import labeljoin.core.cut.Expiry;
 import labeljoin.join.store.Checkpoint;
 import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.StoreFile;
@@ -29,6 +29,7 @@ public final class StoreState {
   public final StoreOptions options;
   public final StoreDirectory directory;
   public final CutTable cuts;
+  public final ExpiryTable expiry;
   public final BlockStore blocks;
   public final HeldLabels held;
   public final Journal journal;
@@ -59,23 +60,13 @@ public final class StoreState {
   final LabeledUses labeledUses;
   final LateLabels lateLabels;
 
-  /**
-   * Earlier rows had expired under a format version before 7, which did not keep the annotations of
-   * expired rows.
-   */
-  long minRetainedTime;
-
   /** See {@link PartitionStore#setLastLegacyCut}. */
   public long lastLegacyCut;
 
-  /** That of the newest cut that has ended since this state was opened. */
-  long corroboratedTime = Times.NONE;
-
-  private final RecentCuts recentCuts;
-  private final long maxEmissionDelay;
   private final List<RunSet<?>> runSets = new ArrayList<>();
   private long appliedCut;
   private long appliedTime;
+  private long appliedExpiryTime;
   private long appliedHeldCount;
   private long droppedAnnotationTime;
   private long lastExpiryCut = -1;
@@ -89,11 +80,19 @@ public final class StoreState {
     windowLengths =
         config.windows().stream().mapToLong(PipelineConfig.Window::lengthMillis).toArray();
     cuts = new CutTable(directory, options, manifest.cuts());
-    recentCuts = new RecentCuts(cuts, config);
-    maxEmissionDelay = options.getMaxEmissionDelayMillis();
+
     appliedCut = manifest.cuts().lastCut();
-    appliedTime = cuts.getExpiryTime(appliedCut);
+    appliedTime = cuts.getDeletionTime(appliedCut);
     directory.setTime(appliedTime);
+    expiry =
+        new ExpiryTable(
+            directory,
+            options,
+            cuts,
+            Objects.requireNonNullElse(manifest.expiry(), ExpiryTable.State.EMPTY),
+            manifest.minRetainedTime(),
+            appliedCut);
+    appliedExpiryTime = expiry.getTimeAfter(appliedCut);
     long bufferBytes = options.getBufferBytes();
     FilterBudget budget = new FilterBudget(4 * options.memoryBytes());
     blocks = new BlockStore(directory, options, manifest.blocks());
@@ -132,9 +131,7 @@ public final class StoreState {
             directory,
             options,
             Objects.requireNonNullElse(manifest.lateLabels(), OverflowTable.State.EMPTY));
-    minRetainedTime =
-        Objects.requireNonNullElse(
-            manifest.minRetainedTime(), Math.max(getLiveFromTime(), -DeadlineTable.TIME_LIMIT));
+
     runSets.addAll(List.of(ids.getRuns(), movableLabels.getRuns(), annotations.table.getRuns()));
     runSets.addAll(List.of(blocks.getRuns(), journal.table.getRuns(), cuts.getRuns()));
     runSets.addAll(held.getRunSets());
@@ -144,6 +141,7 @@ public final class StoreState {
     runSets.add(labeledUses.table.getRuns());
     runSets.add(aliases.excessTable.getRuns());
     runSets.addAll(lateLabels.table.getRunSets());
+    runSets.add(expiry.table.getRuns());
   }
 
   public static StoreState createEmpty(StoreOptions options, long cut) {
@@ -179,96 +177,31 @@ public final class StoreState {
   }
 
   /** Returns the earliest event time of a prediction that is live in the applied cut. */
-  public long getLiveFromTime() {
-    return getLiveFromTime(appliedTime);
+  public long getExpiryTime() {
+    return appliedExpiryTime;
   }
 
-  /**
-   * Returns the earliest event time of a prediction that the API shows. It is after {@link
-   * #getLiveFromTime()} while deletion lags a step of the clock.
-   */
-  public long getVisibleFromTime() {
-    return getLiveFromTime(cuts.getClockTime(appliedCut));
-  }
-
-  /**
-   * Returns the earliest event time of a prediction whose changes the API shows. A consumer's
-   * cursor passes a hidden change for good, so a step of the wall clocks alone hides none.
-   */
-  public long getChangesVisibleFromTime() {
-    return getLiveFromTime(Math.max(appliedTime, corroboratedTime));
-  }
-
-  /**
-   * Returns whether neither a watermark nor elapsed time has reached the time to which the clock
-   * last stepped.
-   */
-  public boolean hasUnconfirmedStep() {
-    return Math.max(appliedTime, corroboratedTime) < cuts.getLastStepTime();
-  }
-
-  /** Returns the earliest event time of a prediction that is live at {@code cutTime}. */
-  public long getLiveFromTime(long cutTime) {
-    return cutTime == Times.NONE ? Times.NONE : cutTime - options.config().retentionMillis();
-  }
-
-  /**
-   * Returns the earliest event time of a <b>mutable</b> prediction, by the frontiers of {@code
-   * frontierCut} and the time of {@code cut}. Such a prediction takes labels and gets examples: it
-   * is live, or still lacks the example of a window and has not waited too long for it. A cut uses
-   * the frontiers of the one before.
-   */
-  public long getMutableFromTime(long frontierCut, long cut) {
-    long liveFromTime = getLiveFromTime(cuts.getExpiryTime(cut));
-    return liveFromTime == Times.NONE
+  /** See {@link PartitionStore#findOverdueTime}. */
+  public long findOverdueTime(long deletionTime) {
+    return appliedTime == Times.NONE || deletionTime <= appliedTime
         ? Times.NONE
-        : Math.clamp(
-            getUnemittedFromTime(frontierCut), liveFromTime - maxEmissionDelay, liveFromTime);
+        : Math.min(
+            deletionTime - options.config().retentionMillis(),
+            Expiry.computeCompleteTime(cuts.getFrontiers(appliedCut)));
   }
 
-  /**
-   * Returns the earliest event time of a prediction that still lacks an example after {@code
-   * frontierCut}.
-   */
-  public long getUnemittedFromTime(long frontierCut) {
-    long frontier = Arrays.stream(cuts.getFrontiers(frontierCut)).min().orElseThrow();
-    return Math.max(frontier + 1, minRetainedTime);
-  }
-
-  /**
-   * Returns the first {@link RecentCuts recent} cut. The change feed has such a cut's changes of
-   * the predictions that still lacked an example, also once those have expired.
-   */
-  public long findFirstRecentCut() {
-    return recentCuts.findFirstCut(appliedCut);
-  }
-
-  /**
-   * Returns whether the joined cut has not advanced for 15 s, so that no cut ceases to be recent.
-   */
-  public boolean isJoinStalled() {
-    return recentCuts.isStalled();
-  }
-
-  public void recordJoinedCut(long joinedCut, long monotonicMillis) {
-    recentCuts.recordJoinedCut(joinedCut, appliedCut, monotonicMillis);
-  }
-
-  /**
-   * Returns the window whose frontier lags so far that predictions lose their example of it, or
-   * will within half of their wait, or null.
-   */
-  public @Nullable String findOverdueWindow() {
+  /** See {@link PartitionStore#findPostponingWindow}. */
+  public @Nullable String findPostponingWindow() {
     if (appliedTime == Times.NONE) {
       return null;
     }
-    long fromTime = getUnemittedFromTime(appliedCut);
-    long toTime = getLiveFromTime() - maxEmissionDelay / 2;
-    if (fromTime >= toTime
-        || (blocks.getDroppedTime() < fromTime && !blocks.mayHaveRecords(fromTime, toTime))) {
+    long[] frontiers = cuts.getFrontiers(appliedCut);
+    long fromTime = Math.max(Expiry.computeCompleteTime(frontiers), appliedExpiryTime);
+    // A frontier may always trail its watermarks by one training interval.
+    long toTime = expiry.getRetainedTime(appliedCut) - options.config().trainingIntervalMillis();
+    if (fromTime >= toTime || !blocks.mayHaveRecords(fromTime, toTime)) {
       return null;
     }
-    long[] frontiers = cuts.getFrontiers(appliedCut);
     int window =
         IntStream.range(0, frontiers.length)
             .filter(index -> frontiers[index] < toTime)
@@ -318,7 +251,8 @@ public final class StoreState {
                 aliases.excessTable.saveState(files)),
             labeledUses.table.saveState(files),
             lateLabels.table.saveState(files),
-            minRetainedTime);
+            expiry.minRetainedTime,
+            expiry.saveState(files));
     List<StoreFile> identities = new ArrayList<>();
     for (PagedFile file : files) {
       file.sync();
@@ -358,6 +292,7 @@ public final class StoreState {
   void finishCut(long cut, long time) {
     appliedCut = cut;
     appliedTime = time;
+    appliedExpiryTime = expiry.getTimeAfter(cut);
     appliedHeldCount = held.getHeldCount();
     if (cut % FILTER_REVIEW_CUT_COUNT == 0) {
       ids.moveIdleRuns(blocks.getMinRowId());
@@ -368,36 +303,28 @@ public final class StoreState {
   /** Expires what only the applying of later cuts would need. */
   private void expireUnreachableData() {
     PipelineConfig config = options.config();
-    long mutableFromTime = getMutableFromTime(appliedCut, appliedCut);
-    ids.expireRuns(mutableFromTime - config.dedupeWindowMillis());
-    uses.expireUses(mutableFromTime);
-    labeledUses.expireUses(mutableFromTime);
-    lateLabels.table.expireEntries(mutableFromTime);
-    movableLabels.getRuns().expireRuns(mutableFromTime);
+    long expiryTime = appliedExpiryTime;
+    ids.expireRuns(expiryTime - config.dedupeWindowMillis());
+    uses.expireUses(expiryTime);
+    labeledUses.expireUses(expiryTime);
+    lateLabels.table.expireEntries(expiryTime);
+    movableLabels.getRuns().expireRuns(expiryTime);
     held.expireEvents(appliedTime);
     blocks.sealBlocksBefore(cuts.findFirstCutAt(appliedTime - config.retentionMillis() / 48));
   }
 
   /**
-   * Expires what neither a recent cut, nor one that a reproduction may read, nor one after {@code
-   * retainedCut} can have changed. A row and its attempts stay for a further dedupe window, by
-   * which their times can differ.
+   * Expires what neither a cut that a reproduction may read, nor one after {@code retainedCut} can
+   * have changed. A row and its attempts stay for a further dedupe window, by which their times can
+   * differ.
    */
   private void expireTrainingData(long retainedCut) {
-    long frontierCut = Math.min(retainedCut, findFirstRecentCut() - 1);
-    if (frontierCut < cuts.getFirstCut() || cuts.getExpiryTime(retainedCut) == Times.NONE) {
+    if (retainedCut < cuts.getFirstCut() || cuts.getDeletionTime(retainedCut) == Times.NONE) {
       return;
     }
     long baseCut = cuts.findFirstCutAt(appliedTime - options.getReproductionMillis());
-    // The wait for a frontier and the time for reproductions together would delay the erasure.
-    long reproducibleFromTime =
-        Math.clamp(
-            getLiveFromTime() - maxEmissionDelay,
-            getMutableFromTime(baseCut, baseCut),
-            getLiveFromTime(cuts.getExpiryTime(baseCut)));
-    long mutableFromTime =
-        Math.min(reproducibleFromTime, getMutableFromTime(frontierCut, retainedCut));
-    long neededFromTime = mutableFromTime - options.config().dedupeWindowMillis();
+    long expiryTime = expiry.getTimeAfter(Math.min(retainedCut, baseCut));
+    long neededFromTime = expiryTime - options.config().dedupeWindowMillis();
     blocks.expireFiles(neededFromTime, Math.min(retainedCut, baseCut));
     blocks.eraseRecords(neededFromTime, Math.min(retainedCut, baseCut));
     droppedAnnotationTime = Math.max(droppedAnnotationTime, annotations.expireRows(neededFromTime));
@@ -407,9 +334,10 @@ public final class StoreState {
         neededFromTime,
         options.getRewriteDelayMillis(),
         record -> RecordFields.getEventTime(record.getArray(), 0),
-        () -> droppedAnnotationTime = Math.max(droppedAnnotationTime, mutableFromTime - 1));
-    long lastExpiredCut = cuts.findFirstCutByClock(mutableFromTime) - 1;
+        () -> droppedAnnotationTime = Math.max(droppedAnnotationTime, expiryTime - 1));
+    long lastExpiredCut = cuts.findFirstCutByClock(expiryTime) - 1;
     cuts.expireCuts(lastExpiredCut, journal.table.getRuns().expireRuns(lastExpiredCut));
+    expiry.table.getRuns().expireRuns(cuts.getFirstCut());
   }
 
   private static StoreDirectory createDirectory(StoreOptions options) {

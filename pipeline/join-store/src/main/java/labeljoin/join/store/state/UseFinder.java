@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * reads every use. For an id with many, this class keeps their times, and later searches read only
  * the nearest ones.
  *
- * <p>Rows from one dedupe window before {@code mutableFromTime} must exist, and that time must not
+ * <p>Rows from one dedupe window before {@code expiryTime} must exist, and that time must not
  * decrease.
  */
 final class UseFinder {
@@ -71,36 +71,36 @@ final class UseFinder {
   }
 
   /** See {@link RowFinder#findOwner}. */
-  @Nullable Row findOwner(long idHash, byte[] requestId, long labelTime, long mutableFromTime) {
+  @Nullable Row findOwner(long idHash, byte[] requestId, long labelTime, long expiryTime) {
     Uses uses = findCachedUses(idHash, requestId);
     if (uses != null) {
-      return findNeighbors(uses, idHash, labelTime, mutableFromTime).stream()
+      return findNeighbors(uses, idHash, labelTime, expiryTime).stream()
           .reduce((owner, row) -> RowFinder.isPreferredOwner(row, owner, labelTime) ? row : owner)
           .orElse(null);
     }
     long readCount = finder.getReadCount();
-    Row owner = finder.findOwner(idHash, requestId, labelTime, mutableFromTime);
-    cacheIfMany(idHash, requestId, finder.getReadCount() - readCount, mutableFromTime);
+    Row owner = finder.findOwner(idHash, requestId, labelTime, expiryTime);
+    cacheIfMany(idHash, requestId, finder.getReadCount() - readCount, expiryTime);
     return owner;
   }
 
-  /** Returns mutable uses by event time, among them the nearest on each side of {@code time}. */
-  List<Row> findNeighbors(long idHash, byte[] requestId, long time, long mutableFromTime) {
+  /** Returns live uses by event time, among them the nearest on each side of {@code time}. */
+  List<Row> findNeighbors(long idHash, byte[] requestId, long time, long expiryTime) {
     Uses uses = findCachedUses(idHash, requestId);
     if (uses != null) {
-      return findNeighbors(uses, idHash, time, mutableFromTime);
+      return findNeighbors(uses, idHash, time, expiryTime);
     }
-    List<Row> rows = finder.findRowKeys(idHash, requestId, mutableFromTime);
-    cacheIfMany(idHash, requestId, rows.size(), mutableFromTime);
+    List<Row> rows = finder.findRowKeys(idHash, requestId, expiryTime);
+    cacheIfMany(idHash, requestId, rows.size(), expiryTime);
     return rows;
   }
 
-  private List<Row> findNeighbors(Uses uses, long idHash, long time, long mutableFromTime) {
+  private List<Row> findNeighbors(Uses uses, long idHash, long time, long expiryTime) {
     return finder.confirmRows(
-        uses.findNeighbors(Math.max(time, mutableFromTime)),
+        uses.findNeighbors(Math.max(time, expiryTime)),
         idHash,
         uses.requestId,
-        mutableFromTime,
+        expiryTime,
         Long.MAX_VALUE,
         false);
   }
@@ -110,9 +110,9 @@ final class UseFinder {
    * offset}, by event time. Their records can be read without waiting.
    */
   List<Row> findAttemptedRows(
-      byte[] array, int offset, long idHash, long minTime, long mutableFromTime) {
+      byte[] array, int offset, long idHash, long minTime, long expiryTime) {
     long eventTime = RecordFields.getEventTime(array, offset);
-    long fromTime = Math.max(minTime, Math.max(eventTime, mutableFromTime) - dedupeWindowMillis);
+    long fromTime = Math.max(minTime, Math.max(eventTime, expiryTime) - dedupeWindowMillis);
     long toTime = eventTime + dedupeWindowMillis;
     Uses uses = findCachedUses(array, offset, idHash);
     LongArrayList candidates =
@@ -122,13 +122,13 @@ final class UseFinder {
     }
     byte[] requestId = RecordFields.copyId(array, offset);
     List<Row> rows = finder.confirmRows(candidates, idHash, requestId, fromTime, toTime, true);
-    cacheIfMany(idHash, requestId, candidates.size(), mutableFromTime);
+    cacheIfMany(idHash, requestId, candidates.size(), expiryTime);
     return rows;
   }
 
-  void expireUses(long mutableFromTime) {
+  void expireUses(long expiryTime) {
     for (Uses uses : usesByHash.values()) {
-      int expiredCount = uses.countBefore(mutableFromTime - dedupeWindowMillis);
+      int expiredCount = uses.countBefore(expiryTime - dedupeWindowMillis);
       uses.eventTimes.removeElements(0, expiredCount);
       uses.rowIds.removeElements(0, expiredCount);
       useCount -= expiredCount;
@@ -147,12 +147,12 @@ final class UseFinder {
     return uses != null && Arrays.equals(uses.requestId, requestId) ? uses : null;
   }
 
-  private void cacheIfMany(long idHash, byte[] requestId, long readCount, long mutableFromTime) {
+  private void cacheIfMany(long idHash, byte[] requestId, long readCount, long expiryTime) {
     if (readCount <= MAX_UNCACHED_READ_COUNT || usesByHash.containsKey(idHash)) {
       return;
     }
     Uses uses = new Uses(requestId, new LongArrayList(), new LongArrayList());
-    for (Row row : finder.findRowKeys(idHash, requestId, mutableFromTime - dedupeWindowMillis)) {
+    for (Row row : finder.findRowKeys(idHash, requestId, expiryTime - dedupeWindowMillis)) {
       uses.addRow(row.id(), row.eventTime());
     }
     usesByHash.put(idHash, uses);

@@ -41,6 +41,7 @@ public final class ClusterWriter {
       json.writeNumberField("cut", cut.number());
     }
     JsonOutput.writeTime(json, "time", cut == null ? Times.NONE : cut.time());
+    JsonOutput.writeTime(json, "expiry_time", cut == null ? Times.NONE : cut.getExpiryTime());
     json.writeObjectFieldStart("windows");
     for (int index = 0; index < config.windows().size(); index++) {
       json.writeObjectFieldStart(config.windows().get(index).name());
