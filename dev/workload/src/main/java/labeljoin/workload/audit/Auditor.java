@@ -3,6 +3,7 @@ package labeljoin.workload.audit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,12 +82,15 @@ public final class Auditor {
     long expiryTime =
         reader.getClusterTime() + options.getEventTimeTolerance() - pipeline.retentionMillis();
     boolean hasExpiry = removeExpiredIds(expiryTime, timeline.getFinalCut());
-    long expectedHeldCount = 0;
+    long minHeldCount = 0;
+    long maxHeldCount = 0;
     for (IdHistory id : ids.values()) {
-      expectedHeldCount += new IdAudit(pipeline, timeline, id, options).check(report);
+      IntSummaryStatistics heldCounts = new IdAudit(pipeline, timeline, id, options).check(report);
+      minHeldCount += heldCounts.getMin();
+      maxHeldCount += heldCounts.getMax();
     }
     if (!hasExpiry && !options.allowsOtherClients()) {
-      checkHeldLabelCount(heldLabelCount, expectedHeldCount);
+      checkHeldLabelCount(heldLabelCount, Math.clamp(heldLabelCount, minHeldCount, maxHeldCount));
     }
     if (timeline.isComplete()) {
       checkChangeFeed(timeline, hasExpiry ? List.of() : models.getManifests());

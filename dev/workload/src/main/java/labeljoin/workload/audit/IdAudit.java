@@ -4,6 +4,7 @@ import static labeljoin.workload.api.CutInfo.formatTime;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.BiPredicate;
@@ -42,8 +43,11 @@ final class IdAudit {
     this.id = id;
   }
 
-  /** Runs the checks, and returns the number of label events that must be held. */
-  int check(AuditReport report) {
+  /**
+   * Runs the checks, and returns the possible numbers of held label events. There are several if no
+   * example shows yet which record has fixed a prediction's event time.
+   */
+  IntSummaryStatistics check(AuditReport report) {
     resolveRecords(report);
     resolveLabels(report);
     if (records.size() > MAX_RECORD_COUNT) {
@@ -52,17 +56,22 @@ final class IdAudit {
     }
     List<NavigableMap<Long, LoggedRecord>> candidates = new ArrayList<>();
     addGroupings(new ArrayList<>(), records, candidates);
-    NavigableMap<Long, LoggedRecord> chosen =
+    List<NavigableMap<Long, LoggedRecord>> consistent =
         candidates.stream()
             .filter(predictions -> candidates.size() > 1 && isConsistent(predictions))
-            .findFirst()
-            .orElse(candidates.getFirst());
-    checkExamples(chosen, report);
+            .toList();
+    List<NavigableMap<Long, LoggedRecord>> possible =
+        consistent.isEmpty() ? candidates.subList(0, 1) : consistent;
+    checkExamples(possible.getFirst(), report);
+    return possible.stream().mapToInt(this::countHeldLabels).summaryStatistics();
+  }
+
+  private int countHeldLabels(NavigableMap<Long, LoggedRecord> predictions) {
     return (int)
         labels.stream()
             .filter(
                 event ->
-                    NaiveJoin.findOwner(chosen, event.label(), pipeline.dedupeWindowMillis())
+                    NaiveJoin.findOwner(predictions, event.label(), pipeline.dedupeWindowMillis())
                         == null)
             .count();
   }
