@@ -674,7 +674,7 @@ components:
       properties:
         cut: {type: [integer, "null"], description: Null only in a stale status.}
         time: {$ref: "#/components/schemas/OptionalTime"}
-        expiry_time: {$ref: "#/components/schemas/OptionalTime", description: Predictions with an earlier event time have expired.}
+        expiry_time: {$ref: "#/components/schemas/OptionalTime", description: "Predictions with an earlier event time have expired. Absent in cut 0, and in cuts before release 0.4."}
         windows:
           type: object
           additionalProperties:

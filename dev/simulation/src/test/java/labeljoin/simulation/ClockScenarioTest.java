@@ -153,7 +153,8 @@ class ClockScenarioTest {
   void aConsumerOfTheChangesMissesNoneDuringAWrongStepOfEveryZone() {
     stepAllClocks(100 * DAY_MILLIS, true);
     SimulatedReader reader = new SimulatedReader(cluster);
-    long afterCut = reader.flush(); assertThat(readExamples()).hasSize(PAYMENT_COUNT);
+    long afterCut = reader.flush();
+    assertThat(readExamples()).hasSize(PAYMENT_COUNT);
     long labelTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     sendBatch(
         new LabelBatch(
@@ -225,11 +226,16 @@ class ClockScenarioTest {
     score(new ScoreRequest("new", now - DAY_MILLIS, "m", Map.of(), 0));
     sendBatch(new LabelBatch("issuer", 0, List.of(), now));
 
-    simulator.runForMillis(20_000); assertThat(readExamples()).hasSize(PAYMENT_COUNT + 1); assertThat(cluster.flush().expiryLag()).isCloseTo(90 * DAY_MILLIS, within(TIMEOUT_MILLIS));
+    simulator.runForMillis(20_000);
+    assertThat(readExamples()).hasSize(PAYMENT_COUNT + 1);
+    assertThat(cluster.flush().expiryLag()).isCloseTo(90 * DAY_MILLIS, within(TIMEOUT_MILLIS));
 
     cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
 
-    assertThat(cluster.flush().expiryLag()).isZero(); assertThat(readExamples()).extracting(example -> example.record().request().requestId()).containsExactly("new");
+    assertThat(cluster.flush().expiryLag()).isZero();
+    assertThat(readExamples())
+        .extracting(example -> example.record().request().requestId())
+        .containsExactly("new");
   }
 
   @ParameterizedTest

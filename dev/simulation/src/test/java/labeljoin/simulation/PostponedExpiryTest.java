@@ -64,7 +64,7 @@ class PostponedExpiryTest {
   @Test
   void anExampleThatIsEmittedWhileEveryJoinerIsDownCanBeReadAfterwards() {
     List<SimulatedMachine> joiners =
-        simulator.getCluster().nodes().stream()
+        simulator.getCluster().initialNodes().stream()
             .filter(node -> node.hasRole(Role.JOINER))
             .map(node -> simulator.getMachine(node.id()))
             .toList();
@@ -79,7 +79,8 @@ class PostponedExpiryTest {
   private void resumeSource() {
     var label = new Label("pay", eventTime + 1, Label.Value.FRAUD, 0);
     var batch = new LabelBatch("issuer", 0, List.of(label), simulator.getEventTime());
-    simulator.await(cluster.sendLabels(cluster.chooseScorer(), batch, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+    simulator.await(
+        cluster.sendLabels(cluster.chooseScorer(), batch, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
   }
 
   private List<Integer> readChangedLabels() {
@@ -90,7 +91,8 @@ class PostponedExpiryTest {
 
   private int countExamples() {
     List<Example> examples = new ArrayList<>();
-    reader.readExamples(new ClusterReader.ExampleQuery("1d", reader.flush(), null, null), examples::add);
+    reader.readExamples(
+        new ClusterReader.ExampleQuery("1d", reader.flush(), null, null), examples::add);
     return examples.size();
   }
 

@@ -184,8 +184,10 @@ public interface PartitionStore extends AutoCloseable {
   /**
    * Returns batches like {@link #readExamples}, in cut order. The rows of one have the same cut.
    *
-   * @param minDeletionTime what has expired by this time is hidden, even if the applied cut is earlier
-   * @param maxDeletionTime a change of another prediction that is {@link #findOverdueTime overdue} then fails the scan with {@code UNAVAILABLE}
+   * @param minDeletionTime what has expired by this time is hidden, even if the applied cut is
+   *     earlier
+   * @param maxDeletionTime a change of another prediction that is {@link #findOverdueTime overdue}
+   *     then fails the scan with {@code UNAVAILABLE}
    */
   Cursor<ExampleColumns> readExampleChanges(
       long afterCut,

@@ -388,7 +388,8 @@ class ExpiryBoundaryTest {
                     .readExampleChanges(
                         cut - 1,
                         cut,
-                        clockTime, clockTime,
+                        clockTime,
+                        clockTime,
                         new ChangeFilter(Shard.ALL, null),
                         fixture.getLayout(),
                         1024));

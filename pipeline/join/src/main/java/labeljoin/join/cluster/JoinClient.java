@@ -41,7 +41,8 @@ public final class JoinClient implements JoinReader {
   /** Half of the wall time within which an expired prediction must leave the example calls. */
   private static final long MAX_EXPIRY_DELAY_MILLIS = 15_000;
 
-  private final NodeContext context; private final ClusterClock clock;
+  private final NodeContext context;
+  private final ClusterClock clock;
   private final ClusterState state;
   private final EventLoop keyLoop;
   private final EventLoop scanLoop;
@@ -51,7 +52,8 @@ public final class JoinClient implements JoinReader {
   private final AtomicLong nextScanId;
 
   public JoinClient(NodeContext context, ClusterState state) {
-    this.context = context; clock = context.getClusterClock();
+    this.context = context;
+    clock = context.getClusterClock();
     this.state = state;
     keyLoop = context.createLoop(Loop.JOIN_LOOK_UP);
     scanLoop = context.createLoop(Loop.JOIN_SCAN);
@@ -82,7 +84,12 @@ public final class JoinClient implements JoinReader {
             ScanKind.EXAMPLES,
             0,
             query.cut(),
-            query, null, null, layout, null, clock.isConfirmed() ? toDeletionTime(clock.getEventTime()) : Times.NONE,
+            query,
+            null,
+            null,
+            layout,
+            null,
+            clock.isConfirmed() ? toDeletionTime(clock.getEventTime()) : Times.NONE,
             Times.NONE);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
@@ -101,27 +108,41 @@ public final class JoinClient implements JoinReader {
             null,
             layout,
             filter,
-            computeMinDeletionTime(), computeMaxDeletionTime());
+            computeMinDeletionTime(),
+            computeMaxDeletionTime());
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
-  /** A consumer's cursor passes a hidden change for good, so a step of the clock counts only once a cut has it. */
+  /**
+   * A consumer's cursor passes a hidden change for good, so a step of the clock counts only once a
+   * cut has it.
+   */
   private long computeMinDeletionTime() {
     CutSummary newest = state.get(StateKeys.NEWEST_CUT);
-    return newest == null || newest.number() == 0 || !clock.isConfirmed() || newest.time() < clock.getLastStepTime()
+    return newest == null
+            || newest.number() == 0
+            || !clock.isConfirmed()
+            || newest.time() < clock.getLastStepTime()
         ? Times.NONE
         : toDeletionTime(clock.getEventTime());
   }
 
   /** Without any reference, the wall clock is no evidence against the time of the applied cut. */
   private long computeMaxDeletionTime() {
-    return clock.isBounded() || clock.hasUncheckedStep() ? toDeletionTime(clock.getLatestPossibleTime()) : Times.NONE;
+    return clock.isBounded() || clock.hasUncheckedStep()
+        ? toDeletionTime(clock.getLatestPossibleTime())
+        : Times.NONE;
   }
 
-  /** Returns the deletion time that a read at {@code clockTime} must reflect, however far the join lags. */
+  /**
+   * Returns the deletion time that a read at {@code clockTime} must reflect, however far the join
+   * lags.
+   */
   private long toDeletionTime(long clockTime) {
     CutSummary newest = state.get(StateKeys.NEWEST_CUT);
-    return clockTime - (newest == null ? 0 : newest.expiryLag()) - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
+    return clockTime
+        - (newest == null ? 0 : newest.expiryLag())
+        - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
   }
 
   @Override

@@ -145,7 +145,9 @@ record ScanType<T>(
                     request.pageBytes())
                 : store.readExampleChanges(
                     query.afterCut(),
-                    query.cut(), query.minDeletionTime(), query.maxDeletionTime(),
+                    query.cut(),
+                    query.minDeletionTime(),
+                    query.maxDeletionTime(),
                     Objects.requireNonNull(query.changeFilter()),
                     layout,
                     request.pageBytes()),

@@ -41,7 +41,9 @@ public final class ClusterWriter {
       json.writeNumberField("cut", cut.number());
     }
     JsonOutput.writeTime(json, "time", cut == null ? Times.NONE : cut.time());
-    JsonOutput.writeTime(json, "expiry_time", cut == null ? Times.NONE : cut.getExpiryTime());
+    if (cut != null && cut.expiry() != null) {
+      JsonOutput.writeTime(json, "expiry_time", cut.getExpiryTime());
+    }
     json.writeObjectFieldStart("windows");
     for (int index = 0; index < config.windows().size(); index++) {
       json.writeObjectFieldStart(config.windows().get(index).name());
