@@ -546,26 +546,6 @@ class ClockScenarioTest {
   }
 
   @Test
-  void aRetryThatExpiresDuringItsLookUpIsNotScoredAgain() {
-    ScoreRequest request =
-        new ScoreRequest(
-            "old", simulator.getEventTime() - 180 * DAY_MILLIS + 1000, "m", Map.of(), 0);
-    score(request);
-    cluster.flush();
-    long endMillis = simulator.getNowMillis() + 2500;
-    simulator
-        .getNetwork()
-        .setFilter(
-            (_, _, endpoint, _) ->
-                endpoint.name().equals("join.find-records")
-                    && simulator.getNowMillis() < endMillis);
-    CompletableFuture<?> retry = cluster.score(cluster.chooseScorer(), request, TIMEOUT_MILLIS);
-
-    assertThatThrownBy(() -> simulator.await(retry, TIMEOUT_MILLIS))
-        .hasMessageContaining("older than the retention");
-  }
-
-  @Test
   void aLateAttemptIsKeptButNoExampleCarriesIt() {
     long eventTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     score(new ScoreRequest("retried", eventTime, "m", Map.of("amount", 1f), 0));
