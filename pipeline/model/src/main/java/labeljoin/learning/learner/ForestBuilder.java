@@ -32,12 +32,13 @@ final class ForestBuilder {
     int[] children = new int[nodes.size()];
     float[] values = new float[nodes.size()];
     float[] weights = new float[nodes.size()];
+    double weightSum = payments.sumWeights(payments.rows());
     int nextChild = trees.size();
     ArrayDeque<int[]> rowsByNode =
-        new ArrayDeque<>(Collections.nCopies(trees.size(), payments.listRows()));
+        new ArrayDeque<>(Collections.nCopies(trees.size(), payments.rows()));
     for (int index = 0; index < nodes.size(); index++) {
       int[] rows = rowsByNode.remove();
-      weights[index] = (float) payments.computeShare(rows);
+      weights[index] = (float) (payments.sumWeights(rows) / weightSum);
       switch (nodes.get(index)) {
         case TreeNode.Leaf leaf -> {
           inputIndexes[index] = Forest.LEAF;

@@ -26,6 +26,7 @@ final class ForestFit {
   /** If a row stands for more payments than this, the history of a rare value is not sampled. */
   private static final double SPARSE_SAMPLE_WEIGHT = 64;
 
+  private final Schema schema;
   private final TrainingSample sample;
   private final List<SampledRow> rows;
   private final Holdout holdout;
@@ -53,6 +54,7 @@ final class ForestFit {
       List<DevelopmentFactors.StepEvidence> steps,
       List<BlockedPatterns.StoredPattern> previousPatterns,
       boolean blends) {
+    this.schema = schema;
     this.sample = sample;
     rows = new ArrayList<>(sampledRows);
     ColumnBuilder.Result binned =
@@ -165,17 +167,20 @@ final class ForestFit {
       Dataset training) {
     // What the base trees attribute to missing values is undone, and left to the other inputs.
     MissingValues base =
-        new MissingValues(PaymentSample.create(sample, rows, columns), intercept, trees);
-    for (TreeNode tree : base.fitOffsets(trees, /* includesUnseen= */ false)) {
+        new MissingValues(schema, PaymentSample.create(sample, rows, columns), intercept, trees);
+    for (TreeNode tree : base.fitOffsets(/* includesUnseen= */ false)) {
       trees.add(tree);
       training.addTree(tree);
     }
-    trees.addAll(ensemble.fitCorrections());
+    for (TreeNode tree : ensemble.fitCorrections()) {
+      trees.add(tree);
+      base.addTree(tree);
+    }
     NewCategories.addOffsets(trees, columns, training, base);
     trees.addAll(Calibration.fitMerchantOffsets(training.columns(), training.observations()));
     MissingValues corrected =
-        new MissingValues(PaymentSample.create(sample, rows, columns), intercept, trees);
-    trees.addAll(corrected.fitOffsets(trees, /* includesUnseen= */ true));
+        new MissingValues(schema, PaymentSample.create(sample, rows, columns), intercept, trees);
+    trees.addAll(corrected.fitOffsets(/* includesUnseen= */ true));
     workCount += base.getWorkCount() + corrected.getWorkCount();
     return corrected.drawPayments();
   }

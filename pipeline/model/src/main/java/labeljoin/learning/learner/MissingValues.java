@@ -2,13 +2,16 @@ package labeljoin.learning.learner;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
+import labeljoin.core.record.Aggregate;
+import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Input;
 
 /**
@@ -20,7 +23,7 @@ import labeljoin.learning.model.Input;
  * before any row lacks the feature.
  *
  * <p>The offsets of correlated features do not add up. So each set of features that is missing
- * together gets a further one.
+ * together gets a further one. journal/missing-values.md has the alternatives.
  */
 final class MissingValues {
   private static final int DRAWN_ROW_COUNT = 4096;
@@ -29,19 +32,20 @@ final class MissingValues {
   private static final int NEWEST_ROW_COUNT = 256;
 
   private static final int ITERATION_COUNT = 8;
-  private static final int WORK_PER_TREE_ROW = 8;
 
+  private final Schema schema;
   private final PaymentSample payments;
-  private final double intercept;
-  private final double[] importances;
-  private long workCount;
+  private final MaskedForest forest;
 
-  /** {@code trees} only tell which payments matter most to a mean score. */
-  MissingValues(PaymentSample payments, double intercept, List<TreeNode> trees) {
+  /** By row: how much it matters to a mean score, with or without some feature. */
+  private final double[] importances;
+
+  MissingValues(Schema schema, PaymentSample payments, double intercept, List<TreeNode> trees) {
+    this.schema = schema;
     this.payments = payments;
-    this.intercept = intercept;
-    double[] margins = computeMargins(payments, trees);
-    double meanScore = payments.sumScores(margins, 0) / Arrays.stream(payments.weights()).sum();
+    forest = new MaskedForest(payments.columns(), intercept, trees);
+    double[] margins = forest.computeMargins(payments.rows(), new BitSet(), _ -> 0);
+    double meanScore = payments.computeMeanScore(margins, 0);
     importances =
         Arrays.stream(margins)
             .map(margin -> meanScore + Observations.computeSigmoid(margin))
@@ -49,46 +53,47 @@ final class MissingValues {
   }
 
   long getWorkCount() {
-    return workCount;
+    return forest.getWorkCount();
   }
 
   PaymentSample drawPayments() {
-    return payments.drawRows(payments.listRows(), importances, DRAWN_ROW_COUNT);
+    return payments.drawRows(payments.rows(), importances, DRAWN_ROW_COUNT);
+  }
+
+  /** Appends a tree to those that the offsets are computed for. */
+  void addTree(TreeNode tree) {
+    forest.addTree(tree);
   }
 
   /**
-   * Returns the trees to append to {@code trees}.
+   * Appends the trees of the offsets, and returns them.
    *
-   * @param includesUnseen whether to cover the features that no row lacks
+   * @param includesUnseen whether to cover the sets of features that no row lacks
    */
-  List<TreeNode> fitOffsets(List<TreeNode> trees, boolean includesUnseen) {
-    List<TreeNode> allTrees = new ArrayList<>(trees);
-    for (List<Integer> group : listGroups(trees)) {
+  List<TreeNode> fitOffsets(boolean includesUnseen) {
+    List<TreeNode> trees = new ArrayList<>();
+    for (List<Integer> group : listGroups()) {
       int[] rows = selectPresentRows(group);
-      if (rows.length > 0 && (includesUnseen || rows.length < importances.length)) {
-        TreeNode tree = new TreeNode.Leaf((float) solveOffset(allTrees, rows, group, _ -> 0));
+      if (rows.length > 0 && (includesUnseen || rows.length < payments.rows().length)) {
+        TreeNode tree = new TreeNode.Leaf((float) solveOffset(rows, group, _ -> 0));
         for (int columnIndex : group) {
           tree = new TreeNode.Split(columnIndex, 0, 0, tree, new TreeNode.Leaf(0));
         }
-        allTrees.add(tree);
+        trees.add(tree);
+        addTree(tree);
       }
     }
-    return List.copyOf(allTrees.subList(trees.size(), allTrees.size()));
+    return trees;
   }
 
   /** Returns the same offset for a value of a string feature that no row has. */
-  double solveUnseenOffset(List<TreeNode> trees, int columnIndex) {
+  double solveUnseenOffset(int columnIndex) {
     List<Integer> group = List.of(columnIndex);
     // Such a value is in the last category, and has the risk level 0.
     return solveOffset(
-        trees,
         selectPresentRows(group),
         group,
         column -> column.categorical() ? column.upperKeys().length - 1 : column.findBin(0));
-  }
-
-  private int[] selectPresentRows(List<Integer> group) {
-    return IntStream.range(0, importances.length).filter(row -> hasAnyValue(group, row)).toArray();
   }
 
   /**
@@ -97,22 +102,21 @@ final class MissingValues {
    *
    * @param getBin returns the replacement for a column of those features
    */
-  private double solveOffset(
-      List<TreeNode> trees, int[] rows, List<Integer> group, ToIntFunction<Column> getBin) {
+  private double solveOffset(int[] rows, List<Integer> group, ToIntFunction<Column> getBin) {
     PaymentSample drawn = payments.drawRows(rows, importances, DRAWN_ROW_COUNT);
-    if (drawn.weights().length == 0) {
-      return 0;
+    BitSet mask = new BitSet();
+    for (int index = 0; index < payments.columns().size(); index++) {
+      for (int member : group) {
+        if (getInput(index).hasSameSource(getInput(member))) {
+          mask.set(index);
+        }
+      }
     }
-    List<Column> maskedColumns = new ArrayList<>(drawn.columns());
-    maskedColumns.replaceAll(
-        column ->
-            group.stream().anyMatch(index -> getInput(index).hasSameSource(column.input()))
-                ? column.withConstantBin(getBin.applyAsInt(column))
-                : column);
-    double targetLogit = computeMeanLogit(drawn, computeMargins(drawn, trees), 0);
-    double[] margins = computeMargins(new PaymentSample(maskedColumns, drawn.weights()), trees);
+    double[] margins = forest.computeMargins(drawn.rows(), mask, getBin);
+    double targetLogit =
+        computeMeanLogit(drawn, forest.computeMargins(drawn.rows(), new BitSet(), getBin), 0);
     double offset = 0;
-    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+    for (int iteration = 0; iteration < ITERATION_COUNT && rows.length > 0; iteration++) {
       offset += targetLogit - computeMeanLogit(drawn, margins, offset);
     }
     return offset;
@@ -120,49 +124,66 @@ final class MissingValues {
 
   /**
    * Returns sets of column indexes, smallest first: each feature that the trees use, those that the
-   * newest rows lack together with it, all of the caller's features, and all derived ones.
+   * newest rows usually lack together with it, and those of each origin.
    */
-  private List<List<Integer>> listGroups(List<TreeNode> trees) {
+  private List<List<Integer>> listGroups() {
     List<Integer> used = new ArrayList<>();
-    for (int index :
-        trees.stream()
-            .flatMap(TreeNode::streamSplits)
-            .mapToInt(TreeNode.Split::columnIndex)
-            .sorted()
-            .distinct()
-            .toArray()) {
+    Map<String, List<Integer>> usedByOrigin = new LinkedHashMap<>();
+    for (int index : forest.findReadColumns().stream().toArray()) {
       Input input = getInput(index);
-      if ((input.kind() == Input.Kind.FEATURE || input.kind() == Input.Kind.DERIVED_FEATURE)
+      if (!listOrigins(input).isEmpty()
           && used.stream().noneMatch(other -> getInput(other).hasSameSource(input))) {
         used.add(index);
+        listOrigins(input)
+            .forEach(
+                origin -> usedByOrigin.computeIfAbsent(origin, _ -> new ArrayList<>()).add(index));
       }
     }
-    Set<List<Integer>> groups = new LinkedHashSet<>();
+    Set<List<Integer>> groups = new LinkedHashSet<>(usedByOrigin.values());
     for (int index : used) {
       int[] rows =
-          IntStream.range(Math.max(0, importances.length - NEWEST_ROW_COUNT), importances.length)
+          Arrays.stream(payments.rows())
+              .skip(Math.max(0, payments.rows().length - NEWEST_ROW_COUNT))
               .filter(row -> isMissing(index, row))
               .toArray();
       groups.add(List.of(index));
-      groups.add(
-          selectColumns(
-              used,
-              other ->
-                  2 * Arrays.stream(rows).filter(row -> isMissing(other, row)).count()
-                      > rows.length));
-      groups.add(selectColumns(used, other -> getInput(other).kind() == getInput(index).kind()));
+      if (rows.length > 0) {
+        groups.add(
+            used.stream().filter(other -> 2 * countMissing(other, rows) > rows.length).toList());
+      }
     }
-    groups.remove(List.<Integer>of());
     return groups.stream().sorted(Comparator.comparingInt(List::size)).toList();
   }
 
-  private static List<Integer> selectColumns(List<Integer> indexes, Predicate<Integer> condition) {
-    return indexes.stream().filter(condition).toList();
+  /** Returns the names of the sets in which {@code input} can go missing; none if it cannot. */
+  private List<String> listOrigins(Input input) {
+    if (input.kind() != Input.Kind.FEATURE) {
+      return input.kind() == Input.Kind.DERIVED_FEATURE ? List.of("merchant table") : List.of();
+    }
+    Aggregate aggregate = schema.features().get(input.index()).aggregate();
+    return aggregate == null
+        ? List.of("caller")
+        : List.of("aggregates", "key " + aggregate.keyIndex());
   }
 
-  private boolean hasAnyValue(List<Integer> group, int row) {
-    for (int columnIndex : group) {
-      if (!isMissing(columnIndex, row)) {
+  private int countMissing(int columnIndex, int[] rows) {
+    int count = 0;
+    for (int row : rows) {
+      count += isMissing(columnIndex, row) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the rows that have any feature of {@code group}. */
+  private int[] selectPresentRows(List<Integer> group) {
+    byte[][] bins =
+        group.stream().map(index -> payments.columns().get(index).bins()).toArray(byte[][]::new);
+    return Arrays.stream(payments.rows()).filter(row -> hasAnyValue(bins, row)).toArray();
+  }
+
+  private static boolean hasAnyValue(byte[][] binsByColumn, int row) {
+    for (byte[] bins : binsByColumn) {
+      if (bins[row] != 0) {
         return true;
       }
     }
@@ -177,13 +198,8 @@ final class MissingValues {
     return payments.columns().get(columnIndex).input();
   }
 
-  private double[] computeMargins(PaymentSample sample, List<TreeNode> trees) {
-    workCount += (long) WORK_PER_TREE_ROW * sample.weights().length * trees.size();
-    return sample.computeMargins(intercept, trees);
-  }
-
   private static double computeMeanLogit(PaymentSample sample, double[] margins, double offset) {
     return Observations.computeLogit(
-        Math.min(Observations.MAX_PROBABILITY, sample.sumScores(margins, offset)));
+        Math.min(Observations.MAX_PROBABILITY, sample.computeMeanScore(margins, offset)));
   }
 }

@@ -28,7 +28,6 @@ final class NewCategories {
    */
   static void addOffsets(
       List<TreeNode> trees, List<Column> columns, Dataset training, MissingValues missingValues) {
-    List<TreeNode> fittedTrees = List.copyOf(trees);
     List<TreeNode.Split> splits = trees.stream().flatMap(TreeNode::streamSplits).toList();
     boolean[] labels = training.observations().labels;
     int[] fraudRows = IntStream.range(0, labels.length).filter(row -> labels[row]).toArray();
@@ -57,7 +56,7 @@ final class NewCategories {
               IntStream.range(0, labels.length)
                   .filter(row -> !knownBins.get(column.bins()[row] & 0xFF))
                   .toArray(),
-              missingValues.solveUnseenOffset(fittedTrees, index));
+              missingValues.solveUnseenOffset(index));
       trees.add(
           new TreeNode.Split(
               columns.size(), 1, 1, new TreeNode.Leaf((float) offset), new TreeNode.Leaf(0)));

@@ -1,8 +1,6 @@
 package labeljoin.learning.learner;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.learning.model.Input;
@@ -10,9 +8,10 @@ import labeljoin.learning.model.Input;
 /**
  * Weighted payments, declined ones included, for computing a model's mean score. It has no labels.
  *
- * @param weights by row: proportional to the number of payments that it stands for
+ * @param rows the payments among those of {@code columns}
+ * @param weights by row of {@code columns}: proportional to the payments that it stands for
  */
-record PaymentSample(List<Column> columns, double[] weights) {
+record PaymentSample(List<Column> columns, int[] rows, double[] weights) {
   private static final double RECENT_MILLIS = 7 * 86_400_000.0;
 
   /** Returns {@code rows}, whose weights fall with age, as requests that take the newest branch. */
@@ -30,61 +29,48 @@ record PaymentSample(List<Column> columns, double[] weights) {
                         ? column.withConstantBin(column.upperKeys().length - 1)
                         : column)
             .toList(),
+        IntStream.range(0, weights.length).filter(row -> weights[row] > 0).toArray(),
         weights);
   }
 
-  int[] listRows() {
-    return IntStream.range(0, weights.length).toArray();
-  }
-
-  double computeShare(int[] rows) {
+  double sumWeights(int[] selectedRows) {
     double sum = 0;
-    for (int row : rows) {
+    for (int row : selectedRows) {
       sum += weights[row];
     }
     return sum;
   }
 
-  double[] computeMargins(double intercept, List<TreeNode> trees) {
-    double[] margins = new double[weights.length];
-    Arrays.fill(margins, intercept);
-    int[] rows = listRows();
-    trees.forEach(tree -> tree.addValues(columns, rows, margins));
-    return margins;
-  }
-
-  /** Returns the weighted sum of the scores, with {@code offset} added to each margin. */
-  double sumScores(double[] margins, double offset) {
+  /** Returns the mean score, with {@code offset} added to {@code margins}, which are by row. */
+  double computeMeanScore(double[] margins, double offset) {
     double sum = 0;
-    for (int row = 0; row < weights.length; row++) {
+    for (int row : rows) {
       sum += weights[row] * Observations.computeSigmoid(margins[row] + offset);
     }
-    return sum;
+    return sum / sumWeights(rows);
   }
 
   /**
-   * Returns a systematic sample of up to {@code count} of {@code rows}, in proportion to weight
-   * times importance. Its weights add up to 1, unless it is empty.
+   * Returns a systematic sample of about {@code count} of {@code candidates}, in proportion to
+   * weight times importance. It has fewer if some are certain to be drawn.
    */
-  PaymentSample drawRows(int[] rows, double[] importances, int count) {
-    double step =
-        Arrays.stream(rows).mapToDouble(row -> weights[row] * importances[row]).sum() / count;
+  PaymentSample drawRows(int[] candidates, double[] importances, int count) {
+    double step = 0;
+    for (int row : candidates) {
+      step += weights[row] * importances[row] / count;
+    }
     IntArrayList drawnRows = new IntArrayList();
-    DoubleArrayList drawnWeights = new DoubleArrayList();
+    double[] drawnWeights = new double[weights.length];
     double position = step / 2;
-    for (int row : rows) {
+    for (int row : candidates) {
       double size = weights[row] * importances[row];
       position += Math.min(size, step);
-      if (size > 0 && position >= step) {
+      if (position >= step) {
         position -= step;
         drawnRows.add(row);
-        drawnWeights.add(Math.max(size, step) / importances[row]);
+        drawnWeights[row] = Math.max(size, step) / importances[row];
       }
     }
-    double weightSum = drawnWeights.doubleStream().sum();
-    int[] selected = drawnRows.toIntArray();
-    return new PaymentSample(
-        columns.stream().map(column -> column.selectRows(selected)).toList(),
-        drawnWeights.doubleStream().map(weight -> weight / weightSum).toArray());
+    return new PaymentSample(columns, drawnRows.toIntArray(), drawnWeights);
   }
 }

@@ -60,7 +60,11 @@ public final class Artifacts {
 
   /** Returns the inputs that the artifact's trees read. */
   public static List<Input> listInputs(byte[] artifact) {
-    return ENVELOPE.decode(artifact, Content.class).forest().inputs();
+    return readForest(artifact).inputs();
+  }
+
+  public static Forest readForest(byte[] artifact) {
+    return ENVELOPE.decode(artifact, Content.class).forest();
   }
 
   /**
@@ -70,7 +74,7 @@ public final class Artifacts {
    *     Model#score} will be called
    */
   public static Model load(byte[] artifact, List<MerchantTable> tables) {
-    Forest forest = ENVELOPE.decode(artifact, Content.class).forest();
+    Forest forest = readForest(artifact);
     if (forest == null || !forest.isFinite()) {
       throw new CorruptDataException("the artifact has no forest with finite values");
     }

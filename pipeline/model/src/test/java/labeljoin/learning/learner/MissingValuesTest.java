@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 
 class MissingValuesTest {
@@ -143,6 +146,61 @@ class MissingValuesTest {
               return 0;
             }));
     assertThat(driver.computeMeanScore(clearAll) / fraudRate).isBetween(0.8, 1.25);
+  }
+
+  @Test
+  void theAggregatesOfAKeyOrOfAllKeysCanGoMissingAtOnce() {
+    List<Schema.Feature> features = new ArrayList<>(driver.schema.features());
+    for (int index = 0; index < 16; index++) {
+      features.add(
+          Schema.Feature.createAggregate(
+              "sum" + index,
+              FeatureType.FLOAT64,
+              new Aggregate(
+                  index < 8 ? TEXT : Aggregate.MERCHANT_ID,
+                  Aggregate.Function.SUM,
+                  NUMBER,
+                  "1h",
+                  LearnerDriver.HOUR)));
+    }
+    driver.schema = new Schema(features);
+    ToDoubleFunction<PredictionRecord> drawRisk =
+        record -> {
+          double risk = computeRisk(record) * 0.5;
+          double common = driver.random.nextGaussian();
+          for (int key = 0; key < 2; key++) {
+            double activity = 0.6 * common + 0.8 * driver.random.nextGaussian();
+            risk *= activity > 1 ? 4 : 1;
+            for (int index = 2 + 8 * key; index < 10 + 8 * key; index++) {
+              record.setFloat64(index, activity + 0.7 * driver.random.nextGaussian());
+            }
+          }
+          return Math.min(1, risk);
+        };
+    driver.trainRound(driver.createChanges(30_000, drawRisk));
+    double fraudRate =
+        IntStream.range(0, 50_000)
+            .mapToDouble(_ -> drawRisk.applyAsDouble(driver.createRecord()))
+            .average()
+            .orElseThrow();
+    for (int endIndex : new int[] {3, 10, 18}) {
+      Consumer<PredictionRecord> clear =
+          record -> IntStream.range(2, endIndex).forEach(record::setMissing);
+      assertThat(driver.computeMeanScore(ignoreRisk(drawRisk).andThen(clear)) / fraudRate)
+          .isBetween(0.8, 1.25);
+    }
+  }
+
+  @Test
+  void nodeWeightsAreSharesOfThePayments() {
+    RoundResult result =
+        driver.trainRound(
+            driver.createChanges(5000, record -> record.getBits(NUMBER) >= 90 ? 0.5 : 0.01));
+    Forest forest = Artifacts.readForest(result.candidate().artifact());
+    int root = forest.roots()[0];
+    assertThat(forest.weights()[root]).isEqualTo(1);
+    assertThat(forest.weights()[forest.children()[root]]).isCloseTo(0.9f, within(0.02f));
+    assertThat(forest.weights()[forest.children()[root] + 1]).isCloseTo(0.1f, within(0.02f));
   }
 
   private void addFeatures(FeatureType type, int count) {
