@@ -9,19 +9,17 @@ import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.CopyHost;
 import labeljoin.aggregates.copy.Slot;
 import labeljoin.aggregates.index.SeriesIndex;
-import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinReader;
-import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /** A scorer's access to the aggregates: it sends each batch to three copies, and awaits two. */
-public final class AggregateService implements Aggregates {
+public final class AggregateService extends BatchSender {
   /** A late score is worth more than one without aggregates, unless every score is late. */
   private static final long DEADLINE_MILLIS = 200;
 
@@ -31,11 +29,8 @@ public final class AggregateService implements Aggregates {
   /** Without the join no copy can catch up, and a scorer must become ready all the same. */
   private static final long MAX_START_WAIT_MILLIS = 20_000;
 
-  final NodeContext context;
-  final List<Series> allSeries;
-  final LongConsumer readCounter;
-  final LongConsumer unansweredCounter;
-  final EventLoop loop;
+  private final LongConsumer readCounter;
+  private final LongConsumer unansweredCounter;
   private final List<Slot> slots;
   private final long[] slotEnds;
   private final List<Slot> ownSlots;
@@ -48,8 +43,7 @@ public final class AggregateService implements Aggregates {
   private volatile boolean hasBeenInSync;
 
   private AggregateService(NodeContext context, List<Series> allSeries) {
-    this.context = context;
-    this.allSeries = allSeries;
+    super(context, allSeries, context.createLoop(Loop.AGGREGATE_CALLS));
     slots = Slot.listSlots(context.getCluster());
     slotEnds = slots.stream().mapToLong(Slot::toPosition).toArray();
     ownSlots =
@@ -57,7 +51,7 @@ public final class AggregateService implements Aggregates {
     outages = new boolean[slots.size()];
     nextBatchId = context.createRandom().nextLong();
     startMillis = context.getClock().getMonotonicMillis();
-    loop = context.createLoop(Loop.AGGREGATE_CALLS);
+
     readCounter =
         context
             .getMetrics()
@@ -85,8 +79,11 @@ public final class AggregateService implements Aggregates {
   }
 
   @Override
-  public Batch createBatch() {
-    return new RequestBatch(this);
+  void countReads(int readCount, int unansweredCount) {
+    readCounter.accept(readCount);
+    if (unansweredCount > 0) {
+      unansweredCounter.accept(unansweredCount);
+    }
   }
 
   @Override
@@ -96,12 +93,13 @@ public final class AggregateService implements Aggregates {
         || context.getClock().getMonotonicMillis() - startMillis > MAX_START_WAIT_MILLIS;
   }
 
+  @Override
   int findSlotIndex(SeriesKey key) {
     int index = Arrays.binarySearch(slotEnds, key.getPosition());
     return index >= 0 ? index + 1 : -index - 1;
   }
 
-  /** Returns the first two answers, or fewer. Call it on the loop, where it also completes. */
+  @Override
   CompletableFuture<List<Answers>> callCopies(int slotIndex, byte[] requests) {
     QuorumCall call = new QuorumCall(slotIndex);
     var batch = new AggregateProtocol.Batch(slotIndex, nextBatchId++, requests);

@@ -37,12 +37,12 @@ final class RequestBatch implements Aggregates.Batch {
 
   private record Read(Query query, Part part) {}
 
-  private final AggregateService service;
+  private final BatchSender service;
   private final Map<Integer, Part> partsBySlotIndex = new TreeMap<>();
   private final List<List<Read>> readsByRequest = new ArrayList<>();
   private int nextIndex;
 
-  RequestBatch(AggregateService service) {
+  RequestBatch(BatchSender service) {
     this.service = service;
   }
 
@@ -84,16 +84,17 @@ final class RequestBatch implements Aggregates.Batch {
   @Override
   public void setNextValues(PredictionRecord record) {
     List<Read> reads = readsByRequest.get(nextIndex++);
-    service.readCounter.accept(reads.size());
+    int unansweredCount = 0;
     for (Read read : reads) {
       List<ByteReader> readers = read.part.readers;
       if (readers.isEmpty()) {
-        service.unansweredCounter.accept(1);
+        unansweredCount++;
       } else {
         Answer newer = Answer.decode(readers.getFirst());
         Answer older = Answer.decode(readers.getLast());
         read.query.series().setValues(record, Answer.mergeAnswers(read.query, newer, older));
       }
     }
+    service.countReads(reads.size(), unansweredCount);
   }
 }

@@ -415,6 +415,9 @@ public final class BatchScorer {
   }
 
   private void log(PredictionRecord[] scored, ScoreListener[] listeners, int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      listeners[index].onRecord(rows[index], scored[index]);
+    }
     // The join lowers the time to that of its cut.
     ClusterClock clock = service.clusterClock;
     long scoredTime = clock.isConfirmed() ? clock.getEventTime() : Long.MAX_VALUE;

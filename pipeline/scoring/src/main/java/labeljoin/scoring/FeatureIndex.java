@@ -40,6 +40,7 @@ public final class FeatureIndex {
   /** The indexes of the features that are or were retired. */
   private final int[] everRetiredIndexes;
 
+  private final int[] aggregateIndexes;
   private final BooleanSupplier isSchemaCurrent;
 
   /** Creates the index of a schema that cannot change. */
@@ -50,6 +51,7 @@ public final class FeatureIndex {
   private FeatureIndex(Schema schema, BooleanSupplier isSchemaCurrent) {
     this.schema = schema;
     this.isSchemaCurrent = isSchemaCurrent;
+    aggregateIndexes = schema.listAggregateIndexes();
     everRetiredIndexes =
         IntStream.range(0, schema.features().size())
             .filter(
@@ -106,11 +108,23 @@ public final class FeatureIndex {
           ? ServiceException.invalid(message)
           : ServiceException.unavailable(
               message + ", but this scorer's features may be outdated; retry on any scorer");
-    } else if (schema.features().get(index).aggregate() != null) {
+    } else if (schema.features().get(index).isAggregate()) {
       throw ServiceException.invalid(
           fieldNames[index] + " is an aggregate, which the cluster computes");
     }
     return index;
+  }
+
+  /** Returns the index of the aggregate {@code name}, or -1. */
+  public int findAggregate(String name) {
+    byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
+    int index = slots[findSlot(utf8, 0, utf8.length)] - 1;
+    return index >= 0 && schema.features().get(index).isAggregate() ? index : -1;
+  }
+
+  /** Returns the schema indexes of the aggregates, in a shared array that must not be changed. */
+  public int[] getAggregateIndexes() {
+    return aggregateIndexes;
   }
 
   public FeatureType getType(int index) {

@@ -118,7 +118,12 @@ public final class ScoringService {
   /** Returns a service for warm-up. It runs the same code, but logs and counts nothing. */
   public ScoringService createDryRun() {
     return new ScoringService(
-        context, state, new DiscardingLog(), models, null, ScoringMetrics.DISABLED);
+        context,
+        state,
+        new DiscardingLog(),
+        models,
+        aggregates == null ? null : aggregates.createDryRun(),
+        ScoringMetrics.DISABLED);
   }
 
   private static final class DiscardingLog implements LogWriter {

@@ -17,6 +17,7 @@ import labeljoin.cli.connector.AliasesCommand;
 import labeljoin.cli.connector.ExamplesCommand;
 import labeljoin.cli.connector.LabelsCommand;
 import labeljoin.cli.connector.PaymentsCommand;
+import labeljoin.cli.operator.AggregatesCommand;
 import labeljoin.cli.operator.BackupCommand;
 import labeljoin.cli.operator.ClockCommand;
 import labeljoin.cli.operator.ColdStorageCommand;
@@ -53,6 +54,7 @@ public final class Main {
           StatusCommand.class,
           NodesCommand.class,
           FeaturesCommand.class,
+          AggregatesCommand.class,
           SourcesCommand.class,
           TokensCommand.class,
           ModelsCommand.class,

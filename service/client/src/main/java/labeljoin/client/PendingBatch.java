@@ -1,10 +1,15 @@
 package labeljoin.client;
 
+import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import labeljoin.api.v1.Decision;
+import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.PaymentBatch;
@@ -124,16 +129,35 @@ final class PendingBatch {
   }
 
   private void completeRow(int row, ScoreBatch reply) {
+    boolean hasDecisions = reply.getDecisionsCount() > 0;
     results
         .get(row)
         .complete(
-            reply.getDecisionsCount() == 0
-                ? new ScoreResult(reply.getScores(row), reply.getModelVersions(row))
-                : new ScoreResult(
-                    reply.getScores(row),
-                    reply.getModelVersions(row),
-                    reply.getDecisions(row),
-                    reply.getApproveProbabilities(row)));
+            new ScoreResult(
+                reply.getScores(row),
+                reply.getModelVersions(row),
+                hasDecisions ? reply.getDecisions(row) : Decision.DECISION_UNSPECIFIED,
+                hasDecisions ? reply.getApproveProbabilities(row) : Float.NaN,
+                rows.get(row).request().returnsDerivedFeatures
+                    ? readDerivedFeatures(reply, row)
+                    : Map.of()));
+  }
+
+  private static Map<String, Number> readDerivedFeatures(ScoreBatch reply, int row) {
+    Map<String, Number> values = new LinkedHashMap<>();
+    for (FeatureColumn column : reply.getDerivedFeaturesList()) {
+      ByteString missing = column.getMissing();
+      if (row / 8 < missing.size() && (missing.byteAt(row / 8) >> (row % 8) & 1) != 0) {
+        continue;
+      }
+      switch (column.getKind()) {
+        case FEATURE_KIND_FLOAT32 -> values.put(column.getName(), column.getFloat32Values(row));
+        case FEATURE_KIND_FLOAT64 -> values.put(column.getName(), column.getFloat64Values(row));
+        case FEATURE_KIND_INT64 -> values.put(column.getName(), column.getInt64Values(row));
+        case FEATURE_KIND_BOOL, FEATURE_KIND_STRING, FEATURE_KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+      }
+    }
+    return Collections.unmodifiableMap(values);
   }
 
   private Map<Integer, LabeljoinException> mapFailures(ScoreBatch reply) {
@@ -171,6 +195,9 @@ final class PendingBatch {
       hasAttempts |= request.attempt != 0;
       namesVersion |= request.modelVersion != ScoreRequest.NO_VERSION;
       hasImported |= request.imported;
+      if (request.returnsDerivedFeatures) {
+        batch.setReturnDerivedFeatures(true);
+      }
       widest = request.bits.length > widest.bits.length ? request : widest;
     }
     if (!hasAttempts) {

@@ -29,6 +29,7 @@ public final class ScoreRequest {
   int attempt;
   int modelVersion = NO_VERSION;
   boolean imported;
+  boolean returnsDerivedFeatures;
   int stringByteCount;
 
   ScoreRequest(FeatureSchema schema, String requestId, long eventTimeMillis, String merchantId) {
@@ -56,6 +57,12 @@ public final class ScoreRequest {
           "modelVersion must not be negative, but is " + modelVersion);
     }
     this.modelVersion = modelVersion;
+    return this;
+  }
+
+  /** Adds the merchant features and aggregates to the {@link ScoreResult}. */
+  public ScoreRequest setReturnDerivedFeatures(boolean returnsDerivedFeatures) {
+    this.returnsDerivedFeatures = returnsDerivedFeatures;
     return this;
   }
 

@@ -12,7 +12,6 @@ import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.ByteReader;
-import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -115,11 +114,7 @@ final class SlotCopy {
           "the aggregates of node " + context.getSelf().id() + " are not in sync");
     }
     history.addBatch(batch.id(), batch.requests(), context.getClock().getMonotonicMillis());
-    ByteWriter answers = new ByteWriter(2 * batch.requests().length);
-    for (ByteReader reader = new ByteReader(batch.requests()); reader.getRemaining() > 0; ) {
-      index.answerAndCount(KeyRows.decode(reader)).encode(answers);
-    }
-    return new Answers(getAppliedCut(), answers.toByteArray());
+    return new Answers(getAppliedCut(), index.answerBatch(batch.requests()));
   }
 
   void repairBatch(long id, byte[] requests) {

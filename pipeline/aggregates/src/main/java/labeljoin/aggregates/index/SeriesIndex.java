@@ -6,6 +6,8 @@ import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,15 @@ public final class SeriesIndex {
     this.dedupeWindowMillis = dedupeWindowMillis;
     this.slackMillis = slackMillis;
     cache = new PageCache(store, allSeries, cacheBytes);
+  }
+
+  /** Does {@link #answerAndCount} for each encoded request, and returns the encoded answers. */
+  public byte[] answerBatch(byte[] requests) {
+    ByteWriter answers = new ByteWriter(2 * requests.length);
+    for (ByteReader reader = new ByteReader(requests); reader.getRemaining() > 0; ) {
+      answerAndCount(KeyRows.decode(reader)).encode(answers);
+    }
+    return answers.toByteArray();
   }
 
   /** Answers the request whose row {@code request} has, and stores that row. */

@@ -24,6 +24,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
@@ -284,7 +285,7 @@ public final class SchemaRegistry {
     } else if (!Schema.isValidName(name)) {
       throw ServiceException.invalid(
           "name must have 1 to 128 characters, and no control character");
-    } else if (features.size() >= Schema.MAX_FEATURE_COUNT) {
+    } else if (getSchema().listCallerFeatures().size() >= Schema.MAX_FEATURE_COUNT) {
       throw ServiceException.invalid(
           "features has " + Schema.MAX_FEATURE_COUNT + " entries already, retired ones included");
     } else {
@@ -305,6 +306,16 @@ public final class SchemaRegistry {
     }
     if (immediate || features.get(index).retired()) {
       return setRetired(index, true);
+    }
+    for (Schema.Feature feature : features) {
+      Aggregate aggregate = feature.aggregate();
+      if (aggregate != null && (aggregate.keyIndex() == index || aggregate.inputIndex() == index)) {
+        // The next model would still read the aggregate, whose values the retirement changes.
+        throw new ServiceException(
+            ErrorCode.CONFLICT,
+            "feature %s is read by the aggregate %s, so it can be retired only with --immediately"
+                .formatted(name, feature.name()));
+      }
     }
     features.set(index, features.get(index).withRetiring(true));
     return commitSchema();
@@ -420,8 +431,14 @@ public final class SchemaRegistry {
     return elapsed;
   }
 
+  /** Returns the index of a caller's feature, or -1. Throws {@code CONFLICT} for an aggregate. */
   private int findFeatureIndex(String name) {
-    return features.stream().map(Schema.Feature::name).toList().indexOf(name);
+    int index = features.stream().map(Schema.Feature::name).toList().indexOf(name);
+    if (index >= 0 && features.get(index).isAggregate()) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT, "name " + name + " belongs to an aggregate, not to a feature");
+    }
+    return index;
   }
 
   private CompletableFuture<?> commitSchema() {

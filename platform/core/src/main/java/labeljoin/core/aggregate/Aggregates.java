@@ -24,6 +24,11 @@ public interface Aggregates {
 
   Batch createBatch();
 
+  /**
+   * Returns aggregates for warm-up. They run the same code on a store in memory, and call no copy.
+   */
+  Aggregates createDryRun();
+
   /** Returns false while this scorer's copies catch up after its start, for a limited time. */
   boolean isReady();
 }

@@ -2,6 +2,7 @@ package labeljoin.core.record;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *     event time of which every scorer has learned beforehand
  */
 public record Schema(List<Feature> features, PolicySchedule policies) {
+  /** Applies to the caller's features. */
   public static final int MAX_FEATURE_COUNT = 2000;
+
   public static final int MAX_STRING_BYTES = 1024;
 
   private static final Pattern NAME = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
@@ -63,6 +66,10 @@ public record Schema(List<Feature> features, PolicySchedule policies) {
       return new Feature(name, type, false, false, List.of(), aggregate, false);
     }
 
+    public boolean isAggregate() {
+      return aggregate != null;
+    }
+
     public Feature withRetirement(boolean isRetired, List<Long> times) {
       return new Feature(name, type, isRetired, logOnly, times, aggregate, retiring && !isRetired);
     }
@@ -94,6 +101,36 @@ public record Schema(List<Feature> features, PolicySchedule policies) {
   public int countTimedChanges() {
     return features.stream().mapToInt(feature -> feature.changeTimes().size()).sum()
         + policies.changeCount();
+  }
+
+  /** Returns the features that the caller sends, retired ones included. */
+  public List<Feature> listCallerFeatures() {
+    return features.stream().filter(feature -> !feature.isAggregate()).toList();
+  }
+
+  public List<Feature> listAggregates() {
+    return features.stream().filter(Feature::isAggregate).toList();
+  }
+
+  public int[] listCallerIndexes() {
+    return IntStream.range(0, features.size())
+        .filter(index -> !features.get(index).isAggregate())
+        .toArray();
+  }
+
+  public int[] listAggregateIndexes() {
+    return IntStream.range(0, features.size())
+        .filter(index -> features.get(index).isAggregate())
+        .toArray();
+  }
+
+  /** Returns the name of an aggregate's key or input, or null for {@link Aggregate#NO_INPUT}. */
+  public @Nullable String findOperandName(int index) {
+    return switch (index) {
+      case Aggregate.NO_INPUT -> null;
+      case Aggregate.MERCHANT_ID -> "merchant_id";
+      default -> features.get(index).name();
+    };
   }
 
   public FeatureType[] getTypes() {

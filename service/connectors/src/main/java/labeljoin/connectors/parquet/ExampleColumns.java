@@ -42,7 +42,7 @@ final class ExampleColumns {
 
   private ExampleColumns() {}
 
-  static List<Column> create(List<FeatureInfo> features, List<String> derivedFeatureNames) {
+  static List<Column> create(List<FeatureInfo> features, List<FeatureColumn> derivedFeatures) {
     List<Column> columns =
         new ArrayList<>(
             List.of(
@@ -102,14 +102,14 @@ final class ExampleColumns {
               feature.getKind(),
               batch -> batch.getPayments().getFeaturesList()));
     }
-    derivedFeatureNames.forEach(
-        name ->
-            columns.add(
-                createFeature(
-                    "derived_" + name,
-                    name,
-                    FeatureKind.FEATURE_KIND_FLOAT32,
-                    ExampleBatch::getDerivedFeaturesList)));
+    for (FeatureColumn feature : derivedFeatures) {
+      columns.add(
+          createFeature(
+              reserveName("derived_" + feature.getName(), usedNames),
+              feature.getName(),
+              feature.getKind(),
+              ExampleBatch::getDerivedFeaturesList));
+    }
     return columns;
   }
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExamplesRequest;
-import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.ConnectorException;
@@ -93,8 +92,7 @@ public final class ParquetExport {
       throws IOException {
     ExampleBatch first = batches.next();
     List<ExampleColumns.Column> columns =
-        ExampleColumns.create(
-            features, first.getDerivedFeaturesList().stream().map(FeatureColumn::getName).toList());
+        ExampleColumns.create(features, first.getDerivedFeaturesList());
     long rowCount = 0;
     try (ExampleFileWriter writer = new ExampleFileWriter(columns, file)) {
       for (ExampleBatch batch = first;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import labeljoin.api.v1.FeatureColumn;
@@ -22,12 +23,12 @@ import labeljoin.server.http.json.JsonOutput;
 final class SamplePayments {
   private static final int MISSING_VALUE_PERIOD = 50;
 
-  private final Schema schema;
+  private final List<Schema.Feature> features;
   private final ClusterClock clock;
   private final SplittableRandom random = new SplittableRandom(1);
 
   SamplePayments(Schema schema, ClusterClock clock) {
-    this.schema = schema;
+    features = schema.listCallerFeatures();
     this.clock = clock;
   }
 
@@ -71,7 +72,7 @@ final class SamplePayments {
       merchantIds.add(merchantId, 0, merchantId.length);
       batch.addEventTimesMs(createEventTime());
     }
-    schema.features().forEach(feature -> batch.addFeatures(createColumn(feature, rowCount)));
+    features.forEach(feature -> batch.addFeatures(createColumn(feature, rowCount)));
     return batch.setRequestIds(requestIds.build()).setMerchantIds(merchantIds.build()).build();
   }
 
@@ -81,7 +82,7 @@ final class SamplePayments {
             .setRequestId(createRequestId())
             .setMerchantId(createString())
             .setEventTimeMs(createEventTime());
-    for (Schema.Feature feature : schema.features()) {
+    for (Schema.Feature feature : features) {
       FeatureValue.Builder value = FeatureValue.newBuilder();
       switch (feature.type()) {
         case FLOAT32 -> value.setFloat32Value((float) createNumber());
@@ -127,7 +128,7 @@ final class SamplePayments {
       json.writeNumberField("attempt", 0);
     }
     json.writeObjectFieldStart("features");
-    for (Schema.Feature feature : schema.features()) {
+    for (Schema.Feature feature : features) {
       json.writeFieldName(feature.name());
       if (random.nextInt(MISSING_VALUE_PERIOD) == 0) {
         json.writeNull();
@@ -158,7 +159,12 @@ final class SamplePayments {
     return random.nextInt(4) == 0 ? Math.rint(value) : value;
   }
 
+  /** Half of the strings are equal, so that aggregates have a large key and many small ones. */
   private String createString() {
+    if (random.nextBoolean()) {
+      return "frequent";
+    }
+
     return Long.toString(random.nextLong() >>> random.nextInt(8, 60), Character.MAX_RADIX);
   }
 }

@@ -1,7 +1,9 @@
 package labeljoin.server.grpc;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import labeljoin.api.v1.AggregateInfo;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.Decision;
@@ -19,6 +21,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.ServedModels;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
@@ -103,7 +106,11 @@ public final class ClusterMessages {
         discovery.addScorers(toNodeInfo(api, member));
       }
     }
-    for (Schema.Feature feature : api.services.state().getSchema().features()) {
+    Schema schema = api.services.state().getSchema();
+    schema
+        .listAggregates()
+        .forEach(feature -> discovery.addAggregates(toAggregateInfo(schema, feature)));
+    for (Schema.Feature feature : schema.listCallerFeatures()) {
       discovery
           .addFeaturesBuilder()
           .setName(feature.name())
@@ -118,6 +125,18 @@ public final class ClusterMessages {
           .setPartitionCount(api.getSources().getSource(index).getPartitionCount());
     }
     return discovery.build();
+  }
+
+  private static AggregateInfo toAggregateInfo(Schema schema, Schema.Feature feature) {
+    Aggregate aggregate = Objects.requireNonNull(feature.aggregate());
+    return AggregateInfo.newBuilder()
+        .setName(feature.name())
+        .setKind(toKind(feature.type()))
+        .setKey(Objects.requireNonNull(schema.findOperandName(aggregate.keyIndex())))
+        .setFunction(aggregate.function().getPublicName())
+        .setFeature(Objects.requireNonNullElse(schema.findOperandName(aggregate.inputIndex()), ""))
+        .setWindowMs(aggregate.windowMillis())
+        .build();
   }
 
   public static FeatureKind toKind(FeatureType type) {

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.FeatureColumn;
+import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.api.v1.StringColumn;
 import labeljoin.core.config.PipelineConfig;
@@ -30,10 +31,14 @@ final class ExampleBatchWriter {
   private final ExampleBatch emptyBatch;
   private final List<Schema.Feature> features;
   private final List<String> derivedNames;
+  private final int[] callerIndexes;
+  private final int[] aggregateIndexes;
 
   /** {@code schema} must have every feature of the examples. */
   ExampleBatchWriter(PipelineConfig config, Schema schema, long cut, boolean omitFeatures) {
-    features = omitFeatures ? List.of() : schema.features();
+    features = schema.features();
+    callerIndexes = omitFeatures ? new int[0] : schema.listCallerIndexes();
+    aggregateIndexes = omitFeatures ? new int[0] : schema.listAggregateIndexes();
     derivedNames = omitFeatures ? List.of() : DerivedFeatures.NAMES;
     ExampleBatch.Builder names = ExampleBatch.newBuilder().setAsOfCut(cut);
     config.windows().forEach(window -> names.addWindowNames(window.name()));
@@ -71,6 +76,10 @@ final class ExampleBatchWriter {
     for (int index = 0; index < derivedNames.size(); index++) {
       batch.addDerivedFeatures(encodeDerivedFeature(parts, index));
     }
+    for (int index : aggregateIndexes) {
+      batch.addDerivedFeatures(
+          encodeFeature(parts, index).setKind(ClusterMessages.toKind(features.get(index).type())));
+    }
     addDecisions(select(parts, Field.DECISION), batch);
     return batch.setUnknownFields(fields.build()).build();
   }
@@ -106,13 +115,13 @@ final class ExampleBatchWriter {
         PaymentBatch.newBuilder()
             .setRequestIds(encodeStrings(select(parts, Field.REQUEST_ID)))
             .setMerchantIds(encodeStrings(select(parts, Field.MERCHANT_ID)));
-    for (int index = 0; index < features.size(); index++) {
+    for (int index : callerIndexes) {
       payments.addFeatures(encodeFeature(parts, index));
     }
     return payments.setUnknownFields(fields.build()).build();
   }
 
-  private FeatureColumn encodeFeature(List<ExampleColumns> parts, int index) {
+  private FeatureColumn.Builder encodeFeature(List<ExampleColumns> parts, int index) {
     Schema.Feature feature = features.get(index);
     List<Column> columns = new ArrayList<>(parts.size());
     for (ExampleColumns part : parts) {
@@ -134,7 +143,7 @@ final class ExampleBatchWriter {
           addPacked(fields, FeatureColumn.BOOL_VALUES_FIELD_NUMBER, concatenateValues(columns));
       case STRING -> result.setStringValues(encodeStrings(columns));
     }
-    return result.setMissing(findAbsentRows(columns)).setUnknownFields(fields.build()).build();
+    return result.setMissing(findAbsentRows(columns)).setUnknownFields(fields.build());
   }
 
   private FeatureColumn encodeDerivedFeature(List<ExampleColumns> parts, int index) {
@@ -153,6 +162,7 @@ final class ExampleBatchWriter {
     addPacked(fields, FeatureColumn.FLOAT32_VALUES_FIELD_NUMBER, concatenateValues(columns));
     return FeatureColumn.newBuilder()
         .setName(derivedNames.get(index))
+        .setKind(FeatureKind.FEATURE_KIND_FLOAT32)
         .setMissing(UnsafeByteOperations.unsafeWrap(missing.toByteArray()))
         .setUnknownFields(fields.build())
         .build();

@@ -30,6 +30,8 @@ final class PaymentBatchReader {
   private static final int BATCH_ID = PaymentBatch.BATCH_ID_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int WAIT_ON_OVERLOAD =
       PaymentBatch.WAIT_ON_OVERLOAD_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+  private static final int RETURN_DERIVED_FEATURES =
+      PaymentBatch.RETURN_DERIVED_FEATURES_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int REQUEST_IDS =
       PaymentBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int MERCHANT_IDS =
@@ -70,6 +72,7 @@ final class PaymentBatchReader {
   private int messageEnd;
   private long batchId;
   private boolean waitsOnOverload;
+  private boolean returnsDerivedFeatures;
 
   /** Starts a batch, and reads only what admission needs, so that a refusal costs little. */
   void readHeader(byte[] array, int offset, int length) {
@@ -78,10 +81,12 @@ final class PaymentBatchReader {
     messageEnd = offset + length;
     batchId = 0;
     waitsOnOverload = false;
+    returnsDerivedFeatures = false;
     while (input.hasField()) {
       int tag = input.readTag();
       switch (tag) {
         case BATCH_ID -> batchId = input.readVarint();
+        case RETURN_DERIVED_FEATURES -> returnsDerivedFeatures = input.readVarint() != 0;
         case WAIT_ON_OVERLOAD -> waitsOnOverload = input.readVarint() != 0;
         default -> input.skipField(tag);
       }
@@ -110,6 +115,10 @@ final class PaymentBatchReader {
 
   boolean waitsOnOverload() {
     return waitsOnOverload;
+  }
+
+  boolean returnsDerivedFeatures() {
+    return returnsDerivedFeatures;
   }
 
   int getRowCount() {

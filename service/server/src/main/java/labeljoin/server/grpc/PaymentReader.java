@@ -26,6 +26,8 @@ final class PaymentReader {
   private static final int ATTEMPT = Payment.ATTEMPT_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int MODEL_VERSION =
       Payment.MODEL_VERSION_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+  private static final int RETURN_DERIVED_FEATURES =
+      Payment.RETURN_DERIVED_FEATURES_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   private static final int MAP_KEY = 1 << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int MAP_VALUE = 2 << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int FLOAT32 =
@@ -51,6 +53,7 @@ final class PaymentReader {
   private long valueBits;
   private int stringStart;
   private int stringLength;
+  private boolean returnsDerivedFeatures;
 
   /** Fills an empty record, or refuses the payment. */
   void readPayment(
@@ -61,6 +64,11 @@ final class PaymentReader {
     } finally {
       input.release();
     }
+  }
+
+  /** Returns {@code return_derived_features} of the payment that was read last. */
+  boolean returnsDerivedFeatures() {
+    return returnsDerivedFeatures;
   }
 
   /** Refuses the bits of an infinite float, or of NaN. */
@@ -74,6 +82,7 @@ final class PaymentReader {
 
   private void readFields(FeatureIndex features, PredictionRecord record) {
     boolean hasEventTime = false;
+    returnsDerivedFeatures = false;
     for (int featureCount = 0; input.hasField(); ) {
       int tag = input.readTag();
       switch (tag) {
@@ -90,6 +99,7 @@ final class PaymentReader {
           hasEventTime = true;
         }
         case ATTEMPT -> record.attempt = (int) input.readVarint();
+        case RETURN_DERIVED_FEATURES -> returnsDerivedFeatures = input.readVarint() != 0;
         case MODEL_VERSION -> {
           record.modelVersion = (int) input.readVarint();
           RequestRules.checkNotNegative("model_version", record.modelVersion);

@@ -10,7 +10,9 @@ import labeljoin.api.v1.RowError;
 import labeljoin.api.v1.ScoreBatch;
 import labeljoin.core.ServiceException;
 import labeljoin.core.record.Decisions;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.scoring.BatchScorer;
+import labeljoin.scoring.FeatureIndex;
 import labeljoin.scoring.ScoreListener;
 import labeljoin.scoring.StreamAdmission;
 import labeljoin.server.api.OutOfMemoryGuard;
@@ -39,8 +41,11 @@ final class ScoreStream implements GrpcCall {
   private final StreamAdmission admission;
   private int pendingBatchCount;
 
-  /** The error messages of the batches in progress, which can make a reply ten times its batch. */
-  private long pendingErrorBytes;
+  /**
+   * The error messages and derived features of the batches in progress, which can make a reply far
+   * larger than its batch.
+   */
+  private long pendingReplyBytes;
 
   private boolean waitsOnOverload;
   private boolean holdsBatch;
@@ -65,7 +70,7 @@ final class ScoreStream implements GrpcCall {
   @Override
   public boolean acceptsMessage() {
     return !holdsBatch
-        && stream.getQueuedBytes() + pendingErrorBytes < MAX_UNREAD_REPLY_BYTES
+        && stream.getQueuedBytes() + pendingReplyBytes < MAX_UNREAD_REPLY_BYTES
         && !stream.isNearReplyLimit()
         && !(waitsOnOverload && pendingBatchCount > 0 && batchScorer.isBusy());
   }
@@ -152,6 +157,7 @@ final class ScoreStream implements GrpcCall {
   }
 
   private void submitBatch(PaymentBatchReader reader) {
+    FeatureIndex features;
     try {
       if (waitsOnOverload) {
         batchScorer.admitBulkLoad();
@@ -159,7 +165,8 @@ final class ScoreStream implements GrpcCall {
         shedBatch(reader);
         return;
       }
-      reader.readColumns(batchScorer.refreshFeatures());
+      features = batchScorer.refreshFeatures();
+      reader.readColumns(features);
       if (reader.getRowCount() == 0) {
         calls.api.checkReady();
       } else if (!waitsOnOverload) {
@@ -172,11 +179,13 @@ final class ScoreStream implements GrpcCall {
       sendRefusal(reader.getBatchId(), GrpcErrors.toRefusal(refusal));
       return;
     }
-    submitRows(reader);
+    submitRows(reader, features);
   }
 
-  private void submitRows(PaymentBatchReader reader) {
-    PendingReply reply = new PendingReply(reader.getBatchId(), reader.getRowCount());
+  private void submitRows(PaymentBatchReader reader, FeatureIndex features) {
+    DerivedValues derivedValues =
+        reader.returnsDerivedFeatures() ? new DerivedValues(features, reader.getRowCount()) : null;
+    PendingReply reply = new PendingReply(reader.getBatchId(), reader.getRowCount(), derivedValues);
     pendingBatchCount++;
     for (int row = 0; row < reader.getRowCount(); row++) {
       try {
@@ -215,20 +224,31 @@ final class ScoreStream implements GrpcCall {
     private final float[] scores;
     private final int[] modelVersions;
     private final float[] decisions;
+    private final @Nullable DerivedValues derivedValues;
     private final Map<String, RowError.Builder> errorsByMessage = new LinkedHashMap<>();
 
     /** The unanswered rows, plus one until all are submitted. */
     private int remainingCount;
 
-    private long errorBytes;
+    private long replyBytes;
     private boolean hasDecisions;
 
-    PendingReply(long batchId, int rowCount) {
+    PendingReply(long batchId, int rowCount, @Nullable DerivedValues derivedValues) {
+      this.derivedValues = derivedValues;
+      replyBytes = derivedValues == null ? 0 : derivedValues.getByteCount();
+      pendingReplyBytes += replyBytes;
       this.batchId = batchId;
       scores = new float[rowCount];
       modelVersions = new int[rowCount];
       decisions = new float[rowCount];
       remainingCount = rowCount + 1;
+    }
+
+    @Override
+    public void onRecord(int row, PredictionRecord record) {
+      if (derivedValues != null) {
+        derivedValues.setRow(row, record);
+      }
     }
 
     @Override
@@ -246,11 +266,14 @@ final class ScoreStream implements GrpcCall {
           .computeIfAbsent(
               failure.getMessage(),
               message -> {
-                errorBytes += message.length();
-                pendingErrorBytes += message.length();
+                replyBytes += message.length();
+                pendingReplyBytes += message.length();
                 return RowError.newBuilder().setError(GrpcErrors.toRefusal(failure));
               })
           .addRows(row);
+      if (derivedValues != null) {
+        derivedValues.clearRow(row);
+      }
       onScored(row, Float.NaN, -1, Decisions.NONE);
     }
 
@@ -267,9 +290,12 @@ final class ScoreStream implements GrpcCall {
             .addDecisions(ClusterMessages.toDecision(decisions[row]))
             .addApproveProbabilities(Decisions.getApproveProbability(decisions[row]));
       }
+      if (derivedValues != null) {
+        derivedValues.addColumns(reply);
+      }
       errorsByMessage.values().forEach(reply::addRowErrors);
       pendingBatchCount--;
-      pendingErrorBytes -= errorBytes;
+      pendingReplyBytes -= replyBytes;
       sendReply(reply.build());
     }
   }

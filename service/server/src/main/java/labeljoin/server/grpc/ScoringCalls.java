@@ -13,6 +13,7 @@ import labeljoin.scoring.MemoryPool;
 import labeljoin.scoring.ScoreListener;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code Score} and {@code ScoreBatches} for the connections of one event loop. */
 final class ScoringCalls {
@@ -56,6 +57,7 @@ final class ScoringCalls {
     private final GrpcStream stream;
     private final Authorizer.Grant grant;
     private ByteString requestId = ByteString.EMPTY;
+    private @Nullable DerivedValues derivedValues;
 
     ScoreCall(GrpcStream stream, Authorizer.Grant grant) {
       this.stream = stream;
@@ -77,9 +79,18 @@ final class ScoringCalls {
         PredictionRecord record = batchScorer.resetRecord();
         paymentReader.readPayment(array, offset, length, features, record);
         requestId = ByteString.copyFrom(record.requestId, 0, record.requestIdLength);
+        derivedValues =
+            paymentReader.returnsDerivedFeatures() ? new DerivedValues(features, 1) : null;
         batchScorer.submit(this, 0);
       } else {
         stream.close(OVERLOAD_STATUS);
+      }
+    }
+
+    @Override
+    public void onRecord(int row, PredictionRecord record) {
+      if (derivedValues != null) {
+        derivedValues.setRow(row, record);
       }
     }
 
@@ -94,6 +105,9 @@ final class ScoringCalls {
         reply
             .setDecision(ClusterMessages.toDecision(decision))
             .setApproveProbability(Decisions.getApproveProbability(decision));
+      }
+      if (derivedValues != null) {
+        derivedValues.addEntries(reply);
       }
       stream.sendMessage(GrpcStream.frameMessage(reply.build()));
       stream.close(Status.OK);

@@ -9,6 +9,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.FeatureIndex;
 import labeljoin.scoring.ScoreListener;
+import labeljoin.server.http.json.DerivedFeatureWriter;
 import labeljoin.server.http.json.JsonValues;
 import labeljoin.server.http.json.RecordParser;
 import labeljoin.server.http.json.RecordWriter;
@@ -25,6 +26,11 @@ final class ScoreHandler {
   private final BatchScorer batchScorer;
   private final RecordParser parser = new RecordParser();
   private final ByteWriter sharedBody = new ByteWriter(0);
+
+  /** The features that {@link #derivedWriter} was created for. */
+  private @Nullable FeatureIndex derivedWriterFeatures;
+
+  private @Nullable DerivedFeatureWriter derivedWriter;
 
   ScoreHandler(BatchScorer batchScorer) {
     this.batchScorer = batchScorer;
@@ -66,7 +72,9 @@ final class ScoreHandler {
       FeatureIndex features = batchScorer.refreshFeatures();
       PredictionRecord record = parser.parseRequest(body, features, batchScorer.resetRecord());
       byte[] requestId = Arrays.copyOf(record.requestId, record.requestIdLength);
-      batchScorer.submit(new PendingScore(connection, exchange, requestId), 0);
+      DerivedFeatureWriter writer =
+          parser.returnsDerivedFeatures() ? getDerivedWriter(features) : null;
+      batchScorer.submit(new PendingScore(connection, exchange, requestId, writer), 0);
       return null;
     } catch (ServiceException refusal) {
       return Reply.createError(refusal);
@@ -75,8 +83,43 @@ final class ScoreHandler {
     }
   }
 
-  private record PendingScore(HttpConnection connection, Exchange exchange, byte[] requestId)
-      implements ScoreListener {
+  private DerivedFeatureWriter getDerivedWriter(FeatureIndex features) {
+    if (derivedWriter == null || !features.equals(derivedWriterFeatures)) {
+      derivedWriter = new DerivedFeatureWriter(features.getSchema());
+      derivedWriterFeatures = features;
+    }
+    return derivedWriter;
+  }
+
+  private static final class PendingScore implements ScoreListener {
+    private final HttpConnection connection;
+    private final Exchange exchange;
+    private final byte[] requestId;
+
+    /** Null unless the request has {@code return_derived_features}. */
+    private final @Nullable DerivedFeatureWriter derivedWriter;
+
+    private @Nullable ByteWriter derivedMember;
+
+    PendingScore(
+        HttpConnection connection,
+        Exchange exchange,
+        byte[] requestId,
+        @Nullable DerivedFeatureWriter derivedWriter) {
+      this.connection = connection;
+      this.exchange = exchange;
+      this.requestId = requestId;
+      this.derivedWriter = derivedWriter;
+    }
+
+    @Override
+    public void onRecord(int row, PredictionRecord record) {
+      if (derivedWriter != null) {
+        derivedMember = new ByteWriter(256);
+        derivedWriter.writeMember(derivedMember, record);
+      }
+    }
+
     @Override
     public void onScored(int row, float score, int modelVersion, float decision) {
       ByteWriter body = new ByteWriter(requestId.length + 160);
@@ -87,6 +130,9 @@ final class ScoreHandler {
       JsonValues.writeAscii(body, ",\"model_version\":");
       JsonValues.writeInteger(body, modelVersion);
       RecordWriter.writeDecision(body, decision);
+      if (derivedMember != null) {
+        body.writeBytes(derivedMember.getArray(), 0, derivedMember.getSize());
+      }
       JsonValues.writeAscii(body, "}\n");
       connection.completeExchange(exchange, Reply.createBytes(Reply.JSON, body.toByteArray()));
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
@@ -16,6 +17,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.TrainingProgress;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.Schema;
 import labeljoin.node.api.Stages;
 import labeljoin.node.api.StatusService;
@@ -196,7 +198,24 @@ public final class ClusterWriter {
   }
 
   public static void writeFeatures(JsonGenerator json, Schema schema) throws IOException {
-    JsonOutput.writeObjects(json, "features", schema.features(), ClusterWriter::writeFeature);
+    JsonOutput.writeObjects(
+        json, "features", schema.listCallerFeatures(), ClusterWriter::writeFeature);
+    JsonOutput.writeObjects(
+        json,
+        "aggregates",
+        schema.listAggregates(),
+        (output, feature) -> writeAggregate(output, schema, feature));
+  }
+
+  private static void writeAggregate(JsonGenerator json, Schema schema, Schema.Feature feature)
+      throws IOException {
+    Aggregate aggregate = Objects.requireNonNull(feature.aggregate());
+    json.writeStringField("name", feature.name());
+    json.writeStringField("type", feature.type().getPublicName());
+    json.writeStringField("key", schema.findOperandName(aggregate.keyIndex()));
+    json.writeStringField("function", aggregate.function().getPublicName());
+    json.writeStringField("feature", schema.findOperandName(aggregate.inputIndex()));
+    json.writeStringField("window", aggregate.window());
   }
 
   private void writeTraining(JsonGenerator json, TrainingProgress training) throws IOException {

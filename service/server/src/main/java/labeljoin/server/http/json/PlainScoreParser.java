@@ -23,7 +23,13 @@ import labeljoin.scoring.FeatureIndex;
  */
 final class PlainScoreParser {
   private static final byte[][] MEMBERS =
-      Stream.of("request_id", "event_time", "merchant_id", "features", "attempt")
+      Stream.of(
+              "request_id",
+              "event_time",
+              "merchant_id",
+              "features",
+              "attempt",
+              "return_derived_features")
           .map(JsonValues::encodeString)
           .toArray(byte[][]::new);
   private static final int REQUIRED_MEMBER_MASK = 0b111;
@@ -47,10 +53,13 @@ final class PlainScoreParser {
 
   final FeatureIndex features;
 
+  /** Of the last body that was parsed. */
+  boolean returnsDerivedFeatures;
+
   /** By feature, its name in quotes. */
   private final byte[][] names;
 
-  /** By the previous feature plus 1, the feature that last followed it. */
+  /** By the previous feature plus 1, the feature that last followed it, or none. */
   private final int[] successors;
 
   private final BitSet seenFeatures = new BitSet();
@@ -73,6 +82,7 @@ final class PlainScoreParser {
             .map(feature -> JsonValues.encodeString(feature.name()))
             .toArray(byte[][]::new);
     successors = new int[names.length + 1];
+    Arrays.fill(successors, names.length);
   }
 
   /** Fills the empty {@code record} and returns true, or returns false and may have changed it. */
@@ -80,6 +90,7 @@ final class PlainScoreParser {
     array = body.getArray();
     position = 0;
     end = body.getSize();
+    returnsDerivedFeatures = false;
     try {
       return skipToken('{') && readMembers(record) && skipToken('}') && peekToken() < 0;
     } catch (ServiceException invalidValue) {
@@ -115,7 +126,11 @@ final class PlainScoreParser {
       case 1 -> readEventTime(record);
       case 2 -> (record.merchantIdLength = readId(record.merchantId)) > 0;
       case 3 -> skipToken('{') && (skipToken('}') || (readFeatures(record) && skipToken('}')));
-      default -> readAttempt(record);
+      case 4 -> readAttempt(record);
+      default -> {
+        returnsDerivedFeatures = peekToken() == 't';
+        yield skipBytes(returnsDerivedFeatures ? TRUE : FALSE);
+      }
     };
   }
 

@@ -17,13 +17,21 @@ import org.jspecify.annotations.Nullable;
 public final class RecordParser {
   private static final FieldNames SCORE_FIELDS =
       new FieldNames(
-          3, "request_id", "event_time", "merchant_id", "features", "attempt", "model_version");
+          3,
+          "request_id",
+          "event_time",
+          "merchant_id",
+          "features",
+          "attempt",
+          "model_version",
+          "return_derived_features");
   private static final FieldNames MODEL_SCORE_FIELDS =
       new FieldNames(1, "merchant_id", "features", "derived_features");
 
   private final byte[] stringBuffer = new byte[Schema.MAX_STRING_BYTES];
   private final BitSet seenFeatures = new BitSet();
   private @Nullable PlainScoreParser plainParser;
+  private boolean returnsDerivedFeatures;
 
   /** Reads the body of {@code /v1/score} into an empty record. */
   public PredictionRecord parseRequest(
@@ -32,11 +40,18 @@ public final class RecordParser {
       plainParser = new PlainScoreParser(features);
     }
     if (plainParser.tryParse(body, record)) {
+      returnsDerivedFeatures = plainParser.returnsDerivedFeatures;
       return record;
     }
     record.clearFeatures();
     record.attempt = 0;
+    returnsDerivedFeatures = false;
     return JsonInput.readBody(body, input -> readRequest(input, features, record));
+  }
+
+  /** Returns {@code return_derived_features} of the request that was parsed last. */
+  public boolean returnsDerivedFeatures() {
+    return returnsDerivedFeatures;
   }
 
   /** Reads the body of {@code /v1/models/{version}/score}. */
@@ -54,6 +69,8 @@ public final class RecordParser {
         case "merchant_id" -> record.merchantIdLength = readId(input, name, record.merchantId);
         case "event_time" -> record.eventTime = input.readTime(name);
         case "attempt" -> record.attempt = input.readOptionalCount(name);
+        case "return_derived_features" ->
+            returnsDerivedFeatures = !input.isNull() && input.readBool(name);
         case "model_version" -> {
           if (!input.isNull()) {
             record.modelVersion = input.readOptionalCount(name);
@@ -77,7 +94,7 @@ public final class RecordParser {
       switch (name) {
         case "merchant_id" -> record.merchantIdLength = readId(input, name, record.merchantId);
         case "features" -> readFeatures(input, features, record);
-        case "derived_features" -> readDerivedFeatures(input, record);
+        case "derived_features" -> readDerivedFeatures(input, features, record);
         default -> input.skipValue();
       }
     }
@@ -129,7 +146,8 @@ public final class RecordParser {
     }
   }
 
-  private void readDerivedFeatures(JsonInput input, PredictionRecord record) throws IOException {
+  private void readDerivedFeatures(JsonInput input, FeatureIndex features, PredictionRecord record)
+      throws IOException {
     if (input.isNull()) {
       return;
     }
@@ -137,13 +155,21 @@ public final class RecordParser {
     seenFeatures.clear();
     for (String name = input.nextMember(); name != null; name = input.nextMember()) {
       int index = DerivedFeatures.NAMES.indexOf(name);
-      if (index < 0) {
+      int aggregateIndex = features.findAggregate(name);
+      if (index < 0 && aggregateIndex < 0) {
         throw ServiceException.invalid(
             "derived_features has the unknown feature " + RequestRules.quoteName(name));
       }
       String field = "derived_features." + name;
-      markSeen(index, field);
-      record.derivedFeatures[index] = input.isNull() ? Float.NaN : input.readFloat32(field);
+      markSeen(index >= 0 ? index : DerivedFeatures.NAMES.size() + aggregateIndex, field);
+      if (input.isNull()) {
+        continue;
+      }
+      if (index >= 0) {
+        record.derivedFeatures[index] = input.readFloat32(field);
+      } else {
+        readFeature(input, field, record, aggregateIndex);
+      }
     }
   }
 

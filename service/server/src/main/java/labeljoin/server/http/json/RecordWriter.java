@@ -15,7 +15,6 @@ import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleRowReader;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.Decisions;
-import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -27,7 +26,8 @@ public final class RecordWriter {
   /** Each name as JSON, with the colon if it is a member's. */
   private final byte[][] featureNames;
 
-  private final byte[][] derivedNames;
+  private final int[] callerIndexes;
+  private final DerivedFeatureWriter derivedWriter;
   private final byte[][] windowNames;
   private final byte[][] sourceNames;
 
@@ -37,8 +37,8 @@ public final class RecordWriter {
         schema.features().stream()
             .map(feature -> JsonValues.encodeName(feature.name()))
             .toArray(byte[][]::new);
-    derivedNames =
-        DerivedFeatures.NAMES.stream().map(JsonValues::encodeName).toArray(byte[][]::new);
+    callerIndexes = schema.listCallerIndexes();
+    derivedWriter = new DerivedFeatureWriter(schema);
     windowNames =
         config.windows().stream()
             .map(window -> JsonValues.encodeString(window.name()))
@@ -167,32 +167,25 @@ public final class RecordWriter {
     writeDecision(output, record.decision);
     writeAscii(output, ",\"features\":{");
     int start = output.getSize();
-    for (int index = 0; index < record.getFeatureCount(); index++) {
-      if (record.isPresent(index)) {
+    for (int index : callerIndexes) {
+      if (index < record.getFeatureCount() && record.isPresent(index)) {
         writeName(output, start, featureNames[index]);
         writeFeatureValue(output, record, index);
       }
     }
-    writeAscii(output, "},\"derived_features\":{");
-    start = output.getSize();
-    for (int index = 0; index < record.derivedFeatures.length; index++) {
-      if (!Float.isNaN(record.derivedFeatures[index])) {
-        writeName(output, start, derivedNames[index]);
-        writeFloat32(output, record.derivedFeatures[index]);
-      }
-    }
     output.writeByte('}');
+    derivedWriter.writeMember(output, record);
   }
 
   /** {@code membersOffset} is where the members of the enclosing object start. */
-  private static void writeName(ByteWriter output, int membersOffset, byte[] name) {
+  static void writeName(ByteWriter output, int membersOffset, byte[] name) {
     if (output.getSize() > membersOffset) {
       output.writeByte(',');
     }
     output.writeBytes(name);
   }
 
-  private static void writeFeatureValue(ByteWriter output, PredictionRecord record, int index) {
+  static void writeFeatureValue(ByteWriter output, PredictionRecord record, int index) {
     long bits = record.getBits(index);
     switch (record.getType(index)) {
       case FLOAT32 -> writeFloat32(output, Float.intBitsToFloat((int) bits));
