@@ -26,8 +26,8 @@ class PlannedLabel:
 Population = Callable[[random.Random], tuple[Json, list[PlannedLabel]]]
 """Draws one payment's features and labels."""
 
-ScoreHandler = Callable[[Payment, float, list[PlannedLabel]], list[PlannedLabel]]
-"""Returns the labels to send for a payment, given its score and the labels that were drawn."""
+ScoreHandler = Callable[[Payment, dict, list[PlannedLabel]], list[PlannedLabel]]
+"""Returns the labels to send for a payment, given its reply and the labels that were drawn."""
 
 
 class SteppedStream:
@@ -40,7 +40,7 @@ class SteppedStream:
         start: int,
         payments_per_step: int,
         seed: int,
-        handle_score: ScoreHandler = lambda _payment, _score, labels: labels,
+        handle_score: ScoreHandler = lambda _payment, _reply, labels: labels,
     ) -> None:
         self._handle_score = handle_score
         self.time = start
@@ -59,8 +59,8 @@ class SteppedStream:
                 time.sleep(max(0, self.time - self._client.get_now()) / 1000 / self._client.config.clock_speed)
                 replies = pool.map(self._client.score, [payment for payment, _ in planned])
                 for (payment, labels), reply in zip(planned, replies, strict=True):
-                    score = require_success("/v1/score", reply).parse_json()["score"]
-                    self._schedule_labels(payment, self._handle_score(payment, score, labels))
+                    answer = require_success("/v1/score", reply).parse_json()
+                    self._schedule_labels(payment, self._handle_score(payment, answer, labels))
                 list(pool.map(self._send_labels, feeds))
         return self._client.flush()
 

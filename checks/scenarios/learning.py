@@ -31,7 +31,6 @@ class Traffic:
     def __init__(self, session: Session, payments_per_day: int) -> None:
         self.is_attacked = False
         self.has_reversals = False
-        self.declines = False
         self.segment_share = SEGMENT_SHARE
         self.scores: defaultdict[tuple[int, str], list[float]] = defaultdict(list)
         self._origin = session.client.get_now()
@@ -56,9 +55,9 @@ class Traffic:
             return features, [report, PlannedLabel(report.feed, delay_ms, "legit", 1)]
         return features, []
 
-    def _handle_score(self, payment: Payment, score: float, labels: list[PlannedLabel]) -> list[PlannedLabel]:
-        self.scores[(payment.event_time - self._origin) // DAY, payment.features["country"]].append(score)
-        return [PlannedLabel(("decision", 0), 0, "declined")] if self.declines and score > DECLINE_THRESHOLD else labels
+    def _handle_score(self, payment: Payment, reply: dict, labels: list[PlannedLabel]) -> list[PlannedLabel]:
+        self.scores[(payment.event_time - self._origin) // DAY, payment.features["country"]].append(reply["score"])
+        return [PlannedLabel(("decision", 0), 0, "declined")] if reply.get("decision") == "decline" else labels
 
 
 def expect_range(session: Session, name: str, values: list[float], lowest: float, highest: float) -> None:
@@ -87,9 +86,11 @@ def run_slow_reversals(session: Session) -> None:
 
 
 def run_blocked_attack(session: Session) -> None:
+    url = session.cluster.nodes[0].http_url
+    session.cluster.run_command("policy", "set", "--threshold", str(DECLINE_THRESHOLD), "--url", url)
     traffic = Traffic(session, 1000)
     traffic.stream.advance(65 * DAY)
-    traffic.is_attacked = traffic.declines = True
+    traffic.is_attacked = True
     traffic.stream.advance(30 * DAY)
     traffic.is_attacked = False
     traffic.stream.advance(52 * DAY)

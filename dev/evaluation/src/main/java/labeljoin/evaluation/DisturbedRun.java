@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.DelayPrior;
+import labeljoin.core.record.Policy;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.traffic.ArrivalSchedule;
 import labeljoin.workload.traffic.Disturbance;
@@ -29,6 +30,11 @@ final class DisturbedRun {
     generator = builder.build();
     stream = new GeneratedStream(generator, prior, 0, 0);
     run = new OfflineRun(stream, Method.PRODUCT);
+  }
+
+  DisturbedRun setPolicy(Policy policy) {
+    run.setPolicy(policy);
+    return this;
   }
 
   /** Plays rounds of {@code roundHours} up to {@code endDay}. */

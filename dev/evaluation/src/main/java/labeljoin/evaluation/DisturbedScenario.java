@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import labeljoin.core.config.DelayPrior;
+import labeljoin.core.record.Policy;
 import labeljoin.workload.traffic.Disturbance;
 import labeljoin.workload.traffic.Payment;
 import labeljoin.workload.traffic.Region;
@@ -102,6 +103,7 @@ public enum DisturbedScenario {
                     Disturbance.Attack.Form.CONSTANT,
                     0.4),
                 new Disturbance.Declines(DECLINE_THRESHOLD, true))
+            .setPolicy(new Policy((float) DECLINE_THRESHOLD, 0, Policy.DEFAULT_EXPLORE_SHARE, null))
             .playUntil(EVENT_DAY + 5, 24)
             .playUntil(ATTACK_END_DAY + 55, 24 * options.roundDayCount());
     return List.of(

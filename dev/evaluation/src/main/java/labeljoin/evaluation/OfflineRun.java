@@ -1,13 +1,18 @@
 package labeljoin.evaluation;
 
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.model.Model;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.DerivedFeatures;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.model.Artifacts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays a stream through one method: each round scores its payments with the model of the round
@@ -23,10 +28,12 @@ public final class OfflineRun {
   private final PredictionRecord record;
 
   /** For each payment, its score and then its derived features, as served. */
-  private final it.unimi.dsi.fastutil.floats.FloatArrayList servedValues =
-      new it.unimi.dsi.fastutil.floats.FloatArrayList();
+  private final FloatArrayList servedValues = new FloatArrayList();
 
   private Model model = Artifacts.load(Artifacts.createPrior(), List.of());
+  private final IdHasher drawHasher = Policy.createDrawHasher(0);
+  private final FloatArrayList decisions = new FloatArrayList();
+  private @Nullable Policy policy;
   private int scoredCount;
 
   public OfflineRun(PaymentStream stream, Method method) {
@@ -55,6 +62,11 @@ public final class OfflineRun {
     return new Timeline(rounds);
   }
 
+  /** From now on, the caller declines none of the payments that {@code newPolicy} approves. */
+  void setPolicy(Policy newPolicy) {
+    policy = newPolicy;
+  }
+
   public float getServedScore(int sequence) {
     return servedValues.getFloat(sequence * SERVED_VALUE_COUNT);
   }
@@ -67,7 +79,12 @@ public final class OfflineRun {
       float score = model.score(record);
       servedValues.add(score);
       servedValues.addElements(servedValues.size(), record.derivedFeatures);
-      PaymentStream.Truth truth = stream.getTruth(scoredCount, score);
+      float decision = decidePayment(score);
+      decisions.add(decision);
+      PaymentStream.Truth truth =
+          Decisions.isApproval(decision)
+              ? stream.getTruth(scoredCount)
+              : stream.getTruth(scoredCount, score);
       totals.addPayment(truth, score);
       join.addPayment(
           scoredCount,
@@ -76,10 +93,21 @@ public final class OfflineRun {
     return totals.createRound(time);
   }
 
+  private float decidePayment(float score) {
+    if (policy == null) {
+      return Decisions.NONE;
+    }
+    record.setRequestId(Integer.toString(scoredCount));
+    record.score = score;
+    return policy.decidePayment(record, drawHasher);
+  }
+
   private byte[] encodeRecord(int sequence) {
     stream.fillRecord(sequence, record);
     record.eventTime = stream.getEventTime(sequence);
     record.score = getServedScore(sequence);
+    record.requestIdLength = 0;
+    record.decision = decisions.getFloat(sequence);
     servedValues.getElements(
         sequence * SERVED_VALUE_COUNT + 1, record.derivedFeatures, 0, SERVED_VALUE_COUNT - 1);
     return record.encode();

@@ -27,6 +27,11 @@ final class DeclineForecast {
     /** Those of the other labels that replaced a label 1. */
     private double overrideCount;
 
+    /** Its most recent labels, and how many the usual rate gave in the same rounds. */
+    private double lastLabelCount;
+
+    private double lastUsualCount;
+
     /** By score bin, the payments before its first label, which would dilute its rates. */
     private double[] earlierPaymentCounts = new double[BIN_COUNT];
   }
@@ -47,6 +52,7 @@ final class DeclineForecast {
   private final double[] paymentCounts;
   private final double[] roundCounts = new double[BIN_COUNT];
   private final List<Source> sources;
+  private final double[] roundLabelCounts;
   private int today;
 
   /** {@code state} is null for a new gate, and for that of release 0.3.0. */
@@ -57,6 +63,7 @@ final class DeclineForecast {
     while (sources.size() < config.labelSources().size()) {
       sources.add(new Source());
     }
+    roundLabelCounts = new double[sources.size()];
   }
 
   State getState() {
@@ -70,6 +77,7 @@ final class DeclineForecast {
     roundCounts[bin] += before == null ? change.sampleWeight() : 0;
     if (after != null && after.sourceIndex() != Outcome.NO_SOURCE && !after.equals(before)) {
       Source source = sources.get(after.sourceIndex());
+      roundLabelCounts[after.sourceIndex()] += change.sampleWeight();
       if (after.weight() == 0) {
         source.declinedCounts[bin] += change.sampleWeight();
       } else {
@@ -96,7 +104,14 @@ final class DeclineForecast {
       double[] laterCounts = new double[BIN_COUNT];
       Arrays.setAll(laterCounts, bin -> paymentCounts[bin] - source.earlierPaymentCounts[bin]);
       double roundShare = Arrays.stream(roundCounts).sum() / (1 + Arrays.stream(laterCounts).sum());
-      double usualCount = roundShare * labelCount;
+      if (roundLabelCounts[index] > 0) {
+        double lastDecay = StrictMath.exp(-roundLabelCounts[index] / RECENT_LABEL_COUNT);
+        source.lastLabelCount = lastDecay * source.lastLabelCount + roundLabelCounts[index];
+        source.lastUsualCount = lastDecay * source.lastUsualCount + roundShare * labelCount;
+      }
+      // The feed monitor follows a rise sooner than the average of weeks does.
+      double riseFactor = Math.max(1, source.lastLabelCount / (1 + source.lastUsualCount));
+      double usualCount = riseFactor * roundShare * labelCount;
       double predictedCount = roundShare * source.otherLabelCount;
       for (int bin = 0; bin < BIN_COUNT; bin++) {
         predictedCount += source.declinedCounts[bin] * roundCounts[bin] / (1 + laterCounts[bin]);
@@ -114,6 +129,7 @@ final class DeclineForecast {
     }
     Arrays.setAll(paymentCounts, bin -> decay * paymentCounts[bin]);
     Arrays.fill(roundCounts, 0);
+    Arrays.fill(roundLabelCounts, 0);
     return idleIndexes;
   }
 

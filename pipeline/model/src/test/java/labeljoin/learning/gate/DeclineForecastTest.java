@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeclineForecastTest {
   private static final Outcome DECLINED = new Outcome(0, 0, 0);
@@ -54,9 +53,6 @@ class DeclineForecastTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "calendar-11b: the usual rate lags a rise, so the feed monitor holds first",
-      withExceptions = AssertionError.class)
   void aSourceIsIdleSoonAfterItsRisenDeclinesEnd() {
     for (int day = 0; day < 68; day++) {
       addChanges(2700, 0.01f, Outcome.UNLABELED);

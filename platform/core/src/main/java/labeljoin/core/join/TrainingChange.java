@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sampleWeight 1 if the prediction had ever had a fraud label by the later cut, otherwise
  *     2^sampleShift
- * @param record the encoded {@link PredictionRecord} at the later cut
+ * @param record the encoded {@link PredictionRecord} at the later cut. It has no decision if the
+ *     prediction's records differ in {@code approve_probability}
  * @param previousRecord the record at the earlier cut if it differs, otherwise null
  * @param before by window index: the example at the earlier cut, or null if it had not been emitted
  * @param after by window index: the example at the later cut, or null if it has not been emitted

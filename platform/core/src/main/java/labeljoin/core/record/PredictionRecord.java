@@ -250,11 +250,25 @@ public final class PredictionRecord {
 
   /** Returns the {@link #decision} of {@code encoded}, without decoding the rest. */
   public static float readDecision(byte[] encoded) {
-    int countOffset = 1 + (encoded[0] & 0xFF) + Long.BYTES + 2 * Integer.BYTES + Float.BYTES;
+    int countOffset = findDerivedCount(encoded);
     return encoded[countOffset] > DECISION_INDEX
         ? Float.intBitsToFloat(
             ByteReader.getInt(encoded, countOffset + 1 + DECISION_INDEX * Float.BYTES))
         : Decisions.NONE;
+  }
+
+  /** Returns a copy of {@code encoded}, which has a decision, without it. */
+  public static byte[] removeDecision(byte[] encoded) {
+    int countOffset = findDerivedCount(encoded);
+    int offset = countOffset + 1 + DECISION_INDEX * Float.BYTES;
+    byte[] result = Arrays.copyOf(encoded, encoded.length - Float.BYTES);
+    System.arraycopy(encoded, offset + Float.BYTES, result, offset, result.length - offset);
+    result[countOffset] = (byte) DECISION_INDEX;
+    return result;
+  }
+
+  private static int findDerivedCount(byte[] encoded) {
+    return 1 + (encoded[0] & 0xFF) + Long.BYTES + 2 * Integer.BYTES + Float.BYTES;
   }
 
   private void readHeader(ByteReader reader) {

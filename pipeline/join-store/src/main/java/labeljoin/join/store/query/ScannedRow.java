@@ -1,6 +1,10 @@
 package labeljoin.join.store.query;
 
+import java.util.List;
+import java.util.stream.Stream;
 import labeljoin.core.join.Shard;
+import labeljoin.core.record.Decisions;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.column.ColumnWriter;
@@ -68,6 +72,23 @@ final class ScannedRow {
   byte[] readRecord(Timeline.Snapshot snapshot) {
     byte[] record = state.readAttemptRecord(snapshot);
     return record == null ? block.readRecord(rowIndex) : record;
+  }
+
+  /**
+   * Returns that record as of {@code cut}, but without its decision if the prediction's records
+   * differ in {@code approve_probability}. Its chance of approval is then unknown (rule 15).
+   */
+  byte[] readTrainingRecord(Timeline timeline, long cut) {
+    byte[] record = readRecord(timeline.getSnapshot(cut));
+    float decision = PredictionRecord.readDecision(record);
+    List<byte[]> attempts =
+        Decisions.isPresent(decision) ? state.readAttemptRecords(timeline, 0, cut) : List.of();
+    boolean varies =
+        !attempts.isEmpty()
+            && Stream.concat(attempts.stream(), Stream.of(block.readRecord(rowIndex)))
+                .map(other -> Decisions.getApproveProbability(PredictionRecord.readDecision(other)))
+                .anyMatch(probability -> probability != Decisions.getApproveProbability(decision));
+    return varies ? PredictionRecord.removeDecision(record) : record;
   }
 
   boolean isIn(Shard shard) {

@@ -63,7 +63,7 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     }
     // The row may have been planned in this page, and its attempts may have expired before it.
     checkRowsAreKept();
-    byte[] record = row.readRecord(end);
+    byte[] record = row.readTrainingRecord(timeline, range.cut);
     byte[] previousRecord =
         row.arrivalCut <= range.afterCut && !start.hasSameRecord(end)
             ? row.readRecord(start)
