@@ -143,13 +143,14 @@ class StatusPageTest {
     String change =
         """
         setLags(8, 8);
-        status.wait_reasons = [
-          'source issuer partition 1 holds back partition 0, with which it shares a watermark',
-          'Source issuer partition 0 or 1 holds back window 30m'];
+        status.sources.issuer.own_watermarks = [status.now, status.sources.issuer.watermarks[1]];
+        status.source_states.issuer.blocking_partitions = [1];
         """;
     assertThat(renderChangedStatus(change, "#sources .warning"))
         .map(text -> text.charAt(0))
         .containsExactly('1');
+    assertThat(renderChangedStatus(change, "#sources .primary"))
+        .anyMatch(text -> text.matches("0: 0.*"));
   }
 
   @Test
