@@ -56,4 +56,14 @@ A source is marked before its first label by alias is logged. One that sent such
 
 ## Tests
 
-TIMES
+Each figure is from one run on four cores of a busy machine, so only large differences count.
+
+| Cases | On real processes | Without |
+|---|---|---|
+| `SourceWatermarkTest`, 33 before | 6, in 24 s | 52 in `control`, in under 4 s |
+| `KafkaConnectorTest`, 40 in 320 s before | 22, in 140 s | 30 in `TopicReaderTest`, in 4 s |
+
+The cases that remain on a broker are about Kafka's own behaviour: rebalances, transactions, leader epochs and replicas. A cluster of 0.3.1 with a held source and a healthy one was upgraded
+beside a real broker: the first stayed held until its resume, and the second went on.
+
+The code did not shrink. The rules for rejections and imports went, but the conversion, the alias watermark with its three clients and the partitions' own watermarks are new.
