@@ -62,6 +62,26 @@ class ScoringRulesTest {
   }
 
   @Test
+  void oldRequestsThatWaitForAVersionLeaveCapacityForCurrentOnes() throws IOException {
+    scorer.models.versionLoad = new CompletableFuture<>();
+    String body = FakeScorer.createBody("a", oldTime, "\"country\":\"" + "x".repeat(1024) + "\"");
+    try (RawConnection connection = new RawConnection(scorer)) {
+      connection.write(
+          ("POST /v1/score HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body)
+              .repeat(1000));
+      FakeScorer.waitUntil(
+          "old requests fill their share",
+          () -> readCounter("labeljoin_score_pending_bytes") > 700_000);
+      FakeScorer.waitUntil(
+          "an old request is shed", () -> readCounter("labeljoin_score_shed_total") > 0);
+
+      scorer.post("/v1/score", body).assertError(503, "overloaded");
+      assertThat(scorer.score("b", "").status()).isEqualTo(200);
+      scorer.models.versionLoad.complete(null);
+    }
+  }
+
+  @Test
   void anOldRequestWhoseVersionIsUnavailableGetsNoOther() {
     scorer.models.versionLoad = FakeComponents.createUnavailable();
     scorer.post("/v1/score", FakeScorer.createBody("a", oldTime, "")).assertError(503, "injected");
