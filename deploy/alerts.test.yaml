@@ -334,6 +334,23 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: The gate corrects the fraud rate of new models, since the label counts do not support it. See training_warnings in the status.
+  - name: A changed feature fires by name, whatever a former trainer reports
+    interval: 1m
+    input_series:
+      - series: 'labeljoin_feature_changed{instance="n1",feature="device_risk"}'
+        values: 0x110
+      - series: 'labeljoin_feature_changed{instance="n2",feature="device_risk"}'
+        values: 0x50 1x60
+      - series: 'labeljoin_feature_changed{instance="n2",feature="amount"}'
+        values: 0x50 1x5 0x55
+    alert_rule_test:
+      - {alertname: LabeljoinFeatureChanged, eval_time: 1h, exp_alerts: []}
+      - alertname: LabeljoinFeatureChanged
+        eval_time: 1h15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, feature: device_risk}
+            exp_annotations:
+              summary: The feature device_risk is missing more than usual, or its values have drifted. Run labeljoin features stats.
   - name: Missing declined labels fire
     interval: 1m
     input_series:

@@ -155,6 +155,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Payments with high scores get no labels. Send a declined label for each declined payment.
+      - alert: LabeljoinFeatureChanged
+        expr: max by (feature) (labeljoin_feature_changed) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The feature {{ $labels.feature }} is missing more than usual, or its values have drifted. Run labeljoin features stats.
       - alert: LabeljoinServedScoresMoved
         expr: |
           exp(abs(ln(

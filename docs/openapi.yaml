@@ -128,6 +128,33 @@ paths:
       responses:
         "200": {description: One event per line., content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LabelEvent"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/feature-statistics:
+    get:
+      operationId: getFeatureStatistics
+      summary: Returns each feature's missing share and drift among the payments of a period. Scope read.
+      parameters:
+        - {name: from_time, in: query, description: "Inclusive. Default: a day before to_time.", schema: {$ref: "#/components/schemas/Time"}, example: "2026-01-01T00:00:00Z"}
+        - {name: to_time, in: query, description: "Exclusive. Default: the present.", schema: {$ref: "#/components/schemas/Time"}, example: "2026-01-02T00:00:00Z"}
+      responses:
+        "200":
+          description: The statistics, as of the newest joined cut.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cut, payment_count, features]
+                properties:
+                  cut: {type: integer}
+                  payment_count: {type: integer}
+                  features:
+                    type: object
+                    additionalProperties:
+                      type: object
+                      required: [missing_share, drift]
+                      properties:
+                        missing_share: {type: [number, "null"]}
+                        drift: {type: [number, "null"], description: "The population stability index against the week before, with missing as a bin."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/models:
     get:
       operationId: listModels

@@ -20,6 +20,8 @@ import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.FeatureInfo;
+import labeljoin.api.v1.FeatureStatisticsReply;
+import labeljoin.api.v1.FeatureStatisticsRequest;
 import labeljoin.api.v1.FlushRequest;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
@@ -291,6 +293,15 @@ public final class LabeljoinClient implements AutoCloseable {
         (stub, observer) -> stub.getStatus(StatusRequest.getDefaultInstance(), observer),
         STATUS_ATTEMPT_TIMEOUT,
         CALL_TIMEOUT);
+  }
+
+  /** Returns each feature's missing share and drift among the payments of a period. */
+  public CompletableFuture<FeatureStatisticsReply> getFeatureStatistics(
+      FeatureStatisticsRequest request) {
+    return calls.callWithRetries(
+        (stub, observer) -> stub.getFeatureStatistics(request, observer),
+        CALL_TIMEOUT,
+        FLUSH_TIMEOUT);
   }
 
   /**

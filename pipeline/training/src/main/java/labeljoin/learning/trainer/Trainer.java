@@ -50,6 +50,7 @@ public final class Trainer {
   private final EventLoop thresholdLoop;
 
   private final TrainerMetrics metrics;
+  private final FeatureMonitor featureMonitor;
   private @Nullable TaskScope scope;
   private @Nullable TrainerSession session;
   private TaskScope.@Nullable Failure sessionFailure;
@@ -62,6 +63,7 @@ public final class Trainer {
     computeLoop = services.context().createLoop(Loop.LEARNER);
     thresholdLoop = services.context().createLoop(Loop.THRESHOLDS);
     metrics = new TrainerMetrics(services.context().getMetrics());
+    featureMonitor = new FeatureMonitor(services);
   }
 
   public static Trainer start(
@@ -120,6 +122,7 @@ public final class Trainer {
       startSession(0);
     } else {
       metrics.setHeld(false);
+      featureMonitor.clearFindings();
       services.state().reportHealth("trainer", Health.GOOD);
     }
   }
@@ -138,6 +141,7 @@ public final class Trainer {
             services.context().getClock(), services.state(), loop, computeLoop, Long.MAX_VALUE);
     scope = newScope;
     sendReports(newScope);
+    featureMonitor.scheduleCheck(newScope.getLoop(), 0);
     newScope
         .getLoop()
         .scheduleMillis(
@@ -201,7 +205,7 @@ public final class Trainer {
   private Report createReport(long failingMillis) {
     return session == null
         ? Report.createEmpty(epoch, failingMillis, 0)
-        : session.createReport(failingMillis);
+        : session.createReport(failingMillis, featureMonitor.listWarnings());
   }
 
   private long getMonotonicMillis() {

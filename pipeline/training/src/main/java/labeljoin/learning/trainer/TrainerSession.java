@@ -114,7 +114,7 @@ final class TrainerSession {
     return termination;
   }
 
-  Report createReport(long failingMillis) {
+  Report createReport(long failingMillis, List<String> featureWarnings) {
     TrainingState.Result result = lastResult;
     if (result == null) {
       return new Report(
@@ -127,7 +127,7 @@ final class TrainerSession {
           scope.getStalledMillis(),
           Double.NaN,
           List.of(),
-          List.of(),
+          featureWarnings,
           holdReason == null);
     }
     Verdict verdict = result.verdict();
@@ -144,6 +144,7 @@ final class TrainerSession {
         Stream.of(
                 verdict.warnings(),
                 feedWarnings,
+                featureWarnings,
                 result.learned().listWarnings(),
                 listPolicyWarnings(result))
             .flatMap(List::stream)

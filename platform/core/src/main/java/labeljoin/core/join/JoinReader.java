@@ -42,7 +42,13 @@ public interface JoinReader {
       long afterCut, long cut, long fromPosition, long toPosition, long minRequestTime) {}
 
   /** Selects examples. */
-  record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {}
+  record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {
+    /**
+     * In place of a window: selects each prediction in the cut, whatever the frontiers. Only the
+     * records are meaningful.
+     */
+    public static final int ALL_PREDICTIONS = -1;
+  }
 
   /**
    * Selects the trainer's input: every changed prediction in the time range that has ever had a

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import labeljoin.adminclient.OperatorClient;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -13,9 +16,10 @@ import picocli.CommandLine.Parameters;
 /** Lists and changes the features. */
 @Command(
     name = "features",
-    description = "Lists, adds and retires the features of a running cluster.",
+    description = "Lists, monitors, adds and retires the features of a running cluster.",
     subcommands = {
       FeaturesCommand.ListFeatures.class,
+      FeaturesCommand.ShowStatistics.class,
       FeaturesCommand.AddFeature.class,
       FeaturesCommand.RetireFeature.class
     })
@@ -38,6 +42,52 @@ public final class FeaturesCommand {
                     + (feature.path("log_only").asBoolean() ? ", log-only" : "")));
       }
       printTable(output, rows);
+    }
+  }
+
+  @Command(
+      name = "stats",
+      description = "Prints each feature's missing share, and its drift against the week before.")
+  static final class ShowStatistics extends OperatorCommand {
+    @Option(
+        names = {"--from-time", "--from"},
+        paramLabel = "TIME",
+        description =
+            "The earliest event time, inclusive (RFC 3339). Default: a day before the end.")
+    private @Nullable String fromTime;
+
+    @Option(
+        names = {"--to-time", "--to"},
+        paramLabel = "TIME",
+        description = "The latest event time, exclusive. Default: the present.")
+    private @Nullable String toTime;
+
+    @Override
+    protected void runCommand(OperatorClient client, PrintWriter output) {
+      StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+      if (fromTime != null) {
+        query.add("from_time=" + OperatorClient.encodeSegment(fromTime));
+      }
+      if (toTime != null) {
+        query.add("to_time=" + OperatorClient.encodeSegment(toTime));
+      }
+      JsonNode reply = client.getJson("/v1/feature-statistics" + query);
+      List<List<String>> rows = new ArrayList<>(List.of(List.of("NAME", "MISSING_SHARE", "DRIFT")));
+      reply
+          .path("features")
+          .forEachEntry(
+              (name, feature) ->
+                  rows.add(
+                      List.of(
+                          name,
+                          formatNumber(feature.path("missing_share")),
+                          formatNumber(feature.path("drift")))));
+      printTable(output, rows);
+      output.println(reply.path("payment_count").asLong() + " payments");
+    }
+
+    private static String formatNumber(JsonNode value) {
+      return value.isNumber() ? String.format(Locale.ROOT, "%.4f", value.asDouble()) : "-";
     }
   }
 

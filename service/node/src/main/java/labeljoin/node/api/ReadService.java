@@ -2,6 +2,7 @@ package labeljoin.node.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -11,6 +12,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
+import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
@@ -18,7 +20,9 @@ import labeljoin.core.join.Pages;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.request.RequestRules;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.learning.trainer.FeatureStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ public final class ReadService {
 
   private final PipelineConfig config;
 
+  private final ClusterClock clock;
   private final ClusterState state;
   private final Cuts cuts;
   private final JoinReader join;
@@ -47,6 +52,7 @@ public final class ReadService {
     this.status = status;
     this.config = context.getCluster().config();
 
+    clock = context.getClusterClock();
     this.state = state;
     this.cuts = cuts;
     this.join = join;
@@ -141,6 +147,35 @@ public final class ReadService {
             last ->
                 new Snapshot<>(
                     last, join.readExampleChanges(afterCut, last, filter, omitFeatures)));
+  }
+
+  /**
+   * Reads the statistics as of the newest joined cut.
+   *
+   * @param fromTime null for a day before {@code toTime}
+   * @param toTime null for the present
+   * @param executor decodes up to seconds' worth of records
+   */
+  public CompletableFuture<FeatureStatistics> readFeatureStatistics(
+      @Nullable Long fromTime, @Nullable Long toTime, Executor executor) {
+    long now = clock.getEventTime();
+    if (fromTime != null && toTime != null && fromTime > toTime) {
+      throw ServiceException.invalid("from_time must not be after to_time");
+    }
+    // A long period is sampled in equal parts, so it must not reach far beyond the predictions.
+    long minTime = now - 2 * config.retentionMillis();
+    long maxTime = now + clock.toEventDuration(RequestRules.MAX_LEAD_WALL_MILLIS);
+    long endTime = Math.clamp(toTime == null ? maxTime : toTime, minTime, maxTime);
+    long startTime =
+        Math.clamp(
+            fromTime == null ? (toTime == null ? now : endTime) - DailyCount.DAY_MILLIS : fromTime,
+            minTime,
+            endTime);
+    return readCut(null)
+        .thenCompose(
+            cut ->
+                FeatureStatistics.readStatistics(
+                    join, state.getSchema(), cut.number(), startTime, endTime, executor));
   }
 
   public CompletableFuture<Snapshot<LabelEvent>> readUnmatchedLabels() {

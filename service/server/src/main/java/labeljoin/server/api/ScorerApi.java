@@ -3,6 +3,7 @@ package labeljoin.server.api;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -16,6 +17,7 @@ import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.learning.trainer.FeatureStatistics;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.LabelThrottle;
@@ -23,6 +25,7 @@ import labeljoin.node.api.ReadService;
 import labeljoin.node.api.StatusService;
 import labeljoin.scoring.ScoringService;
 import labeljoin.server.security.Authorizer;
+import org.jspecify.annotations.Nullable;
 
 /** What the HTTP and gRPC servers of a scorer share. Thread-safe. */
 public final class ScorerApi {
@@ -142,6 +145,14 @@ public final class ScorerApi {
     }
     long jsonBytes = RENDERED_BYTES_PER_STREAM * nameBytes / rowBytes;
     return streamLimit.acquire(1 + (int) (Math.max(recordBytes, jsonBytes) / BYTES_PER_STREAM));
+  }
+
+  /** Blocks until it has {@link ReadService#readFeatureStatistics}, as one streamed read. */
+  public FeatureStatistics readFeatureStatistics(@Nullable Long fromTime, @Nullable Long toTime) {
+    try (var _ = acquireStreamPermit()) {
+      return Blocking.await(
+          reads.readFeatureStatistics(fromTime, toTime, ForkJoinPool.commonPool()));
+    }
   }
 
   public void markWarm() {

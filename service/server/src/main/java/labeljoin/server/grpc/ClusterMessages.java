@@ -9,6 +9,8 @@ import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.Decision;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.FeatureKind;
+import labeljoin.api.v1.FeatureStatistic;
+import labeljoin.api.v1.FeatureStatisticsReply;
 import labeljoin.api.v1.NodeInfo;
 import labeljoin.api.v1.PartitionState;
 import labeljoin.api.v1.SourceState;
@@ -25,6 +27,7 @@ import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.trainer.FeatureStatistics;
 import labeljoin.node.api.StatusService;
 import labeljoin.server.api.ScorerApi;
 
@@ -82,6 +85,24 @@ public final class ClusterMessages {
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);
     status.membership().members().forEach(member -> message.addNodes(toNodeInfo(api, member)));
     return message.build();
+  }
+
+  static FeatureStatisticsReply toFeatureStatistics(FeatureStatistics statistics) {
+    FeatureStatisticsReply.Builder reply =
+        FeatureStatisticsReply.newBuilder()
+            .setCut(statistics.cut())
+            .setPaymentCount(statistics.paymentCount());
+    for (FeatureStatistics.Feature feature : statistics.features()) {
+      FeatureStatistic.Builder values = FeatureStatistic.newBuilder();
+      if (!Double.isNaN(feature.missingShare())) {
+        values.setMissingShare(feature.missingShare());
+      }
+      if (!Double.isNaN(feature.drift())) {
+        values.setDrift(feature.drift());
+      }
+      reply.putFeatures(feature.name(), values.build());
+    }
+    return reply.build();
   }
 
   static Discovery toDiscovery(ScorerApi api) {

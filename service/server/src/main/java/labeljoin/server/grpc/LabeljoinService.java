@@ -15,6 +15,8 @@ import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
+import labeljoin.api.v1.FeatureStatisticsReply;
+import labeljoin.api.v1.FeatureStatisticsRequest;
 import labeljoin.api.v1.FlushRequest;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
@@ -140,6 +142,20 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
                 request.hasWindow() ? request.getWindow() : null,
                 toShard(request.getShard(), request.getShardCount()),
                 request.getOmitFeatures()));
+  }
+
+  @Override
+  public void getFeatureStatistics(
+      FeatureStatisticsRequest request, StreamObserver<FeatureStatisticsReply> observer) {
+    sendReply(
+        observer,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.READ);
+          return ClusterMessages.toFeatureStatistics(
+              api.readFeatureStatistics(
+                  request.hasFromTimeMs() ? request.getFromTimeMs() : null,
+                  request.hasToTimeMs() ? request.getToTimeMs() : null));
+        });
   }
 
   private void streamExamples(

@@ -14,6 +14,7 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.learning.trainer.FeatureStatistics;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.api.ReadService.Snapshot;
@@ -23,6 +24,7 @@ import labeljoin.server.api.ConcurrencyLimit;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.AliasBatchParser;
 import labeljoin.server.http.json.ClusterWriter;
+import labeljoin.server.http.json.JsonOutput;
 import labeljoin.server.http.json.LabelBatchParser;
 import labeljoin.server.http.json.RecordWriter;
 import labeljoin.server.security.Authorizer;
@@ -60,6 +62,8 @@ final class DataRoutes {
             "/v1/unmatched-labels",
             Authorizer.READ,
             _ -> streamLabels(api.reads.readUnmatchedLabels())),
+        new Route(
+            HttpMethod.GET, "/v1/feature-statistics", Authorizer.READ, this::readFeatureStatistics),
         new Route(HttpMethod.GET, "/v1/held-labels", Route.ANY_TOKEN, this::readHeldLabels));
   }
 
@@ -142,6 +146,24 @@ final class DataRoutes {
             request.getTime("to_time", Long.MAX_VALUE),
             readShard(request));
     return streamExamples(api.reads.readExamples(filter, /* omitFeatures= */ false));
+  }
+
+  private Reply readFeatureStatistics(Request request) {
+    FeatureStatistics statistics =
+        api.readFeatureStatistics(request.findTime("from_time"), request.findTime("to_time"));
+    return Reply.createJson(
+        json -> {
+          json.writeNumberField("cut", statistics.cut());
+          json.writeNumberField("payment_count", statistics.paymentCount());
+          json.writeObjectFieldStart("features");
+          for (FeatureStatistics.Feature feature : statistics.features()) {
+            json.writeObjectFieldStart(feature.name());
+            JsonOutput.writeOptionalNumber(json, "missing_share", feature.missingShare());
+            JsonOutput.writeOptionalNumber(json, "drift", feature.drift());
+            json.writeEndObject();
+          }
+          json.writeEndObject();
+        });
   }
 
   private static Shard readShard(Request request) {

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.TimedCommand;
@@ -108,8 +109,12 @@ final class Request {
   }
 
   long getTime(String name, long defaultValue) {
+    return Objects.requireNonNullElse(findTime(name), defaultValue);
+  }
+
+  @Nullable Long findTime(String name) {
     String value = query.get(name);
-    return value == null ? defaultValue : Times.parseTime(name, value);
+    return value == null ? null : Times.parseTime(name, value);
   }
 
   /** Saturates, so that a huge cut or version is an unknown one. */

@@ -23,7 +23,10 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
     this.query = query;
     expiry = new ScanExpiry(state);
     CutRange.checkCutIsKept(state, query.cut());
-    long frontier = state.cuts.getFrontiers(query.cut())[query.windowIndex()];
+    long frontier =
+        query.windowIndex() == ExampleQuery.ALL_PREDICTIONS
+            ? Long.MAX_VALUE
+            : state.cuts.getFrontiers(query.cut())[query.windowIndex()];
     maxTime = frontier < query.toTime() ? frontier : Math.max(Times.NONE + 1, query.toTime()) - 1;
     long minTime = getMinTime();
     rows = new RowScanner(state, RowScanner.Mode.ALL_ROWS);
@@ -63,6 +66,10 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
 
   private void addExample(ScannedRow row) {
     int window = query.windowIndex();
+    if (window == ExampleQuery.ALL_PREDICTIONS) {
+      collector.addExample(row, row.createTimeline(), 0, query.cut(), query.cut());
+      return;
+    }
     long emissionCut = state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
     collector.addExample(row, row.createTimeline(), window, emissionCut, query.cut());
   }

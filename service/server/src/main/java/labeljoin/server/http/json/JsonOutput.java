@@ -66,7 +66,7 @@ public final class JsonOutput {
   }
 
   /** Writes null for NaN. */
-  static void writeOptionalNumber(JsonGenerator json, String name, double value)
+  public static void writeOptionalNumber(JsonGenerator json, String name, double value)
       throws IOException {
     if (Double.isFinite(value)) {
       json.writeNumberField(name, value);

@@ -1,0 +1,186 @@
+package labeljoin.learning.trainer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.ExampleColumnsWriter;
+import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.Outcome;
+import labeljoin.core.join.Pages;
+import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import org.junit.jupiter.api.Test;
+
+class FeatureProfileTest {
+  private static final int AMOUNT = 0;
+  private static final int COUNTRY = 1;
+  private static final int FLAG = 2;
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(
+              new Schema.Feature("amount", FeatureType.FLOAT64, false),
+              new Schema.Feature("country", FeatureType.STRING, false),
+              new Schema.Feature("flag", FeatureType.BOOL, false)));
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Example> payments = new ArrayList<>();
+  private long nextTime;
+  private long readRowCount;
+
+  /** Adds payments, {@code intervalMillis} apart, and returns their profile. */
+  private FeatureProfile addPayments(
+      int count, long intervalMillis, Consumer<PredictionRecord> modify) {
+    long startTime = nextTime;
+    for (int index = 0; index < count; index++, nextTime += intervalMillis) {
+      PredictionRecord record = new PredictionRecord(SCHEMA);
+      record.setFloat64(AMOUNT, random.nextGaussian());
+      record.setString(COUNTRY, "c" + index % 4);
+      record.setBits(FLAG, index % 20 == 0 ? 0 : 1);
+      modify.accept(record);
+      payments.add(new Example(record.encode(), nextTime, 0, Outcome.UNLABELED, 1, 1));
+    }
+    return readProfile(startTime, 64_000_000);
+  }
+
+  private FeatureProfile addPayments(int count, Consumer<PredictionRecord> modify) {
+    return addPayments(count, 1, modify);
+  }
+
+  private FeatureProfile readProfile(long fromTime, long maxValueCount) {
+    JoinReader join =
+        (JoinReader)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {JoinReader.class},
+                (_, _, arguments) -> openScan((JoinReader.ExampleQuery) arguments[0]));
+    return new FeatureProfileReader(join, SCHEMA, 1, maxValueCount, ForkJoinPool.commonPool())
+        .readProfile(fromTime, nextTime)
+        .join();
+  }
+
+  private Pages<ExampleColumns> openScan(JoinReader.ExampleQuery query) {
+    Iterator<Example> rows =
+        payments.stream()
+            .filter(row -> row.eventTime() >= query.fromTime() && row.eventTime() < query.toTime())
+            .iterator();
+    return new Pages<>() {
+      @Override
+      public CompletableFuture<List<ExampleColumns>> readNext() {
+        ExampleColumnsWriter writer =
+            new ExampleColumnsWriter(ExampleColumns.Layout.of(SCHEMA, false));
+        for (; rows.hasNext() && writer.getRecordCount() < 100; readRowCount++) {
+          Example example = rows.next();
+          writer.addOutcome(example);
+          writer.addRecord(example.record());
+        }
+        return CompletableFuture.completedFuture(
+            writer.getRecordCount() == 0 ? List.of() : List.of(writer.takeColumns()));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private static double computeTerm(double share, double referenceShare) {
+    return (share - referenceShare) * Math.log(share / referenceShare);
+  }
+
+  @Test
+  void driftIsThePopulationStabilityIndexWithMissingAsABin() {
+    FeatureProfile week =
+        addPayments(
+            8000,
+            record -> {
+              if (record.getString(COUNTRY).equals("c0")) {
+                record.setMissing(COUNTRY);
+              }
+            });
+    FeatureProfile period =
+        addPayments(
+            8000,
+            record -> {
+              record.setFloat64(AMOUNT, record.getNumber(AMOUNT) + 0.5);
+              record.setBits(FLAG, record.getString(COUNTRY).equals("c0") ? 0 : 1);
+              if (record.getString(COUNTRY).compareTo("c2") < 0) {
+                record.setMissing(COUNTRY);
+              }
+            });
+    assertThat(period.computeMissingShare(COUNTRY)).isEqualTo(0.5);
+    assertThat(period.computeDrift(COUNTRY, week))
+        .isCloseTo(computeTerm(0.5, 0.25) + computeTerm(1e-4, 0.25), within(1e-6));
+    assertThat(period.computeDrift(FLAG, week))
+        .isCloseTo(computeTerm(0.25, 0.05) + computeTerm(0.75, 0.95), within(1e-6));
+    // Two normal distributions have the square of their distance, and deciles keep 96% of it.
+    assertThat(period.computeDrift(AMOUNT, week)).isCloseTo(0.24, within(0.03));
+    assertThat(week.computeDrift(AMOUNT, week)).isZero();
+  }
+
+  @Test
+  void anEmptyPeriodHasNoStatistics() {
+    FeatureProfile empty = addPayments(0, _ -> {});
+    FeatureProfile period = addPayments(10, _ -> {});
+    assertThat(empty.computeMissingShare(AMOUNT)).isNaN();
+    assertThat(empty.computeDrift(AMOUNT, period)).isNaN();
+    assertThat(period.computeDrift(AMOUNT, empty)).isNaN();
+  }
+
+  @Test
+  void aLargePeriodIsSampledInProportionToItsPayments() {
+    addPayments(20_000, 100, _ -> {});
+    addPayments(80_000, 25, record -> record.setMissing(AMOUNT));
+    readRowCount = 0;
+    FeatureProfile period = readProfile(0, 35 * 6400);
+    assertThat(period.computeMissingShare(AMOUNT)).isCloseTo(0.8, within(0.01));
+    assertThat(period.countPayments()).isCloseTo(100_000, within(5000.0));
+    assertThat(readRowCount).isLessThan(25_000);
+  }
+
+  @Test
+  void warnsOfAFeatureThatIsMissingOrHasAnotherUnit() {
+    FeatureProfile week = addPayments(5000, _ -> {});
+    FeatureProfile period =
+        addPayments(
+            500,
+            record -> {
+              record.setFloat64(AMOUNT, 100 * record.getNumber(AMOUNT));
+              record.setMissing(COUNTRY);
+            });
+    FeatureProfile empty = addPayments(0, _ -> {});
+    assertThat(FeatureMonitor.checkFeature(AMOUNT, period, week, week).warning())
+        .startsWith("feature_drift: the values of amount ");
+    assertThat(FeatureMonitor.checkFeature(COUNTRY, period, week, empty).warning())
+        .startsWith("feature_missing: country is missing in 100% ");
+    assertThat(FeatureMonitor.checkFeature(FLAG, period, week, week).warning()).isNull();
+  }
+
+  @Test
+  void doesNotWarnOfChanceOrOfAPeriodicFeature() {
+    FeatureProfile week = addPayments(5000, _ -> {});
+    for (int run = 0; run < 50; run++) {
+      assertThat(
+              FeatureMonitor.checkFeature(AMOUNT, addPayments(500, _ -> {}), week, week).warning())
+          .isNull();
+    }
+    Consumer<PredictionRecord> setNight =
+        record -> {
+          record.setBits(FLAG, 0);
+          record.setMissing(COUNTRY);
+        };
+    FeatureProfile night = addPayments(500, setNight);
+    FeatureProfile earlierNight = addPayments(500, setNight);
+    assertThat(FeatureMonitor.checkFeature(FLAG, night, week, earlierNight).warning()).isNull();
+    assertThat(FeatureMonitor.checkFeature(COUNTRY, night, week, earlierNight).warning()).isNull();
+  }
+}
