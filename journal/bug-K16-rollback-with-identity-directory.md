@@ -1,5 +1,7 @@
 # K16: a log disk that went back was believed
 
+This describes release 0.3.1. [A position on tmpfs](reboots-fail-closed.md) has replaced the synced one, and closed what is left open here.
+
 - **Found by** an earlier review, and shown by an independent tester; both are models.
 - **Symptom.** A barrier passed acknowledged labels while their only other holder was unreachable.
 - **Cause.** The position that exposes an older disk was saved up to 300 ms after the acknowledgement.

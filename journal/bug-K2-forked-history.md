@@ -1,5 +1,7 @@
 # K2: a zone's snapshot forked the cuts, and the returning zone lost its branch
 
+This describes release 0.3.1. [A position on tmpfs](reboots-fail-closed.md) has replaced the synced one, and closed what is left open here.
+
 - **Found by** an earlier review, and shown by an independent tester; both are models.
 - **Symptom.** n3 was down during some writes. Then n2 was down, and n1 came back from a snapshot of both its directories. An acknowledged record got 404. When n2 returned, its ZooKeeper
   dropped the longer history, the join stopped, and `under_replicated_count` was 0.

@@ -1,4 +1,6 @@
-# K28b: a lost payment that is scored again counts twice (open)
+# K28b: a lost payment that is scored again counts twice
+
+This describes release 0.3.1. [Explicit lineage](explicit-lineage.md) has the present rule.
 
 - **Found by** an independent tester of the fix of K28, which is a model.
 - **Symptom.** After `declare-data-lost` gave up cold objects and their payments were scored again, a manifest had 7,874 examples and the export 5,971.

@@ -1,5 +1,7 @@
 # K3b: A copy of the directories names deleted cold objects
 
+This describes release 0.3.1. [Explicit lineage](explicit-lineage.md) has the present rule.
+
 ## How it showed
 
 An independent tester, a model, showed it on a running cluster of release 0.3.0. After a restore from copied directories, 40 of 40 live records got 503.

@@ -1,5 +1,7 @@
 # backup-3: a rehearsal's backup became the newest of its source
 
+This describes release 0.3.1. [Explicit lineage](explicit-lineage.md) has the present rule.
+
 - **Found by** an independent tester, which is a model, by reading. Two running clusters showed it.
 - **Symptom.** `restore` chose the rehearsal's backup, which lacks what the source logged since the restore.
 - **Cause.** A location accepts every cluster with the same id hash key, so that a restored cluster can continue there. Its pruning also deleted every object of the source that no kept manifest named, those of a running backup included.

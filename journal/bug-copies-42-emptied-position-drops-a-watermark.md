@@ -1,5 +1,7 @@
 # copies-42: a live cluster ignores a watermark after a lost identity directory
 
+This describes release 0.3.1. [Explicit lineage](explicit-lineage.md) has the present rule.
+
 - **Found by:** an independent tester, which is a model.
 - **How it showed:** A watermark was acknowledged while the coordinators were down. The next controller had an emptied `metadata-position`, and no cut had that watermark until a higher one was sent.
 - **Cause:** The fix of log-41 takes every emptied position for a copy.

@@ -1,5 +1,7 @@
 # core-105: a short rollback forked the metadata although the identity directory was current
 
+This describes release 0.3.1. [A position on tmpfs](reboots-fail-closed.md) has replaced the synced one, and closed what is left open here.
+
 - **Found by** an independent tester, which is a model.
 - **Symptom.** Two coordinators committed a cut while the third was down, and were killed at once. One returned on a data directory from just before that cut, and formed a quorum with the third. The cut's number was used again.
 - **Cause.** `metadata-position` was saved up to 200 ms after a node had acted on a commit, so nothing exposed that disk. [K16](bug-K16-rollback-with-identity-directory.md) was the same mistake in the log.

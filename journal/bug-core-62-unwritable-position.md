@@ -1,5 +1,7 @@
 # core-62: a node that could not write its positions went on acknowledging
 
+This describes release 0.3.1. [A position on tmpfs](reboots-fail-closed.md) has replaced the synced one, and closed what is left open here.
+
 - **Found by:** an independent tester. A reviewer had suspected the log's part by reading. Both are models.
 - **How it showed:** Writes to n2's identity directory failed, and the status stayed healthy. n3 was down for a payment and 10 flushes. n2 then started on an older data directory beside n3: `flush` returned cut 16 after cut 25, and the payment got 404.
 - **Cause:** Each writer of a position only logged its failure, since the peers remember the position too. That does not help while the only such peer is down, which is the case that the position exists for.

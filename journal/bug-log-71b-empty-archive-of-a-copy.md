@@ -1,4 +1,6 @@
-# log-71b: a copy with an empty archive needs every coordinator for its backup (open)
+# log-71b: a copy with an empty archive needs every coordinator for its backup
+
+This describes release 0.3.1. [Explicit lineage](explicit-lineage.md) has the present rule.
 
 - **Found by:** an independent tester, which is a model, in one run. The simulator repeats it.
 - **How it showed:** `backup` failed with "cannot list the archive on node n1: it may have lost files".

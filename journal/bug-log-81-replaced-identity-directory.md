@@ -1,5 +1,7 @@
 # log-81: a scorer stopped saving the log's position once a copy replaced its identity directory
 
+This describes release 0.3.1. [A position on tmpfs](reboots-fail-closed.md) has replaced the synced one, and closed what is left open here.
+
 - **Found by:** an independent tester of the fix of [K16](bug-K16-rollback-with-identity-directory.md), which is a model. That fix caused it.
 - **How it showed:** An identical copy replaced a running scorer's identity directory. The scorer later started on an older data directory while the other holder of 20 acknowledged labels was down, and `flush` passed those labels.
 - **Cause:** `PositionFile.saveAndKeepOpen` opened the path once, so later positions went to the unlinked file. The other positions use `save`, which opens the path each time.

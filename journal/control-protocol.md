@@ -106,7 +106,8 @@ It is stopped while the node's [disk is stalled](../docs/faults.md#disks). A wri
 | Less free space than its largest snapshot and 4 MiB | Waits for space, and `status` says so. The node's other roles run |
 | A file that it cannot open or read | Tries again every second, and `status` says so |
 | Other damage, a gap in its transactions, or content that keeps differing from the leader's digest once it runs | Waits until the other coordinators form a quorum. It then moves the database to `zookeeper/damaged/`, and goes on as if empty |
-| Any other disk, since it may be an older one | Accepts only a leader that already serves, or that holds the highest zxid known to any reachable node |
+| A database that reaches its zxid on [tmpfs](reboots-fail-closed.md) | Votes at once |
+| Any other disk, since it may be an older one | Accepts only a leader that already serves, or that holds the highest zxid known to any reachable node. After a reboot, every coordinator must answer too |
 
 To use a database in `damaged/` again, stop the node and rename that directory to `version-2`, in place of the current one. If a majority waits on a digest mismatch,
 `-Dzookeeper.digest.enabled=false` on every coordinator lets them serve what they have.

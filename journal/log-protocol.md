@@ -42,17 +42,17 @@ A replica that may have lost data is **suspect**: it acknowledges new appends, b
 
 | Event | Detected by | The replica is up to date again after |
 |---|---|---|
-| Restart | | It has copied from each member that answers and can read its disk within 3 s, and at least one |
+| Restart of the process | The position on tmpfs | It has copied from each member that answers and can read its disk within 3 s, and at least one |
+| Reboot | No position on tmpfs | It has copied from both members, or as above after `nodes confirm` |
 | Empty disk or `log/`; damaged `log/state` | No valid state file, and not the first start | A refill from both members |
 | A missing or damaged file, at start | The file list, lengths and checksums | A refill from both members |
-| An older disk; a damaged last commit | A peer, or `log-position` in the identity directory, has a later position of this disk | A refill from both members |
+| An older disk; a damaged last commit | A peer, or `log-position` on tmpfs or in the identity directory, has a later position of this disk | A refill from both members |
 | Damage while running, or a range that is unreadable for 10 s | A read, or the scrubber (one file every 10 s) | It has copied the lost chunks from any peer, or can read them again |
 
 A refill first announces a new incarnation to both members, which makes their writers discard its earlier acknowledgements, and
 only then reads their inventories. Both members must not be suspect themselves.
 
-A replica saves its own position about every 300 ms, and its peers' once a second. If a disk goes back by less than that, while the only other holder of
-those appends is unreachable, a watermark can pass them. They join a later cut when that holder returns.
+A replica writes its position to [tmpfs](reboots-fail-closed.md) with each commit, and to its identity directory about every 300 ms. It saves its peers' once a second.
 
 A restarted node takes appends at once, and indexes its old files in the background. A failed write or a full disk makes the
 replica refuse appends until a write succeeds. A failed fsync stops the node, and recovery reads from the device, not from the page cache.

@@ -13,7 +13,7 @@ A barrier takes the answers of two members as a bound on what the group acknowle
 | One suspect flag per node | A wiped node does not know its groups, so it cannot tell when to clear the flag |
 | A list of trusted groups on disk | Chosen. An empty disk lists none. A new group passes through the same refill before any writer uses it |
 
-An older disk is detected by a position (file, salt, length) that peers remember. A plain counter would not do: a rolled-back node
+A [reboot](reboots-fail-closed.md), unlike a restart, does wait for both peers. An older disk is detected by a position (file, salt, length) that peers remember. A plain counter would not do: a rolled-back node
 takes new appends at once, so its counter soon passes the remembered one.
 
 ## What the simulators found

@@ -18,7 +18,7 @@ kills the thread. The gate wraps `makeLEStrategy` instead. Positions are compare
 by zxid alone, a server with an uncommitted tail from an older epoch would block the rightful leader.
 
 Nodes write the zxid after they act, not before. Writing first would put an fsync, and so a stalled disk, in front of the model schedule on
-every scorer. The gap, about 200 ms, matters only if all nodes lose power, one coordinator is rolled back and another stays down.
+every scorer. A coordinator's own zxid on [tmpfs](reboots-fail-closed.md) covers that gap of about 200 ms.
 
 On 9 real processes: with all nodes killed, one coordinator rolled back, one stale and one down, no quorum formed in 25 s, and both named the
 missing zxid. The cluster was healthy 3.0 s after the third started. With all killed and one zone left out, a flush returned after 9.1 s,

@@ -137,12 +137,17 @@ public final class RuntimeDirectory implements RuntimeStore {
     return root.resolve(UUID.nameUUIDFromBytes(key).toString());
   }
 
-  private static void deleteOrphans(Path root) throws IOException {
-    for (Path directory : listFiles(root)) {
-      Path link = directory.resolve(IDENTITY_LINK);
-      if (Files.isSymbolicLink(link) && Files.notExists(link)) {
-        deleteDirectory(directory);
+  /** A failure must not keep a node from its own store, whose values would then be outdated. */
+  private static void deleteOrphans(Path root) {
+    try {
+      for (Path directory : listFiles(root)) {
+        Path link = directory.resolve(IDENTITY_LINK);
+        if (Files.isSymbolicLink(link) && Files.notExists(link)) {
+          deleteDirectory(directory);
+        }
       }
+    } catch (IOException e) {
+      LOG.debug("cannot delete the unused directories of {}: {}", root, e.toString());
     }
   }
 

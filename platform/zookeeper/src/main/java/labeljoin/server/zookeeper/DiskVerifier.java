@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * UNVERIFIED  absent, after a reboot  the same, but one that does not serve yet only while every
  *                                     coordinator answers, or a majority that is CURRENT
  *
- * a first start     -> CURRENT
+ * a first start     -> OLDER     since only other nodes can expose a copied first-start marker
  * OLDER, UNVERIFIED -> CURRENT   once the server has synchronized with a quorum
  * </pre>
  *
@@ -48,7 +48,7 @@ final class DiskVerifier {
   }
 
   synchronized boolean isCurrent(long databaseZxid) {
-    return storedZxid != null && databaseZxid >= storedZxid;
+    return getStoredZxid() > 0 && databaseZxid >= getStoredZxid();
   }
 
   /** Returns the highest zxid that the server is known to have logged, or 0. */

@@ -248,6 +248,10 @@ final class TestEnsemble implements AutoCloseable {
     statesByIndex.get(index).setValue(StateKeys.DISK_CONFIRMED, true);
   }
 
+  void restoreFirstStartMarkers() {
+    startedIndexes.clear();
+  }
+
   void forgetObservedZxid() {
     rememberedZxid.set(0);
   }

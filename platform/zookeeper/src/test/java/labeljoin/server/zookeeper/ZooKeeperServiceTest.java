@@ -229,6 +229,23 @@ class ZooKeeperServiceTest {
   }
 
   @Test
+  void formsNoQuorumFromFirstStartsWhileAnotherNodeHasActedOnACommit() throws Exception {
+    ensemble.stopServers(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      deleteTree(ensemble.getDataDirectory(index));
+    }
+    ensemble.restoreFirstStartMarkers();
+
+    ensemble.startServers(0, 1, 2);
+
+    for (int index : List.of(0, 1, 2)) {
+      TestEnsemble.waitUntil(
+          "each server names the missing zxid",
+          () -> hasWaitReason(index, "a coordinator with zxid"));
+    }
+  }
+
+  @Test
   void formsAQuorumWithARebootedServerOnceItsDiskIsConfirmed() throws Exception {
     ensemble.stopServers(0, 1);
     ensemble.rebootMachines(1);
