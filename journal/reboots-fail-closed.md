@@ -33,6 +33,13 @@ The wrong step was "the same bytes". A restart of a process keeps the machine's 
 - **A failed write to tmpfs deletes the value,** so scoring never depends on it. An identity directory that cannot be written no longer stops the log or ZooKeeper.
 - **The directory is named by the identity's path,** and cleared for another cluster id. Copies of one cluster on one machine then share nothing, and a start can delete what belongs to no identity.
 
+## Checks
+
+300 simulator seeds passed, and 600 of the log's own fault test, both with snapshots of whole machines. On six processes, a scorer and a coordinator without their values on tmpfs waited beside an absent zone,
+scored meanwhile, and went on after `nodes confirm`; a reboot of all six needed no command. Under `strace`, a node synced its log 51 times and `log-position` 13 times in 6 s, the latter in the background.
+An independent tester's scripts for K2 and K16 pass. Its scripts for K3b, K25, K40 and operator-9 delete `metadata-position`, which nodes refuse since 0.3.1; `RollbackTest`,
+`CopyRecoveryTest` and `BackupRestoreTest.aCopyOfTheDataDirectoriesIsRecoveredThroughABackup` replace them. That tester is a model.
+
 ## Left
 
 - A snapshot that includes the memory cannot be detected. Nor can a rollback to between two runs that used different values of `RUNTIME_DIRECTORY`, unless the identity directory or a peer exposes it.

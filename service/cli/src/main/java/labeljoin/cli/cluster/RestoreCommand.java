@@ -87,7 +87,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 + description
                 + " into "
                 + directory.getIdentitiesPath()
-                + ". Start the nodes with empty data directories.\nSend the later aliases again, and the later labels that no Kafka connector reads. Then run `labeljoin sources resume NAME` for each source.\nOnce the new cluster has a backup, `labeljoin backup prune --include-newest --cluster "
+                + ". Start the nodes with empty data directories.\nSend the later aliases again, and the later labels that no Kafka connector reads. Then run `labeljoin sources resume NAME` for each source.\nOnce the new cluster has a backup, `labeljoin backup prune --to "
+                + location
+                + " --include-newest --cluster "
                 + backup.getClusterId()
                 + "` deletes the expired ones of its source.");
       }
