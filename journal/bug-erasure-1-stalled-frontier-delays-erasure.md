@@ -7,4 +7,4 @@
 - **Test.** `ExpiryBoundaryTest.aFrontierThatStandsStillDoesNotPostponeTheErasure`, which failed before the fix. The check passes again. Two tests of a 30-day wait now have a window and `retention` of 60 days instead of 7, and the reference join has the new wait.
 - **Cost.** A frontier that is more than `retention` plus that wait behind loses examples. With the defaults, that takes a watermark that is 128 days behind, instead of 150.
 
-[erasure-2](bug-erasure-2-late-erasure-at-a-short-retention.md) and [erasure-3](bug-erasure-3-record-erased-before-its-example.md) are still open.
+[erasure-2](expiry.md) and [erasure-3](expiry.md) were closed by replacing this design.

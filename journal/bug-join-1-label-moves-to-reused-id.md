@@ -12,7 +12,7 @@ Two independent testers, both models, found it on running clusters of release 0.
 
 `LabeledUses` keeps the id hash and the time of each prediction that gets a label, for events up to two retentions after it. It is read only for an event that is dated before its candidate, and for a claim. Such an event stays held if the id had an earlier labeled use.
 
-[join-1b](bug-join-1b-first-label-of-an-expired-use.md) is still open.
+[join-1b](label-identity.md) was closed by a limit on early labels.
 
 ## Test
 

@@ -5,4 +5,4 @@
 - **Cause.** The time of the held labels only rose, but the corroborated time falls when a step is undone.
 - **Fix.** That time falls too, and decides only what is listed and counted. Claims and deletion go by the time of deletion, as before core-34.
 - **Test.** `ExpiryBoundaryTest.earlyLabelsOutlastAWrongStepThatAWatermarkCorroborated`, which failed before the fix.
-- **Cost.** Two side effects, of which [join-45](bug-join-45-held-labels-while-deletion-lags.md) removed one.
+- **Cost.** Two side effects, of which [join-45](expiry.md) removed one.

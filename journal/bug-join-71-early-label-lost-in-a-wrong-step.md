@@ -5,4 +5,4 @@
 - **Cause.** The payment claimed by the time of the held labels, which can fall, and a skipped claim is never repeated.
 - **Fix.** Claims go by the time of deletion again.
 - **Test.** `ExpiryBoundaryTest.aVisiblePaymentClaimsTheEarlyLabelThatAWrongStepMadeUnmatched`, which failed before the fix.
-- **Cost.** Half of [join-45](bug-join-45-held-labels-while-deletion-lags.md) is open again. That is the lesser bug, since the payment gets its own label.
+- **Cost.** Half of [join-45](expiry.md) returned, until held labels got a single time.

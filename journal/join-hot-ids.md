@@ -19,7 +19,7 @@ Only the last was built; the costs of the others are estimates.
 | **Overflow in arrival order, an index by event hash, and summaries keyed by descending cut** | No result depends on the limit, and a read as of any cut is one seek |
 
 A source's label depends on three events: the deciding one, the earliest, and the earliest fraud. Those, the highest attempt and cumulative change
-counts are the whole summary. An example's revision is a difference of two counts.
+counts are the whole summary. An example's revision is a difference of two counts. [Label ids](label-identity.md) add a tree.
 
 The limit is 64, and 2 to 16 in the property test and the simulator, where most reused ids therefore overflow. The comparison with the naive join
 passed unchanged. `OverflowTest` bounds the bytes that one redelivery and one read allocate after 60,000 events.

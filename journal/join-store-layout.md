@@ -74,9 +74,8 @@ and reading its example is one seek. Three nodes with heaps of 256 MiB joined te
 1/64 of the older blocks if that is more, and at most 4 GB. Files in the bucket are not merged. If
 merging falls behind, applying does it too, so a long catch-up stays within its memory and file count.
 
-A prediction is live while `event_time + retention` is at or after the newest applied cut's time. Only live predictions take labels
-and attempts, get examples and appear in reads. If a frontier reaches a prediction after it has expired, no example is emitted or
-counted. An unmatched event is listed for one further `retention`.
+A prediction is live until the newest applied cut's [expiry time](expiry.md) passes it. Only live predictions take labels
+and attempts, get examples and appear in reads. An unmatched event is listed for one further `retention`.
 
 Files are dropped whole, once all their rows had expired (blocks: by `dedupe_window` more) at the trainer's checkpoint cut. A file that mixes
 times, as imported history does, is rewritten without its expired records once the oldest has waited a twentieth of `retention`. So disk

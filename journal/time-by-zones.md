@@ -38,8 +38,8 @@ No protocol can tell this from an outage of the same length.
 | Let a watermark confirm the step | A source that derives its watermarks from the status would confirm a wrong one. It is used for frontiers and training, which watermarks decide anyway, but not for deletion |
 | A second time in each cut, which only deletion follows (chosen) | Everything else works at once after an outage |
 
-The join's state is a function of the expiry time alone, which never decreases. Cut time only filters reads. So undoing a step needs no rollback: cut time
-returns to the expiry time, and the rows are visible again. That happens by itself when the zones agree on the earlier time, so the operator's action is to
+The join's state is a function of the deletion time and the [expiry time](expiry.md), which never decrease. So undoing a step needs no rollback: cut time
+returns to the deletion time. That happens by itself when the zones agree on the earlier time, so the operator's action is to
 correct the clocks. A separate undo command was considered, but it could do nothing before that, and would be one more step after it.
 
 The lag changes at most once an hour, not in every cut. The join needs the clock time of old cuts to recognize late attempts, and a step function fits in its
@@ -89,7 +89,7 @@ failed with it, although the partition had ended. Such a request now waits for o
 |---|---|
 | Versions that were published at the wrong time pushed the last right one out of the schedule. After the correction, a version scored before its `effective_from` | The schedule drops versions by the corroborated time, up to 128 versions |
 | With every zone behind, the controller's clock stood still, and a version got an `effective_from` in the true past | Publishing waits until the zones reach that clock |
-| The change feed hid the changes of predictions that seemed expired, and a consumer's cursor passed them for good | It hides by the corroborated time. After a real outage it can show an expired prediction until a watermark passes the outage |
+| The change feed hid the changes of predictions that seemed expired, and a consumer's cursor passed them for good | It hides by the [expiry time](expiry.md), which lags the step |
 
 Two ways to avoid the step back were rejected. Ignoring a step that the monotonic clocks did not see would leave a suspended laptop's cluster hours behind, and does nothing
 after a reboot. Holding versions until a watermark confirms the step would stop publishing for a day after an outage of 11 minutes, if the sources send daily files.
