@@ -29,9 +29,12 @@ The controller writes an `Expiry` into each cut: the lower of the deletion time 
 A wrong guess: while the join is stalled, the change feed first answered 503 for every change that might have expired. `StalledJoinExpiryTest` showed that this stops a consumer that starts from cut 0.
 It now hides those before the settled frontier, and answers 503 only between that and the frontier.
 
+Another: the example calls first followed the expiry time alone while deletion lagged. On real processes, an outage of 11 minutes then left 31-day-old predictions in them, at a `retention` of 10 days (K19).
+They now treat that lag like a stalled join, in `findOverdueTime`.
+
 ## Costs
 
-- After a clock step of over 10 minutes, reads show what only the new time has expired until deletion follows. They used to hide it, which took a second time.
+- After a clock step of over 10 minutes, look-ups show what only the new time has expired, and it takes labels, until deletion follows.
 - A source without watermarks postpones erasure without a limit.
 - A consumer of the change feed has 15 s to begin reading examples that come after `retention`.
 

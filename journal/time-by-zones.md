@@ -89,7 +89,7 @@ failed with it, although the partition had ended. Such a request now waits for o
 |---|---|
 | Versions that were published at the wrong time pushed the last right one out of the schedule. After the correction, a version scored before its `effective_from` | The schedule drops versions by the corroborated time, up to 128 versions |
 | With every zone behind, the controller's clock stood still, and a version got an `effective_from` in the true past | Publishing waits until the zones reach that clock |
-| The change feed hid the changes of predictions that seemed expired, and a consumer's cursor passed them for good | It hides by the [expiry time](expiry.md), which lags the step |
+| The change feed hid the changes of predictions that seemed expired, and a consumer's cursor passed them for good | It hides by the corroborated time, and answers 503 until then |
 
 Two ways to avoid the step back were rejected. Ignoring a step that the monotonic clocks did not see would leave a suspended laptop's cluster hours behind, and does nothing
 after a reboot. Holding versions until a watermark confirms the step would stop publishing for a day after an outage of 11 minutes, if the sources send daily files.

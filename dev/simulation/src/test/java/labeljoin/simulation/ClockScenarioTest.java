@@ -151,19 +151,29 @@ class ClockScenarioTest {
 
   @Test
   void aConsumerOfTheChangesMissesNoneDuringAWrongStepOfEveryZone() {
+    waitForGracePeriod();
     stepAllClocks(100 * DAY_MILLIS, true);
     SimulatedReader reader = new SimulatedReader(cluster);
     long afterCut = reader.flush();
-    assertThat(readExamples()).hasSize(PAYMENT_COUNT);
+    assertThat(readExamples()).isEmpty();
     long labelTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     sendBatch(
         new LabelBatch(
             "issuer", 0, List.of(new Label("p0", labelTime, Label.Value.FRAUD, 0)), null));
 
     List<Example> changes = new ArrayList<>();
+    assertThatThrownBy(() -> reader.readExampleChanges(afterCut, reader.flush(), changes::add))
+        .isInstanceOf(ServiceException.class);
+    stepAllClocks(0, true);
+    simulator.runForMillis(15_000);
     reader.readExampleChanges(afterCut, reader.flush(), changes::add);
 
     assertThat(changes).extracting(example -> example.outcome().label()).containsExactly(1);
+  }
+
+  /** Until it ends, no prediction expires, since its examples are new. */
+  private void waitForGracePeriod() {
+    simulator.runForMillis(20_000);
   }
 
   @ParameterizedTest
@@ -175,7 +185,7 @@ class ClockScenarioTest {
       simulator.runForMillis(60_000);
       stepAllClocks(400 * DAY_MILLIS, true);
     }
-    assertThat(readExamples()).as("reads go by the expiry time").hasSize(PAYMENT_COUNT);
+    assertThat(readExamples()).as("reads go by the agreed time").isEmpty();
     assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains("labeljoin clock confirm"));
 
@@ -226,16 +236,16 @@ class ClockScenarioTest {
     score(new ScoreRequest("new", now - DAY_MILLIS, "m", Map.of(), 0));
     sendBatch(new LabelBatch("issuer", 0, List.of(), now));
 
-    simulator.runForMillis(20_000);
-    assertThat(readExamples()).hasSize(PAYMENT_COUNT + 1);
+    waitForGracePeriod();
+    assertThat(readExamples())
+        .extracting(example -> example.record().request().requestId())
+        .containsExactly("new");
     assertThat(cluster.flush().expiryLag()).isCloseTo(90 * DAY_MILLIS, within(TIMEOUT_MILLIS));
 
     cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
 
     assertThat(cluster.flush().expiryLag()).isZero();
-    assertThat(readExamples())
-        .extracting(example -> example.record().request().requestId())
-        .containsExactly("new");
+    assertThat(readExamples()).hasSize(1);
   }
 
   @ParameterizedTest

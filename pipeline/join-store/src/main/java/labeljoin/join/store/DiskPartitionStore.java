@@ -125,8 +125,8 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
-  public long findOverdueTime(long deletionTime) {
-    return state.findOverdueTime(deletionTime);
+  public long findOverdueTime(long clockTime) {
+    return state.findOverdueTime(clockTime);
   }
 
   @Override
@@ -194,14 +194,14 @@ final class DiskPartitionStore implements PartitionStore {
   public Cursor<ExampleColumns> readExampleChanges(
       long afterCut,
       long cut,
-      long minDeletionTime,
-      long maxDeletionTime,
+      long minClockTime,
+      long maxClockTime,
       ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes) {
     checkCuts(0, cut);
     return new ExampleChangeCursor(
-        state, afterCut, cut, minDeletionTime, maxDeletionTime, filter, layout, batchBytes);
+        state, afterCut, cut, minClockTime, maxClockTime, filter, layout, batchBytes);
   }
 
   @Override

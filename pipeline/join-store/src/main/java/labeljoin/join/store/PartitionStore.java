@@ -119,10 +119,11 @@ public interface PartitionStore extends AutoCloseable {
   @Nullable OutboxPage readOutbox(long cut, long position, long endPosition);
 
   /**
-   * Returns the event time before which predictions are past the retention at {@code deletionTime}
-   * and have all examples, or {@link Times#NONE} if the applied cut has reached that time.
+   * Returns the event time before which predictions are past the retention at {@code clockTime} and
+   * have all examples, or {@link Times#NONE} if the applied cut's deletion time has reached that
+   * time.
    */
-  long findOverdueTime(long deletionTime);
+  long findOverdueTime(long clockTime);
 
   /** Returns a window whose frontier keeps predictions beyond the retention, or null. */
   @Nullable String findPostponingWindow();
@@ -184,16 +185,15 @@ public interface PartitionStore extends AutoCloseable {
   /**
    * Returns batches like {@link #readExamples}, in cut order. The rows of one have the same cut.
    *
-   * @param minDeletionTime what has expired by this time is hidden, even if the applied cut is
-   *     earlier
-   * @param maxDeletionTime a change of another prediction that is {@link #findOverdueTime overdue}
+   * @param minClockTime what has expired by this time is hidden, even if the applied cut is earlier
+   * @param maxClockTime a change of another prediction that is {@link #findOverdueTime overdue}
    *     then fails the scan with {@code UNAVAILABLE}
    */
   Cursor<ExampleColumns> readExampleChanges(
       long afterCut,
       long cut,
-      long minDeletionTime,
-      long maxDeletionTime,
+      long minClockTime,
+      long maxClockTime,
       ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes);

@@ -89,7 +89,7 @@ public final class JoinClient implements JoinReader {
             null,
             layout,
             null,
-            clock.isConfirmed() ? toDeletionTime(clock.getEventTime()) : Times.NONE,
+            clock.isConfirmed() ? subtractDelay(clock.getEventTime()) : Times.NONE,
             Times.NONE);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
@@ -108,41 +108,35 @@ public final class JoinClient implements JoinReader {
             null,
             layout,
             filter,
-            computeMinDeletionTime(),
-            computeMaxDeletionTime());
+            computeMinClockTime(),
+            computeMaxClockTime());
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
   /**
    * A consumer's cursor passes a hidden change for good, so a step of the clock counts only once a
-   * cut has it.
+   * cut corroborates it.
    */
-  private long computeMinDeletionTime() {
+  private long computeMinClockTime() {
     CutSummary newest = state.get(StateKeys.NEWEST_CUT);
     return newest == null
             || newest.number() == 0
             || !clock.isConfirmed()
-            || newest.time() < clock.getLastStepTime()
+            || newest.getCorroboratedTime() < clock.getLastStepTime()
         ? Times.NONE
-        : toDeletionTime(clock.getEventTime());
+        : subtractDelay(clock.getEventTime() - (newest.time() - newest.getCorroboratedTime()));
   }
 
   /** Without any reference, the wall clock is no evidence against the time of the applied cut. */
-  private long computeMaxDeletionTime() {
+  private long computeMaxClockTime() {
     return clock.isBounded() || clock.hasUncheckedStep()
-        ? toDeletionTime(clock.getLatestPossibleTime())
+        ? subtractDelay(clock.getLatestPossibleTime())
         : Times.NONE;
   }
 
-  /**
-   * Returns the deletion time that a read at {@code clockTime} must reflect, however far the join
-   * lags.
-   */
-  private long toDeletionTime(long clockTime) {
-    CutSummary newest = state.get(StateKeys.NEWEST_CUT);
-    return clockTime
-        - (newest == null ? 0 : newest.expiryLag())
-        - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
+  /** Returns the time that a read at {@code clockTime} must reflect, however far the join lags. */
+  private long subtractDelay(long clockTime) {
+    return clockTime - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
   }
 
   @Override

@@ -79,8 +79,8 @@ final class QueryProtocol {
       JoinReader.@Nullable AggregateQuery aggregates,
       ExampleColumns.@Nullable Layout layout,
       @Nullable ChangeFilter changeFilter,
-      long minDeletionTime,
-      long maxDeletionTime) {
+      long minClockTime,
+      long maxClockTime) {
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
       return new ScanQuery(
           kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE);

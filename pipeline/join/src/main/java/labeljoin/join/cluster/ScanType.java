@@ -140,14 +140,14 @@ record ScanType<T>(
                 ? store.readExamples(
                     hideOverdue(
                         Objects.requireNonNull(query.examples()),
-                        store.findOverdueTime(query.minDeletionTime())),
+                        store.findOverdueTime(query.minClockTime())),
                     layout,
                     request.pageBytes())
                 : store.readExampleChanges(
                     query.afterCut(),
                     query.cut(),
-                    query.minDeletionTime(),
-                    query.maxDeletionTime(),
+                    query.minClockTime(),
+                    query.maxClockTime(),
                     Objects.requireNonNull(query.changeFilter()),
                     layout,
                     request.pageBytes()),

@@ -38,16 +38,16 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
       StoreState state,
       long afterCut,
       long cut,
-      long minDeletionTime,
-      long maxDeletionTime,
+      long minClockTime,
+      long maxClockTime,
       ChangeFilter filter,
       ExampleColumns.Layout layout,
       int batchBytes) {
     this.state = state;
     collector = new ExampleCollector(state, layout, batchBytes);
     lastCut = cut;
-    hiddenTime = Math.min(state.findOverdueTime(minDeletionTime), state.expiry.getCompleteTime());
-    overdueTime = state.findOverdueTime(maxDeletionTime);
+    hiddenTime = Math.min(state.findOverdueTime(minClockTime), state.expiry.getCompleteTime());
+    overdueTime = state.findOverdueTime(maxClockTime);
     expiry = new ScanExpiry(state);
     this.filter = filter;
     miniblocks = new MiniblockExtents(state);
@@ -123,7 +123,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   private void checkExpiryIsKnown(ScannedRow row) {
     if (row.eventTime < overdueTime) {
       throw ServiceException.unavailable(
-          "the join is behind, and these cuts changed predictions that may have expired since; retry when it advances");
+          "these cuts changed predictions that may have expired, since the join is behind or the cluster clock has stepped; retry when the join advances, or run `labeljoin clock confirm`");
     }
   }
 }

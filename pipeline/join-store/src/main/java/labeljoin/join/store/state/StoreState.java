@@ -182,12 +182,16 @@ public final class StoreState {
   }
 
   /** See {@link PartitionStore#findOverdueTime}. */
-  public long findOverdueTime(long deletionTime) {
-    return appliedTime == Times.NONE || deletionTime <= appliedTime
-        ? Times.NONE
-        : Math.min(
-            deletionTime - options.config().retentionMillis(),
-            Expiry.computeCompleteTime(cuts.getFrontiers(appliedCut)));
+  public long findOverdueTime(long clockTime) {
+    if (appliedTime == Times.NONE || clockTime <= appliedTime) {
+      return Times.NONE;
+    }
+    // While the join is current, only deletion lags, and late examples keep their grace period.
+    long completeTime =
+        clockTime <= cuts.getClockTime(appliedCut)
+            ? expiry.getCompleteTime()
+            : Expiry.computeCompleteTime(cuts.getFrontiers(appliedCut));
+    return Math.min(clockTime - options.config().retentionMillis(), completeTime);
   }
 
   /** See {@link PartitionStore#findPostponingWindow}. */
