@@ -12,9 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.DailyCount;
@@ -27,12 +25,7 @@ import labeljoin.evaluation.CalendarStream.Effect;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.trainer.TrainerDriver;
 
-/**
- * Plays a {@link CalendarStream} through the feed monitor, the learner and the gate, in memory.
- *
- * <p>Its {@code main} prints the days of each argument, such as {@code 7:HISTORY,WORKING_DAYS}. A
- * seed without effects draws them, and a third part is the number of days.
- */
+/** Plays a {@link CalendarStream} through the feed monitor, the learner and the gate, in memory. */
 final class CalendarRun {
   /**
    * One day's results.
@@ -40,13 +33,18 @@ final class CalendarRun {
    * @param ratio the approved payments' mean score over their true fraud rate, those outside a
    *     pilot included
    * @param ungatedRatio the same for the learner's own candidates
+   * @param overallRatio the served ratio of all payments, declined ones included
    * @param refusals the reasons of the rounds that published nothing
    */
   record Day(
-      int index, double ratio, double ungatedRatio, List<String> refusals, List<String> warnings) {}
+      int index,
+      double ratio,
+      double ungatedRatio,
+      double overallRatio,
+      List<String> refusals,
+      List<String> warnings) {}
 
-  private static final int ROUNDS_PER_DAY = 3;
-
+  private final int roundsPerDay;
   private final CalendarStream stream;
   private final OfflineJoin join;
   private final TrainerDriver trainer;
@@ -59,8 +57,11 @@ final class CalendarRun {
   private double probabilitySum;
   private double scoreSum;
   private double ungatedScoreSum;
+  private double declinedProbabilitySum;
+  private double declinedScoreSum;
 
-  private CalendarRun(CalendarStream stream) {
+  private CalendarRun(CalendarStream stream, int roundsPerDay) {
+    this.roundsPerDay = roundsPerDay;
     this.stream = stream;
     join = new OfflineJoin(stream, stream.getConfig());
     trainer = new TrainerDriver(stream.getConfig());
@@ -68,62 +69,49 @@ final class CalendarRun {
     unmatched.addAll(stream.listUnmatchedDeliveries());
   }
 
-  public static void main(String[] arguments) {
-    Arrays.stream(arguments).parallel().map(CalendarRun::describeRun).forEach(System.out::println);
-  }
-
-  /** Returns history in half of the draws, and each other effect in a fifth. */
-  static Set<Effect> drawEffects(long seed) {
-    SplittableRandom random = new SplittableRandom(~seed);
-    Set<Effect> effects = EnumSet.allOf(Effect.class);
-    effects.removeIf(effect -> random.nextDouble() > (effect == Effect.HISTORY ? 0.5 : 0.2));
-    // With one source, the gate cannot tell a change in fraud from one in reporting.
-    effects.remove(Effect.FAST_ISSUER);
-    return effects;
-  }
-
   static Set<Effect> parseEffects(String names) {
     return EnumSet.copyOf(Arrays.stream(names.split("[, ]", -1)).map(Effect::valueOf).toList());
   }
 
   static List<Day> playDays(Set<Effect> effects, long seed, int dayCount) {
-    CalendarRun run = new CalendarRun(new CalendarStream(effects, seed, dayCount));
-    run.playRound(CalendarStream.START_TIME);
-    return IntStream.range(0, dayCount).mapToObj(run::playDay).toList();
+    return playDays(effects, seed, dayCount, 3);
   }
 
-  private static String describeRun(String argument) {
-    String[] parts = argument.split(":", -1);
-    long seed = Long.parseLong(parts[0]);
-    Set<Effect> effects =
-        parts.length == 1 || parts[1].isEmpty() ? drawEffects(seed) : parseEffects(parts[1]);
-    int dayCount = parts.length > 2 ? Integer.parseInt(parts[2]) : 45;
-    return playDays(effects, seed, dayCount).stream()
-        .map(day -> seed + " " + effects + " " + day)
-        .collect(Collectors.joining("\n"));
+  static List<Day> playDays(Set<Effect> effects, long seed, int dayCount, int roundsPerDay) {
+    CalendarRun run = new CalendarRun(new CalendarStream(effects, seed, dayCount), roundsPerDay);
+    run.playRound(CalendarStream.START_TIME);
+    return IntStream.range(0, dayCount).mapToObj(run::playDay).toList();
   }
 
   private Day playDay(int index) {
     probabilitySum = 0;
     scoreSum = 0;
     ungatedScoreSum = 0;
+    declinedProbabilitySum = 0;
+    declinedScoreSum = 0;
     List<String> refusals = new ArrayList<>();
     List<String> warnings = new ArrayList<>();
-    for (int round = 1; round <= ROUNDS_PER_DAY; round++) {
+    for (int round = 1; round <= roundsPerDay; round++) {
       TrainerDriver.Result result =
-          playRound(CalendarStream.toTime(index) + round * DAY / ROUNDS_PER_DAY);
+          playRound(CalendarStream.toTime(index) + round * DAY / roundsPerDay);
       Optional.ofNullable(result.refusalReason()).ifPresent(refusals::add);
       warnings.addAll(result.verdict().warnings());
+      warnings.addAll(result.learned().listWarnings());
     }
     return new Day(
-        index, scoreSum / probabilitySum, ungatedScoreSum / probabilitySum, refusals, warnings);
+        index,
+        scoreSum / probabilitySum,
+        ungatedScoreSum / probabilitySum,
+        (scoreSum + declinedScoreSum) / (probabilitySum + declinedProbabilitySum),
+        refusals,
+        warnings);
   }
 
   private TrainerDriver.Result playRound(long time) {
     IntStream.range(servedRecords.size(), stream.countPaymentsUntil(time))
         .forEach(this::scorePayment);
     // The true rate of a pilot's 60 payments a day is mostly sampling error.
-    stream.listUnscoredPayments(time - DAY / ROUNDS_PER_DAY, time).forEach(this::measurePayment);
+    stream.listUnscoredPayments(time - DAY / roundsPerDay, time).forEach(this::measurePayment);
     JoinActivity activity = addLabelCounts(join.makeCut(time), time);
     CutSummary cut = join.getCut();
     long[] watermarks = new long[stream.getConfig().getFeedCount()];
@@ -146,8 +134,10 @@ final class CalendarRun {
   private void scorePayment(int sequence) {
     PaymentStream.Truth truth = measurePayment(sequence);
     servedRecords.add(record.encode());
-    join.addPayment(sequence, truth.deliveries());
-    matched.addAll(truth.deliveries());
+    truth
+        .deliveries()
+        .forEach(delivery -> (stream.isMatched(delivery) ? matched : unmatched).add(delivery));
+    join.addPayment(sequence, truth.deliveries().stream().filter(stream::isMatched).toList());
   }
 
   /** Scores the payment in {@code record}, and adds it to the day's sums. */
@@ -161,6 +151,9 @@ final class CalendarRun {
       probabilitySum += truth.probability();
       scoreSum += record.score;
       ungatedScoreSum += ungatedModel.score(record);
+    } else {
+      declinedProbabilitySum += truth.probability();
+      declinedScoreSum += record.score;
     }
     return truth;
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
@@ -18,8 +19,9 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 
 /**
- * Honest card traffic with any combination of {@link Effect}s. No label is lost or false, and each
- * precedes the watermark that covers it. Days count from {@link #START_TIME}, a Monday.
+ * Card traffic with any combination of {@link Effect}s. Each label precedes the watermark that
+ * covers it, and none is lost or false but by one of the {@link #FAULTS}. Days count from {@link
+ * #START_TIME}, a Monday.
  */
 final class CalendarStream implements PaymentStream {
   enum Effect {
@@ -58,14 +60,43 @@ final class CalendarStream implements PaymentStream {
     /** From {@link #CHANGE_DAY}, every payment is 2.5 times as risky. */
     SURGE,
     /** From {@link #CHANGE_DAY}, every payment is 0.4 times as risky. */
-    DROP
+    DROP,
+    /** From {@link #LATER_CHANGE_DAY}, every payment is 2.5 times as risky. */
+    LATER_SURGE,
+    /** From {@link #LATER_CHANGE_DAY}, every payment is 0.4 times as risky. */
+    LATER_DROP,
+    /** The logarithm of the fraud rate takes a normal step of 4% a day. */
+    RANDOM_WALK,
+    /** 70% of the weekend's reports of the issuer and of chargebacks wait for Monday. */
+    PARTIAL_WEEKENDS,
+    /** From day 14, scores from 0.2 are declined. */
+    RARE_DECLINES,
+    /** Half of the issuer's reports from {@link #CHANGE_DAY} on are lost. */
+    ISSUER_LOSES_HALF,
+    /** The same for the customers' reports. */
+    CUSTOMER_LOSES_HALF,
+    /** The issuer reports the payments from {@link #CHANGE_DAY} on a week later. */
+    ISSUER_SLOWER,
+    /** It reports them four times as fast. */
+    ISSUER_FASTER,
+    /** The issuer's reports from {@link #CHANGE_DAY} on match no payment. */
+    ISSUER_UNMATCHED,
+    /** For three days from {@link #CHANGE_DAY}, the issuer reports a tenth of all payments. */
+    ISSUER_FLOODS
   }
+
+  static final Set<Effect> FAULTS = EnumSet.range(Effect.ISSUER_LOSES_HALF, Effect.ISSUER_FLOODS);
 
   static final long DAY = DailyCount.DAY_MILLIS;
   static final long START_TIME = 95 * DAY;
   static final int CHANGE_DAY = 24;
+  static final int LATER_CHANGE_DAY = 36;
   static final int PILOT_END_DAY = 21;
+  static final int HOLIDAY_START_DAY = 17;
+  static final int HOLIDAY_END_DAY = 22;
+  static final String LARGE_MERCHANT_ID = "large";
 
+  private static final int HISTORY_DAY_COUNT = 90;
   private static final long HOUR = DAY / 24;
   private static final int PAYMENTS_PER_DAY = 6000;
   private static final double FRAUD_RATE = 0.03;
@@ -94,13 +125,16 @@ final class CalendarStream implements PaymentStream {
 
   private final int scoredCount;
 
+  /** The random walk's factors, by day from the start of the history. */
+  private final double[] walkFactors;
+
   CalendarStream(Set<Effect> effects, long seed, int dayCount) {
     this.effects = effects;
     this.seed = seed;
     SplittableRandom random = new SplittableRandom(seed);
     LongArrayList times = new LongArrayList();
     LongArrayList unscoredTimes = new LongArrayList();
-    for (long time = toTime(hasEffect(Effect.HISTORY) ? -90 : 0) + 1;
+    for (long time = toTime(hasEffect(Effect.HISTORY) ? -HISTORY_DAY_COUNT : 0) + 1;
         time < toTime(dayCount);
         time += 1 + (long) (random.nextExponential() * DAY / computeDailyVolume(time))) {
       boolean unscored =
@@ -110,6 +144,11 @@ final class CalendarStream implements PaymentStream {
     scoredCount = times.size();
     times.addAll(unscoredTimes);
     eventTimes = times.toLongArray();
+    walkFactors = new double[HISTORY_DAY_COUNT + dayCount];
+    Arrays.setAll(
+        walkFactors, day -> day == 0 ? 0 : walkFactors[day - 1] + 0.04 * random.nextGaussian());
+    double startValue = walkFactors[HISTORY_DAY_COUNT];
+    Arrays.setAll(walkFactors, day -> StrictMath.exp(walkFactors[day] - startValue));
   }
 
   static long toTime(int day) {
@@ -154,7 +193,9 @@ final class CalendarStream implements PaymentStream {
   public void fillRecord(int sequence, PredictionRecord record) {
     long time = eventTimes[sequence];
     record.setMerchantId(
-        isLargeMerchant(sequence) ? "large" : "m" + (int) (300 * drawUniform(sequence, 0)));
+        isLargeMerchant(sequence)
+            ? LARGE_MERCHANT_ID
+            : "m" + (int) (300 * drawUniform(sequence, 0)));
     record.clearFeatures();
     record.setFloat32(0, (float) (500 * drawUniform(sequence, 1)));
     record.setString(1, "c" + getCountry(sequence));
@@ -176,10 +217,19 @@ final class CalendarStream implements PaymentStream {
     if (eventTimes[sequence] >= toTime(CHANGE_DAY)) {
       probability *= hasEffect(Effect.SURGE) ? 2.5 : hasEffect(Effect.DROP) ? 0.4 : 1;
     }
+    if (eventTimes[sequence] >= toTime(LATER_CHANGE_DAY)) {
+      probability *= hasEffect(Effect.LATER_SURGE) ? 2.5 : hasEffect(Effect.LATER_DROP) ? 0.4 : 1;
+    }
+    if (hasEffect(Effect.RANDOM_WALK)) {
+      probability *= walkFactors[(int) ((eventTimes[sequence] - toTime(-HISTORY_DAY_COUNT)) / DAY)];
+    }
     probability = Math.min(0.9, probability);
     boolean fraud = drawUniform(sequence, 5) < probability;
     return new Truth(
-        probability, fraud, EnumSet.of(Group.ALL), fraud ? drawReports(sequence) : List.of());
+        probability,
+        fraud,
+        EnumSet.of(Group.ALL),
+        applyFaults(sequence, fraud ? drawReports(sequence) : List.of()));
   }
 
   @Override
@@ -195,7 +245,15 @@ final class CalendarStream implements PaymentStream {
   }
 
   boolean isDeclined(int sequence, float score) {
-    return hasEffect(Effect.DECLINES) && eventTimes[sequence] >= toTime(14) && score >= 0.08;
+    return eventTimes[sequence] >= toTime(14)
+        && score >= (hasEffect(Effect.DECLINES) ? 0.08 : hasEffect(Effect.RARE_DECLINES) ? 0.2 : 2);
+  }
+
+  /** Returns whether the delivery of a scored payment finds that payment. */
+  boolean isMatched(Delivery delivery) {
+    return !(hasEffect(Effect.ISSUER_UNMATCHED)
+        && delivery.event().sourceIndex() == ISSUER
+        && delivery.event().labelTime() >= toTime(CHANGE_DAY));
   }
 
   /** Returns the labels of the payments outside the pilot, which match nothing. */
@@ -219,6 +277,28 @@ final class CalendarStream implements PaymentStream {
         * (hasEffect(Effect.WEEKLY_CYCLE) && getWeekday(time) >= 5 ? 0.5 : 1)
         * (hasEffect(Effect.PEAK_WEEK) && isWithin(time, 18, 25) ? 3 : 1)
         / (1 - getMerchantShare(time));
+  }
+
+  private List<Delivery> applyFaults(int sequence, List<Delivery> reports) {
+    if (hasEffect(Effect.ISSUER_FLOODS)
+        && isWithin(eventTimes[sequence], CHANGE_DAY, CHANGE_DAY + 3)
+        && drawUniform(sequence, 7) < 0.1) {
+      Delivery falseReport =
+          createDelivery(ISSUER, eventTimes[sequence] + 7 * HOUR, LabelValue.FRAUD);
+      return Stream.concat(Stream.of(falseReport), reports.stream()).toList();
+    }
+    int losingSource =
+        hasEffect(Effect.ISSUER_LOSES_HALF)
+            ? ISSUER
+            : hasEffect(Effect.CUSTOMER_LOSES_HALF) ? CUSTOMER : -1;
+    return reports.isEmpty() || drawUniform(sequence, 7) < 0.5
+        ? reports
+        : reports.stream()
+            .filter(
+                report ->
+                    report.event().sourceIndex() != losingSource
+                        || report.event().labelTime() < toTime(CHANGE_DAY))
+            .toList();
   }
 
   private List<Delivery> drawReports(int sequence) {
@@ -245,7 +325,19 @@ final class CalendarStream implements PaymentStream {
           case ISSUER -> (hasEffect(Effect.FAST_ISSUER) ? 2 : 120) * StrictMath.exp(normal);
           default -> 72 + 576 * StrictMath.exp(0.5 * normal);
         };
+    if (source == ISSUER && eventTimes[sequence] >= toTime(CHANGE_DAY)) {
+      hours =
+          hasEffect(Effect.ISSUER_SLOWER)
+              ? hours + 7 * 24
+              : hasEffect(Effect.ISSUER_FASTER) ? hours / 4 : hours;
+    }
     long time = eventTimes[sequence] + Math.min(52 * DAY, (long) (hours * HOUR));
+    if (source != CUSTOMER
+        && hasEffect(Effect.PARTIAL_WEEKENDS)
+        && getWeekday(time) >= 5
+        && random.nextDouble() < 0.7) {
+      time += (7 - getWeekday(time)) * DAY;
+    }
     while (source != CUSTOMER && isOutsideWorkingHours(time)) {
       time = ((time - 8 * HOUR) / DAY + 1) * DAY + 8 * HOUR + random.nextLong(10 * HOUR);
     }
@@ -262,7 +354,7 @@ final class CalendarStream implements PaymentStream {
   }
 
   private boolean isOutsideWorkingHours(long time) {
-    return (hasEffect(Effect.HOLIDAY) && isWithin(time, 17, 22))
+    return (hasEffect(Effect.HOLIDAY) && isWithin(time, HOLIDAY_START_DAY, HOLIDAY_END_DAY))
         || (hasEffect(Effect.WORKING_DAYS)
             && (getWeekday(time) >= 5 || time % DAY < 8 * HOUR || time % DAY >= 18 * HOUR));
   }
