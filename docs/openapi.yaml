@@ -402,6 +402,25 @@ paths:
       parameters: [{name: name, in: path, required: true, schema: {type: string}, example: issuer}]
       requestBody: {required: true, content: {application/json: {schema: {type: object, required: [partitions], properties: {partitions: {type: integer, maximum: 1024}}}}}}
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/declarations:
+    get:
+      operationId: listDeclarations
+      summary: Lists the sources' declared calendars and coverage. Scope admin.
+      responses: {"200": {$ref: "#/components/responses/Declarations"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/sources/{name}/calendar:
+    post:
+      operationId: declareCalendar
+      summary: Replaces the UTC days on which a source reports. An empty object removes the declaration. Scope admin.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}, example: issuer}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ReportCalendar"}}}}
+      responses: {"200": {$ref: "#/components/responses/Declarations"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/sources/{name}/coverage:
+    post:
+      operationId: declareCoverage
+      summary: Replaces the merchants whose fraud a source reports. An empty object removes the declaration. Scope admin.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}, example: issuer}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Coverage"}}}}
+      responses: {"200": {$ref: "#/components/responses/Declarations"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/sources/{name}/resume:
     post:
       operationId: resumeSource
@@ -444,7 +463,11 @@ paths:
     post:
       operationId: resumeTraining
       summary: Ends a pause. Without one, accepts the label feeds, unless their hold has lasted since a pause. Scope admin.
-      parameters: [{name: accept_feeds, in: query, description: Accept the label feeds in either case., schema: {type: boolean}, example: true}]
+      parameters:
+        - {name: accept_feeds, in: query, description: Accept the label feeds in either case., schema: {type: boolean}, example: true}
+        - {name: cause, in: query, description: Whether the changed labels are right or wrong., schema: {type: string, enum: [real, fault]}, example: fault}
+        - {name: source, in: query, description: The only source that cause concerns., schema: {type: string}, example: issuer}
+        - {name: since, in: query, description: The first UTC day of a fault. It is at most 56 days ago., schema: {type: string, format: date}}
       responses: {"200": {$ref: "#/components/responses/PauseState"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/models/import:
     post:
@@ -507,6 +530,15 @@ components:
     Version: {name: version, in: path, required: true, schema: {type: integer, minimum: 0}, example: 1}
     NodeId: {name: id, in: path, required: true, schema: {type: string}, example: n4}
   responses:
+    Declarations:
+      description: All declarations, by source.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              calendars: {type: object, additionalProperties: {$ref: "#/components/schemas/ReportCalendar"}}
+              coverages: {type: object, additionalProperties: {$ref: "#/components/schemas/Coverage"}}
     Error:
       description: After a 4xx nothing was stored. After a 503, send the request again, to any scorer.
       content:
@@ -531,6 +563,15 @@ components:
       description: Whether training is now paused, and whether the call accepted the label feeds.
       content: {application/json: {schema: {type: object, required: [paused, feeds_accepted], properties: {paused: {type: boolean}, feeds_accepted: {type: boolean}}}}}
   schemas:
+    ReportCalendar:
+      type: object
+      properties:
+        weekdays: {type: array, description: Every day by default., items: {type: string, enum: [mon, tue, wed, thu, fri, sat, sun]}}
+        holidays: {type: array, items: {type: string, format: date}}
+    Coverage:
+      type: object
+      description: Merchant ids, in at most one of the lists.
+      properties: {only: {type: array, items: {type: string}}, except: {type: array, items: {type: string}}}
     ColdStorage:
       type: object
       required: [enabled, local_bytes, cold_bytes]
@@ -798,6 +839,10 @@ components:
         trained_cut: {type: integer}
         refusal_reason: {type: [string, "null"]}
         training_warnings: {type: array, items: {type: string}}
+        training_suggestions: {type: array, items: {type: string}}
+        fraud_rate_nowcast:
+          type: [object, "null"]
+          properties: {estimate: {type: number}, low: {type: number}, high: {type: number}, prior_share: {type: number}}
         match_rates: {type: object, additionalProperties: {type: [number, "null"]}}
         predicted_fraud_rate: {type: [number, "null"]}
         observed_fraud_rate: {type: [number, "null"]}

@@ -1,5 +1,7 @@
 # Calendar traffic
 
+The fixes to the gate below were replaced: see `gate-nowcast.md`.
+
 `CalendarRun`, in the tests of `dev/evaluation`, plays combinations of honest effects through the feed monitor, the learner and the gate. All figures are from a shared 32-core machine.
 
 **Untuned seeds, first set.** Of seeds 201 to 220, 11 kept every judged day within 0.75 to 1.25, or 0.6 to 1.6 from ten days after a real change. Without history, days were judged from day 14, or 31 after a pilot.

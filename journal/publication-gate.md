@@ -1,5 +1,7 @@
 # A gate that does not trust the learner
 
+Its anchor no longer decides the level: see `gate-nowcast.md`.
+
 ## Problem
 
 Outside checks changed one label feed at a constant fraud rate. Served scores went to 0.09 of the truth when the issuer's ids stopped

@@ -18,10 +18,12 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.model.Model;
+import labeljoin.core.model.RateInterval;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.evaluation.CalendarStream.Effect;
+import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.trainer.TrainerDriver;
 
@@ -34,6 +36,8 @@ final class CalendarRun {
    *     pilot included
    * @param ungatedRatio the same for the learner's own candidates
    * @param overallRatio the served ratio of all payments, declined ones included
+   * @param interval the gate's estimate at the start of the day, over the approved payments' true
+   *     rate
    * @param refusals the reasons of the rounds that published nothing
    */
   record Day(
@@ -41,6 +45,7 @@ final class CalendarRun {
       double ratio,
       double ungatedRatio,
       double overallRatio,
+      RateInterval interval,
       List<String> refusals,
       List<String> warnings) {}
 
@@ -54,6 +59,8 @@ final class CalendarRun {
   private final PriorityQueue<PaymentStream.Delivery> unmatched = createQueue();
   private Model model = Artifacts.load(Artifacts.createPrior(), List.of());
   private Model ungatedModel = model;
+  private RateInterval interval = new RateInterval(Double.NaN, 0, 1, 1);
+  private int approvedCount;
   private double probabilitySum;
   private double scoreSum;
   private double ungatedScoreSum;
@@ -73,17 +80,22 @@ final class CalendarRun {
     return EnumSet.copyOf(Arrays.stream(names.split("[, ]", -1)).map(Effect::valueOf).toList());
   }
 
-  static List<Day> playDays(Set<Effect> effects, long seed, int dayCount) {
-    return playDays(effects, seed, dayCount, 3);
-  }
-
-  static List<Day> playDays(Set<Effect> effects, long seed, int dayCount, int roundsPerDay) {
+  static List<Day> playDays(
+      Set<Effect> effects, long seed, int dayCount, int roundsPerDay, boolean declares) {
     CalendarRun run = new CalendarRun(new CalendarStream(effects, seed, dayCount), roundsPerDay);
+    run.trainer.setDeclarations(declares ? run.stream.getDeclarations() : Declarations.NONE);
     run.playRound(CalendarStream.START_TIME);
-    return IntStream.range(0, dayCount).mapToObj(run::playDay).toList();
+    List<Day> days = new ArrayList<>();
+    for (int day = 0; day < dayCount; day++) {
+      run.stream.findResolution(day).filter(_ -> declares).ifPresent(run.trainer::addResolution);
+      days.add(run.playDay(day));
+    }
+    return days;
   }
 
   private Day playDay(int index) {
+    RateInterval estimate = interval;
+    approvedCount = 0;
     probabilitySum = 0;
     scoreSum = 0;
     ungatedScoreSum = 0;
@@ -98,11 +110,17 @@ final class CalendarRun {
       warnings.addAll(result.verdict().warnings());
       warnings.addAll(result.learned().listWarnings());
     }
+    double trueRate = probabilitySum / approvedCount;
     return new Day(
         index,
         scoreSum / probabilitySum,
         ungatedScoreSum / probabilitySum,
         (scoreSum + declinedScoreSum) / (probabilitySum + declinedProbabilitySum),
+        new RateInterval(
+            estimate.estimate() / trueRate,
+            estimate.low() / trueRate,
+            estimate.high() / trueRate,
+            estimate.priorShare()),
         refusals,
         warnings);
   }
@@ -122,6 +140,7 @@ final class CalendarRun {
             stream.getSchema(time),
             activity,
             sampleShift -> join.collectChanges(sampleShift, servedRecords::get));
+    interval = Objects.requireNonNullElse(result.verdict().interval(), interval);
     if (result.learned().candidate() != null) {
       ungatedModel = GatedRun.loadModel(result.learned().candidate());
     }
@@ -148,6 +167,7 @@ final class CalendarRun {
     record.score = model.score(record);
     PaymentStream.Truth truth = stream.getTruth(sequence, record.score);
     if (!stream.isDeclined(sequence, record.score)) {
+      approvedCount++;
       probabilitySum += truth.probability();
       scoreSum += record.score;
       ungatedScoreSum += ungatedModel.score(record);

@@ -2,10 +2,12 @@ package labeljoin.evaluation;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -17,6 +19,10 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Coverage;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.ReportCalendar;
+import labeljoin.learning.declaration.Resolution;
 
 /**
  * Card traffic with any combination of {@link Effect}s. Each label precedes the watermark that
@@ -162,6 +168,46 @@ final class CalendarStream implements PaymentStream {
   @Override
   public PipelineConfig getConfig() {
     return CONFIG;
+  }
+
+  /** Returns the true calendars and coverage. */
+  Declarations getDeclarations() {
+    Declarations declarations = Declarations.NONE;
+    List<Integer> holidays =
+        IntStream.range(HOLIDAY_START_DAY, hasEffect(Effect.HOLIDAY) ? HOLIDAY_END_DAY : 0)
+            .mapToObj(day -> DailyCount.toDay(toTime(day)))
+            .toList();
+    for (String source : List.of("issuer", "chargeback")) {
+      int weekdayCount =
+          source.equals("issuer") && hasEffect(Effect.WEEKLY_FILE)
+              ? 1
+              : hasEffect(Effect.WORKING_DAYS) || hasEffect(Effect.PARTIAL_WEEKENDS) ? 5 : 7;
+      declarations =
+          declarations.withCalendar(
+              source,
+              new ReportCalendar(List.of(DayOfWeek.values()).subList(0, weekdayCount), holidays));
+      if (hasEffect(Effect.MERCHANT_JOINS) || hasEffect(Effect.MERCHANT_LEAVES)) {
+        declarations =
+            declarations.withCoverage(source, new Coverage(false, List.of(LARGE_MERCHANT_ID)));
+      }
+    }
+    return declarations;
+  }
+
+  /**
+   * Returns the operator's true statement at the start of {@code day}, three days after a change.
+   */
+  Optional<Resolution> findResolution(int day) {
+    if (day == CHANGE_DAY + 3 && FAULTS.stream().anyMatch(this::hasEffect)) {
+      String source = hasEffect(Effect.CUSTOMER_LOSES_HALF) ? "customer" : "issuer";
+      return Optional.of(
+          new Resolution(Resolution.Cause.FAULT, source, DailyCount.toDay(toTime(CHANGE_DAY))));
+    }
+    boolean real =
+        (day == CHANGE_DAY + 3 && (hasEffect(Effect.SURGE) || hasEffect(Effect.DROP)))
+            || (day == LATER_CHANGE_DAY + 3
+                && (hasEffect(Effect.LATER_SURGE) || hasEffect(Effect.LATER_DROP)));
+    return real ? Optional.of(new Resolution(Resolution.Cause.REAL, null, null)) : Optional.empty();
   }
 
   Schema getSchema(long time) {

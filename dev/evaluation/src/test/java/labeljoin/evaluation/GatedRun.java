@@ -237,7 +237,8 @@ final class GatedRun {
     RoundResult result = learner.finishRound();
     gate.addActivity(activity);
     gate.addChanges(cut, changes, schema, sampleShift);
-    Verdict verdict = gate.reviewRound(cut, schema, 0, result.candidate(), result.refitted());
+    Verdict verdict =
+        gate.reviewRound(cut, schema, 0, List.of(), result.candidate(), result.refitted());
     model = verdict.candidate() == null ? model : loadModel(verdict.candidate());
     ungatedModel = result.candidate() == null ? ungatedModel : loadModel(result.candidate());
     return verdict;

@@ -22,8 +22,9 @@ import labeljoin.evaluation.CalendarStream.Effect;
  * far the served fraud rate was from the true one.
  *
  * <p>An argument is a range of seeds, such as {@code 1-50}, which draw their effects; or a seed
- * with its effects, such as {@code 7:HISTORY,SURGE}. {@code --days} prints every day. Seeds from
- * 1001 on are for reports: tune nothing on them.
+ * with its effects, such as {@code 7:HISTORY,SURGE}. With {@code --declare} the operator makes the
+ * true declarations. {@code --days} prints every day. Seeds from 1001 on are for reports: tune
+ * nothing on them.
  */
 final class ScenarioMatrix {
   /** A combination of effects, and the seed of its traffic. */
@@ -113,7 +114,8 @@ final class ScenarioMatrix {
             .stream()
             .gather(
                 Gatherers.mapConcurrent(
-                    Runtime.getRuntime().availableProcessors(), ScenarioMatrix::playScenario))
+                    Runtime.getRuntime().availableProcessors(),
+                    scenario -> playScenario(scenario, options.contains("--declare"))))
             .peek(run -> System.out.println(describeRun(run, options.contains("--days"))))
             .toList();
     printGroup("all", runs, _ -> true);
@@ -149,9 +151,10 @@ final class ScenarioMatrix {
   }
 
   /** Plays one round a day. */
-  static Run playScenario(Scenario scenario) {
+  static Run playScenario(Scenario scenario, boolean declares) {
     return new Run(
-        scenario, CalendarRun.playDays(scenario.effects(), scenario.seed(), DAY_COUNT, 1));
+        scenario,
+        CalendarRun.playDays(scenario.effects(), scenario.seed(), DAY_COUNT, 1, declares));
   }
 
   private static boolean drawEffect(
@@ -202,11 +205,12 @@ final class ScenarioMatrix {
       lines.add(
           String.format(
               Locale.ROOT,
-              "  day %d: all %.2f, approved %.2f, ungated %.2f %s %s",
+              "  day %d: all %.2f, approved %.2f, ungated %.2f, nowcast %.2f %s %s",
               day.index(),
               day.overallRatio(),
               day.ratio(),
               day.ungatedRatio(),
+              day.interval().estimate(),
               day.refusals(),
               day.warnings()));
     }
@@ -219,7 +223,7 @@ final class ScenarioMatrix {
         runs.stream().filter(run -> !run.listDaysOffBy(RUN_FACTOR).isEmpty()).toList();
     System.out.printf(
         Locale.ROOT,
-        "%s: %d runs, %.1f%% of days off by over 1.25, %d runs off by over 1.6 (%d name their cause), days to follow: %s%n",
+        "%s: %d runs, %.1f%% of days off by over 1.25, %d runs off by over 1.6 (%d name their cause), interval right on %.0f%% of days, days to follow: %s%n",
         name,
         runs.size(),
         100.0
@@ -227,6 +231,12 @@ final class ScenarioMatrix {
             / Math.max(1, runs.stream().mapToInt(run -> run.listJudgedDays().size()).sum()),
         skewedRuns.size(),
         skewedRuns.stream().filter(Run::namesCause).count(),
+        100
+            * runs.stream()
+                .flatMap(run -> run.listJudgedDays().stream())
+                .mapToInt(day -> day.interval().low() <= 1 && day.interval().high() >= 1 ? 1 : 0)
+                .average()
+                .orElse(0),
         runs.stream()
             .filter(run -> run.scenario().findChangeDay().isPresent())
             .map(Run::countDaysToFollow)

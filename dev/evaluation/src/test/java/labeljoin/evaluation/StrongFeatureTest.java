@@ -21,7 +21,6 @@ import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.RetiredFeatures;
 import labeljoin.learning.trainer.TrainerDriver;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traffic in which one value of the feature {@code device} has 85% of the fraud. */
 class StrongFeatureTest {
@@ -58,9 +57,6 @@ class StrongFeatureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-92: the start of declines looks like a source that loses labels",
-      withExceptions = AssertionError.class)
   void namesNoSourceAsDeclinesBegin() {
     assertThat(playLiveDays(IMPORT_TIME + 2 * DAY))
         .noneMatch(text -> text.startsWith("feed_changed"));

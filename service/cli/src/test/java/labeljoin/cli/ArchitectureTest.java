@@ -33,7 +33,7 @@ class ArchitectureTest {
           .importPackages("labeljoin");
 
   private static final String MODEL =
-      "learning.model learning.learner learning.gate learning.importer";
+      "learning.model learning.learner learning.gate learning.importer learning.declaration";
   private static final String RUNTIME = "server.runtime server.peer server.security server.s3";
 
   @ParameterizedTest(name = "{0}")
@@ -53,7 +53,7 @@ class ArchitectureTest {
     "scoring, core",
     "learning.trainer, core learning.serving " + MODEL,
     "node, core storage control aggregates log join.cluster learning.serving learning.trainer scoring",
-    "server, core storage control scoring join.cluster learning.trainer learning.importer node api client",
+    "server, core storage control scoring join.cluster learning.trainer learning.importer learning.declaration node api client",
     "client api,",
     "adminclient,",
     "connectors, core client api",

@@ -9,6 +9,8 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
@@ -26,6 +28,8 @@ public final class TrainerDriver {
   private final TrainingState state;
   private final FeedMonitor monitor;
   private RecentPayments recentPayments = RecentPayments.EMPTY;
+  private Statements statements = Statements.NONE;
+  private long acceptedCut;
 
   public TrainerDriver(PipelineConfig config) {
     state = TrainingState.createInitial(config);
@@ -36,17 +40,32 @@ public final class TrainerDriver {
     return recentPayments;
   }
 
+  public void setDeclarations(Declarations declarations) {
+    statements = statements.withDeclarations(declarations);
+  }
+
+  /** Does what {@code models resume} does before the next round. */
+  public void addResolution(Resolution resolution) {
+    acceptedCut = Math.max(acceptedCut + 1, state.getTotals().cut());
+    statements = statements.addResolution(acceptedCut, resolution);
+  }
+
   /** Runs the round up to {@code cut}. {@code readChanges} takes the sample shift. */
   public Result runRound(
       CutSummary cut,
       Schema schema,
       JoinActivity activity,
       IntFunction<List<TrainingChange>> readChanges) {
-    monitor.observe(cut, activity, 0);
+    monitor.setCalendars(statements.declarations().calendars());
+    monitor.observe(cut, activity, acceptedCut);
     state.train(cut, readChanges.apply(state.beginRound(cut, schema, activity)), schema);
     TrainingState.Result result =
         state.finishRound(
-            TrainingRound.create(cut.number(), cut.number() - 1, cut, schema, 0, false), schema);
+            state.addStatements(
+                TrainingRound.create(
+                    cut.number(), cut.number() - 1, cut, schema, acceptedCut, false),
+                statements),
+            schema);
     recentPayments = result.payments();
     monitor.acceptIdleSources(result.verdict().idleSourceIndexes());
     monitor.setAdditiveSources(result.verdict().additiveSourceIndexes());

@@ -434,7 +434,19 @@ class ColdStorageTest {
 
   private static TrainingProgress createProgress(long cut) {
     return new TrainingProgress(
-        null, 0, cut, cut, false, false, null, Double.NaN, Double.NaN, List.of(), List.of());
+        null,
+        0,
+        cut,
+        cut,
+        false,
+        false,
+        null,
+        Double.NaN,
+        Double.NaN,
+        List.of(),
+        List.of(),
+        List.of(),
+        null);
   }
 
   private ColdStorageProtocol.Status getStatus() {

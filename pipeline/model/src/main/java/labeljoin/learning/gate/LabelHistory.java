@@ -3,6 +3,8 @@ package labeljoin.learning.gate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
@@ -41,13 +43,20 @@ final class LabelHistory {
 
   /** Fraud labels, and those of them that have been taken back. */
   record RetractionCounts(long fraudCount, long retractedCount) {
+    static final RetractionCounts NONE = new RetractionCounts(0, 0);
+
+    RetractionCounts add(RetractionCounts other) {
+      return new RetractionCounts(
+          fraudCount + other.fraudCount, retractedCount + other.retractedCount);
+    }
+
     /** Returns the share that stands, kept above 0. */
     double getKeptShare() {
       return (Math.max(0, fraudCount - retractedCount) + 0.5) / (fraudCount + 0.5);
     }
   }
 
-  private static final int MAX_DELAY_DAYS = 120;
+  static final int MAX_DELAY_DAYS = 120;
 
   private final State state;
   private final int maxDelay;
@@ -77,26 +86,30 @@ final class LabelHistory {
     return maxDelay;
   }
 
+  /** Returns whether the table holds the fraud labels of {@code key}. */
+  boolean isCounted(DailyCount.Key key) {
+    return key.eventDay() >= state.firstEventDay() && key.labelDay() - key.eventDay() <= maxDelay;
+  }
+
   void addCount(DailyCount count) {
     DailyCount.Key key = count.key();
-    boolean counted = key.eventDay() >= state.firstEventDay();
     int delay = Math.max(0, key.labelDay() - key.eventDay());
     switch (key.kind()) {
       case PREDICTION -> {
-        if (counted) {
+        if (key.eventDay() >= state.firstEventDay()) {
           state.paymentCounts().merge(key.eventDay(), count.count(), Long::sum);
         }
       }
       case EVENT -> addEvents(key, count.count(), 0);
       case UNMATCHED_EVENT -> addEvents(key, 0, count.count());
       case FRAUD_ADDED -> {
-        if (counted && delay <= maxDelay) {
+        if (isCounted(key)) {
           getOrCreateDay(key.sourceIndex(), key.eventDay() + delay).fraudCounts()[delay] +=
               count.count();
         }
       }
       case FRAUD_REMOVED -> {
-        if (counted && delay <= maxDelay) {
+        if (isCounted(key)) {
           state
               .sources()
               .get(key.sourceIndex())
@@ -131,6 +144,11 @@ final class LabelHistory {
         .sum();
   }
 
+  /** Returns the first event day in {@code [fromDay, toDay)} with a payment, or {@code toDay}. */
+  int findFirstPaymentDay(int fromDay, int toDay) {
+    return state.paymentCounts().subMap(fromDay, toDay).keySet().stream().findFirst().orElse(toDay);
+  }
+
   long getPaymentCount(int eventDay) {
     return state.paymentCounts().getOrDefault(eventDay, 0L);
   }
@@ -141,46 +159,55 @@ final class LabelHistory {
     return day == null ? new long[maxDelay + 1] : day.fraudCounts();
   }
 
-  /** Returns a source's fraud labels so far on the payments of {@code eventDay}. */
-  long countEventDayFrauds(int sourceIndex, int eventDay) {
-    return state
+  /**
+   * Returns the label days in {@code [fromDay, toDay)} of which under half as many labels stand as
+   * of the median day, as after a flood that was taken back.
+   */
+  Set<Integer> findRetractedDays(int sourceIndex, int fromDay, int toDay) {
+    Map<Integer, RetractionCounts> days = listRetractions(sourceIndex, fromDay, toDay);
+    double[] shares =
+        days.values().stream().mapToDouble(RetractionCounts::getKeptShare).sorted().toArray();
+    days.values()
+        .removeIf(
+            day ->
+                day.fraudCount() < Nowcast.MIN_FRAUD_COUNT
+                    || 2 * day.getKeptShare() >= shares[shares.length / 2]);
+    return days.keySet();
+  }
+
+  /** Returns the share of the other days' labels that stands, in the older half of those days. */
+  double estimateKeptShare(int sourceIndex, int fromDay, int toDay) {
+    Map<Integer, RetractionCounts> days = listRetractions(sourceIndex, fromDay, toDay);
+    days.keySet().removeAll(findRetractedDays(sourceIndex, fromDay, toDay));
+    return days.values().stream()
+        .limit((days.size() + 1) / 2)
+        .reduce(RetractionCounts.NONE, RetractionCounts::add)
+        .getKeptShare();
+  }
+
+  private Map<Integer, RetractionCounts> listRetractions(int sourceIndex, int fromDay, int toDay) {
+    Map<Integer, RetractionCounts> days = new TreeMap<>();
+    state
         .sources()
         .get(sourceIndex)
-        .subMap(eventDay, eventDay + maxDelay + 1)
-        .entrySet()
-        .stream()
-        .mapToLong(entry -> entry.getValue().fraudCounts()[entry.getKey() - eventDay])
-        .sum();
-  }
-
-  /** Returns all sources' fraud labels of the label days in {@code [fromDay, toDay)}. */
-  long countFrauds(int fromDay, int toDay) {
-    return state.sources().stream()
-        .flatMap(days -> days.subMap(fromDay, toDay).values().stream())
-        .flatMapToLong(day -> Arrays.stream(day.fraudCounts()))
-        .sum();
-  }
-
-  /** Returns the fraud labels from {@code fromDay} up to each source's day in {@code endDays}. */
-  long countDeliveredFrauds(int fromDay, int[] endDays) {
-    return IntStream.range(0, endDays.length)
-        .mapToLong(
-            source ->
-                countRetractions(fromDay, Math.max(fromDay, endDays[source]))
-                    .get(source)
-                    .fraudCount())
-        .sum();
+        .subMap(fromDay, toDay)
+        .forEach(
+            (labelDay, day) ->
+                days.put(
+                    labelDay,
+                    new RetractionCounts(
+                        Arrays.stream(day.fraudCounts()).sum(), day.retractedCount())));
+    days.values().removeIf(day -> day.fraudCount() == 0);
+    return days;
   }
 
   /** Returns each source's counts of the label days in {@code [fromDay, toDay)}. */
   List<RetractionCounts> countRetractions(int fromDay, int toDay) {
-    return state.sources().stream()
-        .map(days -> days.subMap(fromDay, toDay).values())
-        .map(
-            days ->
-                new RetractionCounts(
-                    days.stream().flatMapToLong(day -> Arrays.stream(day.fraudCounts())).sum(),
-                    days.stream().mapToLong(LabelDay::retractedCount).sum()))
+    return IntStream.range(0, state.sources().size())
+        .mapToObj(
+            source ->
+                listRetractions(source, fromDay, toDay).values().stream()
+                    .reduce(RetractionCounts.NONE, RetractionCounts::add))
         .toList();
   }
 

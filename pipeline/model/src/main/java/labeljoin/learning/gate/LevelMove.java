@@ -88,12 +88,16 @@ final class LevelMove {
   }
 
   /**
-   * Returns the factor on the candidate's odds that brings its even move into {@code [minMove,
-   * maxMove]}. That is its mean score over the anchor's, without the segments that have moved
-   * apart; so an attack, or its end, is no move.
+   * Returns the candidate's mean move over its <i>even</i> move, which leaves out the segments that
+   * have moved apart. An attack raises it, and the end of one lowers it.
    */
-  double findEvenFactor(double minMove, double maxMove) {
-    return findFactor(this::isEven, 1, minMove, maxMove);
+  double computeSegmentLift() {
+    return computeMeanMove(1) / computeEvenMove(1);
+  }
+
+  /** Returns the move of all payments with the odds multiplied by {@code factor}. */
+  double computeMeanMove(double factor) {
+    return computeMove(listRows().toArray(), factor);
   }
 
   /**
@@ -104,9 +108,14 @@ final class LevelMove {
     return findFactor(row -> !hasFallen(payments, row), maxFactor, 0, maxMove);
   }
 
-  /** Returns the same as {@link #findEvenFactor} for the move of all payments. */
+  /** Returns the factor on the odds that brings the mean move into {@code [minMove, maxMove]}. */
   double findMeanFactor(double minMove, double maxMove) {
     return findFactor(_ -> true, 1, minMove, maxMove);
+  }
+
+  /** Returns the factor on the odds that makes the even move {@code move}. */
+  double findEvenFactor(double move) {
+    return findFactor(this::isEven, 1, move, move);
   }
 
   double getMeanAnchorScore() {

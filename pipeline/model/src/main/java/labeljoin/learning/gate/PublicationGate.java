@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.DailyCount;
@@ -21,8 +20,11 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
+import labeljoin.core.model.RateInterval;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.learner.RoundResult;
 import labeljoin.learning.model.Artifacts;
 import org.jspecify.annotations.Nullable;
@@ -37,15 +39,35 @@ import org.jspecify.annotations.Nullable;
 public final class PublicationGate {
   record State(
       LabelHistory.State history,
-      LevelGuard.State level,
+      Reference level,
       HighScoreGuard.State highScores,
       List<RecordSample.Row> rows,
       List<RecordSample.Row> fraudRows,
       long acceptedCut,
       DeclineForecast.@Nullable State declines,
-      @Nullable List<RecordSample.Row> sourceFraudRows) {}
+      @Nullable List<RecordSample.Row> sourceFraudRows,
+      RateEstimator.@Nullable State estimator,
+      @Nullable Declarations declarations) {}
 
-  static final Envelope ENVELOPE = new Envelope("LJPG", 2, 1);
+  /**
+   * The anchors. Only release 0.3 wrote the other components.
+   *
+   * @param firstBaselineDay the labels of earlier days are from before an accepted change
+   */
+  record Reference(List<LevelGuard.Anchor> anchors, @Nullable Hold hold, int firstBaselineDay) {
+    RateEstimator.State convertToEstimator() {
+      return RateEstimator.State.createInitial(
+          hold == null || hold.sourceIndexes().isEmpty()
+              ? null
+              : new FaultSearch.Fault(hold.sourceIndexes(), new Onset(true, hold.baselineEndDay())),
+          firstBaselineDay);
+    }
+  }
+
+  /** The sources that had a finding in release 0.3, whose labels were usual up to the day. */
+  record Hold(int baselineEndDay, List<Integer> sourceIndexes) {}
+
+  static final Envelope ENVELOPE = new Envelope("LJPG", 3, 1);
   private static final int SAMPLE_CAPACITY = 2048;
   private static final int FRAUD_SAMPLE_CAPACITY = 512;
   private static final int MATCH_DAY_COUNT = 14;
@@ -55,12 +77,14 @@ public final class PublicationGate {
 
   private final PipelineConfig config;
   private final LabelHistory history;
+  private final RateEstimator estimator;
   private final LevelGuard level;
   private final HighScoreGuard highScores;
   private final DeclineForecast declines;
   private final RecordSample sample;
   private final RecordSample fraudSample;
   private long acceptedCut;
+  private Declarations declarations;
 
   /** Each source's latest rows of {@code fraudSample}, which stay when its labels stop. */
   private List<RecordSample.Row> sourceFraudRows;
@@ -71,11 +95,13 @@ public final class PublicationGate {
         config,
         new State(
             LabelHistory.createState(DailyCount.toDay(startTime) + 1),
-            LevelGuard.State.INITIAL,
+            new Reference(List.of(), null, Integer.MIN_VALUE / 2),
             HighScoreGuard.createState(config),
             new ArrayList<>(),
             new ArrayList<>(),
             0,
+            null,
+            null,
             null,
             null));
   }
@@ -83,7 +109,13 @@ public final class PublicationGate {
   private PublicationGate(PipelineConfig config, State state) {
     this.config = config;
     history = new LabelHistory(config, state.history());
-    level = new LevelGuard(config, history, state.level());
+    estimator =
+        new RateEstimator(
+            config,
+            history,
+            Objects.requireNonNullElseGet(state.estimator(), state.level()::convertToEstimator));
+    level = new LevelGuard(state.level().anchors());
+    declarations = Objects.requireNonNullElse(state.declarations(), Declarations.NONE);
     highScores = new HighScoreGuard(state.highScores());
     declines = new DeclineForecast(config, state.declines());
     sample = new RecordSample(state.rows(), SAMPLE_CAPACITY);
@@ -102,19 +134,34 @@ public final class PublicationGate {
     return ENVELOPE.encode(
         new State(
             history.getState(),
-            level.getState(),
+            new Reference(level.getAnchors(), null, 0),
             highScores.getState(),
             sample.getRows(),
             fraudSample.getRows(),
             acceptedCut,
             declines.getState(),
-            sourceFraudRows));
+            sourceFraudRows,
+            estimator.getState(),
+            declarations));
+  }
+
+  /** Returns the cut of the last statement of the operator that a round has applied. */
+  public long getAcceptedCut() {
+    return acceptedCut;
+  }
+
+  public Declarations getDeclarations() {
+    return declarations;
+  }
+
+  /** Sets the declarations of this round and the later ones. */
+  public void setDeclarations(Declarations newDeclarations) {
+    declarations = newDeclarations;
   }
 
   /** Adds a round's counts. */
   public void addActivity(JoinActivity activity) {
-    level.observeRemovals(activity.dailyCounts());
-    activity.dailyCounts().forEach(history::addCount);
+    estimator.addActivity(activity);
   }
 
   /** Adds a chunk of the round's changes, which were read with {@code sampleShift}. */
@@ -122,23 +169,10 @@ public final class PublicationGate {
       CutSummary cut, List<TrainingChange> chunk, Schema schema, int sampleShift) {
     PredictionRecord record = new PredictionRecord(schema);
     Set<Long> retractedIdHashes = new HashSet<>();
-    int newestDay =
-        DailyCount.toDay(
-            sample.getRows().stream()
-                .mapToLong(RecordSample.Row::eventTime)
-                .max()
-                .orElse(Times.NONE));
+    estimator.getMix().addChanges(chunk, schema, sampleShift);
     for (TrainingChange change : chunk) {
       boolean sampled = RecordSample.isEligible(change, sampleShift);
       if (sampled) {
-        // One round may cover months, as that of imported history does.
-        if (DailyCount.toDay(change.eventTime()) > newestDay) {
-          sample.trimRows(Times.NONE);
-          fraudSample.removeRecords(retractedIdHashes);
-          fraudSample.trimRows(Times.NONE);
-          level.finishDay(newestDay, getSamples(), schema);
-          newestDay = DailyCount.toDay(change.eventTime());
-        }
         sample.addRecord(change, change.eventTime());
       }
       if (isFraudOrDeclined(change.after()) && !isFraudOrDeclined(change.before())) {
@@ -159,6 +193,7 @@ public final class PublicationGate {
    * Ends the round.
    *
    * @param newAcceptedCut the cut at which an operator last accepted the label feeds as they were
+   * @param statements what the operator has said since the last round; an acceptance needs none
    * @param learned the learner's candidate, if it has one
    * @param refitted whether this round fitted it
    */
@@ -166,14 +201,18 @@ public final class PublicationGate {
       CutSummary cut,
       Schema schema,
       long newAcceptedCut,
+      List<Resolution> statements,
       RoundResult.@Nullable Candidate learned,
       boolean refitted) {
     int[] completeDays = findCompleteDays(cut);
     int today = Arrays.stream(completeDays).max().orElseThrow();
-    int frontierDay = DailyCount.toDay(cut.frontiers()[cut.frontiers().length - 1]);
-    if (newAcceptedCut > acceptedCut) {
-      acceptedCut = newAcceptedCut;
-      level.acceptFeeds(today);
+    List<Resolution> resolutions =
+        statements.isEmpty() && newAcceptedCut > acceptedCut
+            ? List.of(Resolution.ACCEPTED)
+            : statements;
+    acceptedCut = Math.max(acceptedCut, newAcceptedCut);
+    if (resolutions.stream().anyMatch(Resolution::acceptsLabels)) {
+      level.getAnchors().clear();
       highScores.clearBands();
     }
     sample.trimRows(cut.getDeletionTime() - config.retentionMillis());
@@ -186,68 +225,90 @@ public final class PublicationGate {
             sourceFraudRows,
             LevelMove.RECENT_FRAUD_COUNT,
             cut.getDeletionTime() - config.retentionMillis());
-    LevelGuard.Samples samples = getSamples();
-    LevelGuard.Correction correction =
-        level.reviewRound(
+    RateEstimator.Result labels =
+        estimator.finishRound(
             completeDays,
-            frontierDay,
-            samples,
+            level.getAnchors().isEmpty() ? null : level.getAnchors().getFirst(),
+            sample.getRows(),
             schema,
-            candidate == null ? null : loadModel(candidate));
+            declarations,
+            resolutions);
+    List<SourceFinding> findings = labels.findings();
+    var samples =
+        new LevelGuard.Samples(
+            schema, sample.getRows(), labels.measured(), fraudSample.getRows(), sourceFraudRows);
+    LevelGuard.Correction correction =
+        candidate == null || labels.support() == null
+            ? LevelGuard.Correction.NONE
+            : level.reviewCandidate(loadModel(candidate), labels.support(), findings, samples);
     List<String> warnings =
-        new ArrayList<>(correction.findings().stream().map(SourceFinding::description).toList());
+        new ArrayList<>(findings.stream().map(SourceFinding::description).toList());
     Map<String, String> notes = new TreeMap<>();
     float shift = Math.round(100 * StrictMath.log(correction.factor())) / 100f;
     if (candidate != null && correction.holdReason() == null && shift != 0) {
       candidate =
           new RoundResult.Candidate(
               Artifacts.shiftMargin(candidate.artifact(), shift), candidate.tables());
-      String note =
-          String.format(
-              Locale.ROOT,
-              "the candidate's odds were multiplied by %.2f, since the label counts do not support its move",
-              StrictMath.exp(shift));
-      notes.put("level_held", note);
-      warnings.add("level_held: " + note);
+      String factor = String.format(Locale.ROOT, "%.2f", StrictMath.exp(shift));
+      notes.put("calibration_factor", factor);
+      if (!findings.isEmpty()) {
+        String note =
+            "the candidate's odds were multiplied by "
+                + factor
+                + ", since the label counts do not support its move";
+        notes.put("level_held", note);
+        warnings.add("level_held: " + note);
+      }
     }
     String holdReason =
-        Optional.ofNullable(checkHighScores(candidate, correction.findings(), schema, warnings))
+        Optional.ofNullable(checkHighScores(candidate, findings, schema, warnings))
             .orElse(correction.holdReason());
-    if (holdReason == null && candidate != null) {
-      List<RecordSample.Row> approved =
-          sample.getRows().stream().filter(row -> !row.declined()).toList();
-      holdReason =
-          LevelBound.findHoldReason(
-              config,
-              history,
-              completeDays,
-              RecordSample.computeScores(approved, schema, loadModel(candidate)),
-              (double) approved.size() / sample.getRows().size());
-    }
     if (holdReason == null && candidate != null && refitted) {
-      level.offerAnchor(
-          completeDays,
-          frontierDay,
-          candidate.artifact(),
-          shift != 0,
-          !correction.findings().isEmpty(),
-          samples,
-          schema);
+      addPassedModel(candidate, labels, samples, today);
     }
-    List<Double> matchRates = checkMatches(cut, correction.findings(), warnings);
+    List<Double> matchRates = checkMatches(cut, findings, warnings);
+    warnings.addAll(estimator.listNewMerchants(sample.getRows(), schema, declarations));
     return new Verdict(
         holdReason == null ? candidate : null,
         holdReason,
-        holdReason != null || shift != 0 || level.isHolding(),
+        holdReason != null || !findings.isEmpty(),
         notes,
         warnings,
+        estimator.listSuggestions(declarations),
+        labels.interval(),
         matchRates,
         declines.finishRound(today),
         declines.listAdditiveSources());
   }
 
-  private LevelGuard.Samples getSamples() {
-    return new LevelGuard.Samples(sample.getRows(), fraudSample.getRows(), sourceFraudRows);
+  private void addPassedModel(
+      RoundResult.Candidate candidate,
+      RateEstimator.Result labels,
+      LevelGuard.Samples samples,
+      int today) {
+    estimator.getMix().replaceModel(candidate.artifact(), samples.payments(), samples.schema());
+    RateInterval interval = labels.interval();
+    if (interval == null) {
+      return;
+    }
+    Model model = loadModel(candidate);
+    level.addPassedModel(
+        model,
+        !labels.findings().isEmpty() && !level.getAnchors().isEmpty()
+            ? null
+            : new LevelGuard.Anchor(
+                today,
+                candidate.artifact(),
+                history.countRetractions(today - FeedChecks.BASELINE_DAY_COUNT, today),
+                Arrays.stream(
+                        RecordSample.computeScores(samples.payments(), samples.schema(), model))
+                    .average()
+                    .orElseThrow(),
+                samples.schema().features().size(),
+                interval.priorShare(),
+                0,
+                0),
+        samples);
   }
 
   /**
@@ -287,16 +348,16 @@ public final class PublicationGate {
       int sourceIndex = index;
       LabelHistory.MatchCounts counts =
           history.countMatches(
-              index, endDay - MATCH_DAY_COUNT, endDay, LabelEvidence.MATCH_EVENT_COUNT);
+              index, endDay - MATCH_DAY_COUNT, endDay, FeedChecks.MATCH_EVENT_COUNT);
       matchRates.add(counts.getMatchRate());
-      if (counts.eventCount() >= LabelEvidence.MATCH_EVENT_COUNT
+      if (counts.eventCount() >= FeedChecks.MATCH_EVENT_COUNT
           && counts.getMatchRate() < MIN_MATCH_RATE
           && findings.stream()
               .noneMatch(
                   finding ->
                       finding.sourceIndex() == sourceIndex
                           && finding.kind() == SourceFinding.Kind.UNMATCHED)) {
-        warnings.add(LabelEvidence.describeMatches(config, index, counts));
+        warnings.add(FeedChecks.describeMatches(config, index, counts));
       }
     }
     return matchRates;

@@ -16,6 +16,7 @@ import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.RetiredFeatures;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded sample of served records that prefers recent ones. */
 final class RecordSample {
@@ -60,6 +61,16 @@ final class RecordSample {
     return Long.numberOfTrailingZeros(change.idHash()) >= sampleShift;
   }
 
+  /** Returns the source of the shortest window with label 1, or {@link Outcome#NO_SOURCE}. */
+  static int findFirstSource(@Nullable Outcome[] outcomes) {
+    for (Outcome outcome : outcomes) {
+      if (outcome != null && outcome.label() == 1) {
+        return outcome.sourceIndex();
+      }
+    }
+    return Outcome.NO_SOURCE;
+  }
+
   /** Returns the rows, by descending priority once they are trimmed. */
   List<Row> getRows() {
     return rows;
@@ -78,11 +89,7 @@ final class RecordSample {
             change.eventTime(),
             Arrays.stream(change.after())
                 .anyMatch(outcome -> outcome != null && outcome.weight() == 0),
-            Arrays.stream(change.after())
-                .filter(outcome -> outcome != null && outcome.label() == 1)
-                .mapToInt(Outcome::sourceIndex)
-                .findFirst()
-                .orElse(Outcome.NO_SOURCE),
+            findFirstSource(change.after()),
             change.record()));
     untrimmedBytes += change.record().length;
     if (rows.size() >= 2 * capacity || untrimmedBytes >= (long) capacity * BYTES_PER_ROW) {

@@ -8,12 +8,26 @@ package labeljoin.learning.gate;
  */
 record SourceFinding(int sourceIndex, Kind kind, double ratio, String description) {
   enum Kind {
+    /** Its labels have changed, and a change of fraud would explain that too. */
+    AMBIGUOUS,
+    /** They have changed in a way that fraud does not. */
+    CHANGED,
+    /** The operator has declared them faulty. */
+    DECLARED,
     UNMATCHED,
-    FELL,
-    ROSE,
     /** It retracts more of its fraud labels. */
     RETRACTED,
     /** It sends other labels for many more payments, which override or exclude other sources'. */
     FLOODED
+  }
+
+  /** Returns whether the source can have removed fraud labels. */
+  boolean losesLabels() {
+    return ratio <= 1;
+  }
+
+  /** Returns whether the source's labels are wrong, rather than fewer, more or later. */
+  boolean isBroken() {
+    return kind != Kind.AMBIGUOUS && kind != Kind.CHANGED;
   }
 }

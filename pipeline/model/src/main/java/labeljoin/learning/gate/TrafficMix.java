@@ -1,349 +1,331 @@
 package labeljoin.learning.gate;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
+import labeljoin.core.join.Outcome;
+import labeljoin.core.join.TrainingChange;
+import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.model.Input;
-import labeljoin.learning.model.RetiredFeatures;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates how each source's fraud labels per payment change with the traffic alone: when risky
- * payments are declined, or a large merchant joins or leaves.
+ * How each source's fraud labels per payment change with the traffic alone: when risky payments are
+ * declined, or a large merchant joins or leaves.
  *
- * <p>Payments are stratified by large merchant, and otherwise by a reference model's score. A
- * source's labels in each stratum are taken to be proportional to its approved payments. Before the
- * first model, the reference model is the prior, so only merchants are stratified.
+ * <p>Each large merchant is a stratum, and the other merchants are one. An approved payment's
+ * <i>exposure</i> is its score by the last published model. Each new model is chain-linked to the
+ * last, as in a price index, so it changes no stratum's mean. A source's <i>risk</i> in a stratum
+ * compares it with the small merchants on the same event days, so that neither the level nor the
+ * source's delays enter it.
  */
 final class TrafficMix {
-  /**
-   * Assigns a record to a stratum.
-   *
-   * @param scoreBounds ascending; the strata of {@code merchantHashes} follow theirs
-   */
-  record Strata(byte[] artifact, double[] scoreBounds, List<Integer> merchantHashes) {
-    int getCount() {
-      return scoreBounds.length + 1 + merchantHashes.size();
-    }
+  /** One stratum's sums on one event day. The fields are the saved state. */
+  static final class Day {
+    private double paymentCount;
+    private double exposure;
+
+    /** By the first source that reported them. */
+    private final TreeMap<Integer, Double> fraudCounts = new TreeMap<>();
   }
 
-  /**
-   * The samples at one time.
-   *
-   * @param approvedCounts by stratum, out of {@code paymentCount}
-   * @param fraudCounts by source and stratum
-   * @param factors by source, at that time
-   * @param retiredIndexes null in a reference that was saved with {@code retiredCount} alone
-   */
-  record Reference(
-      Strata strata,
-      int paymentCount,
-      int[] approvedCounts,
-      int[][] fraudCounts,
-      double[] factors,
-      long retiredCount,
-      @Nullable List<Integer> retiredIndexes) {}
+  /** The fields are the saved state. */
+  static final class Stratum {
+    private double exposurePerScore = 1;
+    private final TreeMap<Integer, Day> days = new TreeMap<>();
+  }
 
-  /**
-   * The saved form.
-   *
-   * @param factors by the first event day to which they apply, and by source
-   */
-  record State(@Nullable Reference reference, TreeMap<Integer, double[]> factors) {}
+  /** The saved form; {@code strata} are by merchant id. */
+  record State(byte[] artifact, TreeMap<String, Stratum> strata) {}
 
-  /** Each score stratum has half the payments of the one below. */
-  private static final int SCORE_BOUND_COUNT = 6;
+  /** A merchant whose fraud a source does not seem to report. */
+  record Omission(int sourceIndex, String merchantId, double expectedCount) {}
 
-  private static final double MIN_MERCHANT_SHARE = 0.02;
-  private static final int MIN_ROW_COUNT = 500;
-  private static final double MIN_Z_SCORE = 4;
-  private static final int KEPT_DAY_COUNT = 200;
+  /** No merchant has this id. */
+  private static final String OTHERS = "";
 
-  /** The reference is replaced only after this many days with steady factors. */
-  private static final int STEADY_DAY_COUNT = 3;
+  private static final double MIN_MERCHANT_SHARE = 0.03;
+  private static final int MAX_STRATUM_COUNT = 64;
+  private static final int ITERATION_COUNT = 10;
 
-  private static final double MAX_STEADY_FACTOR = 1.25;
+  /** A source omits a merchant if it reports under this share of the frauds that are expected. */
+  private static final double MAX_OMITTED_SHARE = 0.1;
 
-  /** The sample has practically no payment that is older. */
-  private static final int SAMPLED_DAY_COUNT = 7;
+  private final TreeMap<String, Stratum> strata;
+  private byte[] artifact;
+  private Model model;
 
-  private static final int REFERENCE_SPACING_DAY_COUNT = 7;
-  private static final byte[] PRIOR_ARTIFACT = Artifacts.createPrior();
+  /** By stratum and source, as of {@link #fitRisks}. */
+  private final Map<String, double[]> risks = new TreeMap<>();
 
-  private final int sourceCount;
-  private final TreeMap<Integer, double[]> factors;
-  private @Nullable Reference reference;
+  private final List<Omission> omissions = new ArrayList<>();
 
-  /** {@code state} is null for a new gate, and for that of release 0.3.0. */
-  TrafficMix(PipelineConfig config, @Nullable State state) {
-    sourceCount = config.labelSources().size();
-    factors = state == null ? new TreeMap<>() : state.factors();
-    reference = state == null ? null : state.reference();
+  /** {@code state} is null for a new gate, and for one of release 0.3. */
+  TrafficMix(@Nullable State state) {
+    artifact = state == null ? Artifacts.createPrior() : state.artifact();
+    strata = state == null ? new TreeMap<>(Map.of(OTHERS, new Stratum())) : state.strata();
+    model = Artifacts.load(artifact, List.of());
   }
 
   State getState() {
-    return new State(reference, factors);
+    return new State(artifact, strata);
   }
 
-  /**
-   * Returns the factor on a source's labels per payment. Only ratios between days have a meaning.
-   */
-  double getFactor(int sourceIndex, int eventDay) {
-    Map.Entry<Integer, double[]> entry = factors.floorEntry(eventDay);
-    entry = entry == null ? factors.firstEntry() : entry;
-    return entry == null || sourceIndex >= entry.getValue().length
-        ? 1
-        : entry.getValue()[sourceIndex];
-  }
-
-  boolean hasChangedSince(int day) {
-    return factors.tailMap(day).keySet().stream().anyMatch(later -> hasChanged(day, later, 1));
-  }
-
-  /** Sets the factors of the newest sampled payments' day. */
-  void observeSamples(LevelGuard.Samples samples, Schema schema) {
-    if (reference == null || samples.payments().size() < MIN_ROW_COUNT) {
-      return;
-    }
-    List<Integer> retiredIndexes = RetiredFeatures.listIndexes(schema);
-    if (reference.retiredIndexes() == null
-        ? reference.retiredCount() != retiredIndexes.size()
-        : !reference.retiredIndexes().equals(retiredIndexes)) {
-      // Without the feature, the same payments are in other strata.
-      replaceReference(reference.strata().artifact(), samples, schema);
-      return;
-    }
-    List<RecordSample.Row> rows =
-        samples.payments().stream()
-            .sorted(Comparator.comparingLong(RecordSample.Row::eventTime))
-            .skip(samples.payments().size() / 2)
-            .toList();
-    Predicate<RecordSample.Row> isNew = findNewMerchants(reference.strata(), rows, schema);
-    int[] approvedCounts =
-        countApproved(reference.strata(), rows.stream().filter(isNew.negate()).toList(), schema);
-    double[] changedFactors = reference.factors().clone();
-    boolean significant = rows.stream().anyMatch(isNew);
-    for (int source = 0; source < changedFactors.length; source++) {
-      CountComparison change = predictChange(reference, source, approvedCounts, rows.size());
-      significant |= Math.abs(change.getZScore()) >= MIN_Z_SCORE;
-      changedFactors[source] *=
-          change.getRatio() * computeNewMerchantFactor(source, samples.frauds(), isNew);
-    }
-    int day = DailyCount.toDay(rows.get(rows.size() / 2).eventTime());
-    // A completed day keeps its factors, since the later rows may have another mix.
-    if (factors.containsKey(day) && day < DailyCount.toDay(rows.getLast().eventTime())) {
-      day++;
-    }
-    factors.put(day, significant ? changedFactors : reference.factors());
-    factors.headMap(day - KEPT_DAY_COUNT).clear();
-  }
-
-  /** Observes the samples as they are at the end of event day {@code day}. */
-  void finishDay(int day, LevelGuard.Samples samples, Schema schema) {
-    observeSamples(samples, schema);
-    if (reference == null || (!hasReferenceModel() && day % REFERENCE_SPACING_DAY_COUNT == 0)) {
-      offerReference(PRIOR_ARTIFACT, samples, schema);
-    }
-  }
-
-  /** Returns whether a fitted model stratifies the reference. */
-  boolean hasReferenceModel() {
-    return reference != null && !Arrays.equals(reference.strata().artifact(), PRIOR_ARTIFACT);
-  }
-
-  /** Makes the samples and {@code artifact} the reference, unless the mix is changing. */
-  void offerReference(byte[] artifact, LevelGuard.Samples samples, Schema schema) {
-    int day = factors.isEmpty() ? 0 : factors.lastKey();
-    // Declines may begin with the first model, and only its score strata show them.
-    int steadyDayCount = hasReferenceModel() ? STEADY_DAY_COUNT : 1;
-    if (samples.payments().size() >= MIN_ROW_COUNT
-        && !hasChanged(day - steadyDayCount, day, MAX_STEADY_FACTOR)) {
-      replaceReference(artifact, samples, schema);
-    }
-  }
-
-  /** Returns the first event time by which the samples have every feature that the model reads. */
-  private static long findFeatureStartTime(
-      byte[] artifact, LevelGuard.Samples samples, Schema schema) {
-    List<Input> inputs =
-        new ArrayList<>(
-            Artifacts.listInputs(artifact).stream()
-                .filter(input -> input.kind() == Input.Kind.FEATURE)
-                .toList());
+  /** Gives each large merchant of {@code records} a stratum for its further payments. */
+  void addLargeMerchants(List<byte[]> records, Schema schema) {
     PredictionRecord record = new PredictionRecord(schema);
-    long startTime = Long.MIN_VALUE;
-    for (RecordSample.Row row :
-        Stream.concat(samples.payments().stream(), samples.frauds().stream())
-            .sorted(Comparator.comparingLong(RecordSample.Row::eventTime))
-            .toList()) {
-      record.decode(row.record());
-      if (inputs.removeIf(input -> record.isPresent(input.index()))) {
-        startTime = row.eventTime();
+    Map<String, Integer> counts = new HashMap<>();
+    records.forEach(
+        bytes -> counts.merge(getMerchantId(record.decodeHeader(bytes)), 1, Integer::sum));
+    counts
+        .values()
+        .removeIf(
+            count ->
+                count < Math.max(Nowcast.MIN_FRAUD_COUNT, MIN_MERCHANT_SHARE * records.size()));
+    for (String merchantId : new TreeMap<>(counts).keySet()) {
+      if (strata.size() < MAX_STRATUM_COUNT
+          && strata.putIfAbsent(merchantId, new Stratum()) == null) {
+        getStratum(merchantId).exposurePerScore = getStratum(OTHERS).exposurePerScore;
       }
     }
-    return startTime;
   }
 
-  private static long countRetiredFeatures(Schema schema) {
-    return schema.features().stream().filter(Schema.Feature::retired).count();
-  }
-
-  private void replaceReference(byte[] artifact, LevelGuard.Samples samples, Schema schema) {
-    int day = factors.isEmpty() ? 0 : factors.lastKey();
-    // A slow source's frauds may predate a feature, and would be in other strata than the payments.
-    long startTime = findFeatureStartTime(artifact, samples, schema);
-    // The factors are those of the newer half, and the older half may predate a change of the mix.
-    boolean changing = hasChanged(day - SAMPLED_DAY_COUNT, day, MAX_STEADY_FACTOR);
-    int paymentCount = samples.payments().size();
-    List<RecordSample.Row> rows =
-        samples.payments().stream()
-            .sorted(Comparator.comparingLong(RecordSample.Row::eventTime))
-            .skip(changing ? Math.min(paymentCount / 2, paymentCount - MIN_ROW_COUNT) : 0)
-            .filter(row -> row.eventTime() >= startTime)
-            .toList();
-    List<RecordSample.Row> frauds =
-        samples.frauds().stream().filter(row -> row.eventTime() >= startTime).toList();
-    if (rows.size() < MIN_ROW_COUNT) {
-      return;
+  /** Adds a chunk of a round's changes, which were read with {@code sampleShift}. */
+  void addChanges(List<TrainingChange> chunk, Schema schema, int sampleShift) {
+    addLargeMerchants(
+        chunk.stream()
+            .filter(change -> RecordSample.isEligible(change, sampleShift))
+            .map(TrainingChange::record)
+            .toList(),
+        schema);
+    PredictionRecord record = new PredictionRecord(schema);
+    for (TrainingChange change : chunk) {
+      boolean sampled = Long.numberOfTrailingZeros(change.idHash()) >= sampleShift;
+      boolean isNew = RecordSample.isEligible(change, sampleShift);
+      int approvalChange =
+          sampled ? countApproved(change.after()) - countApproved(change.before()) : 0;
+      int oldSource = RecordSample.findFirstSource(change.before());
+      int newSource = RecordSample.findFirstSource(change.after());
+      if (!isNew && approvalChange == 0 && oldSource == newSource) {
+        continue;
+      }
+      int eventDay = DailyCount.toDay(change.eventTime());
+      Stratum stratum = getStratum(getMerchantId(record.decode(change.record())));
+      // An earlier payment may have been counted before its merchant had a stratum.
+      if (!isNew && !stratum.days.containsKey(eventDay)) {
+        stratum = getStratum(OTHERS);
+      }
+      Day day = stratum.days.computeIfAbsent(eventDay, _ -> new Day());
+      day.paymentCount += isNew ? 1 << sampleShift : 0;
+      if (approvalChange != 0) {
+        day.exposure =
+            Math.max(
+                0,
+                day.exposure
+                    + stratum.exposurePerScore
+                        * (approvalChange << sampleShift)
+                        * model.score(record));
+      }
+      day.fraudCounts.merge(oldSource, -1.0, Double::sum);
+      day.fraudCounts.merge(newSource, 1.0, Double::sum);
+      day.fraudCounts.remove(Outcome.NO_SOURCE);
     }
-    double[] scores = RecordSample.computeScores(rows, schema, Artifacts.load(artifact, List.of()));
-    Arrays.sort(scores);
-    double[] bounds = new double[SCORE_BOUND_COUNT];
-    Arrays.setAll(bounds, index -> scores[scores.length - (scores.length >> (index + 1))]);
-    Set<Integer> merchantHashes =
-        new TreeSet<>(listLargeMerchants(rows, schema, MIN_MERCHANT_SHARE));
-    if (changing && reference != null) {
-      // The frauds of a merchant that has left must not count for the others' score strata.
-      merchantHashes.addAll(reference.strata().merchantHashes());
-    }
-    Strata strata = new Strata(artifact, bounds, List.copyOf(merchantHashes));
-    int[][] fraudCounts = new int[sourceCount][];
-    Arrays.setAll(
-        fraudCounts,
-        source -> {
-          List<RecordSample.Row> own =
-              frauds.stream().filter(row -> row.sourceIndex() == source).toList();
-          boolean pooled =
-              own.size() < SourceBaseline.MIN_FRAUD_COUNT
-                  && 2L * own.size()
-                      < samples.frauds().stream()
-                          .filter(row -> row.sourceIndex() == source)
-                          .count();
-          return countApproved(strata, pooled ? frauds : own, schema);
-        });
-    reference =
-        new Reference(
-            strata,
-            rows.size(),
-            countApproved(strata, rows, schema),
-            fraudCounts,
-            IntStream.range(0, sourceCount).mapToDouble(source -> getFactor(source, day)).toArray(),
-            countRetiredFeatures(schema),
-            RetiredFeatures.listIndexes(schema));
-    if (factors.isEmpty()) {
-      // The first entry also applies to earlier days, so it must precede the first observation.
-      factors.put(DailyCount.toDay(rows.get(rows.size() / 2).eventTime()) - 1, reference.factors());
-    }
-  }
-
-  private boolean hasChanged(int fromDay, int toDay, double minFactor) {
-    return IntStream.range(0, sourceCount)
-        .mapToDouble(source -> getFactor(source, toDay) / getFactor(source, fromDay))
-        .anyMatch(ratio -> ratio > minFactor || ratio < 1 / minFactor);
   }
 
   /**
-   * Compares the source's reference frauds, scaled to {@code approvedCounts}, with their number.
+   * Returns the rows on which a candidate can be compared with the last model: the approved ones,
+   * which have labels. But a model without a feature that decided declines must spread their risk
+   * over all payments.
    */
-  private static CountComparison predictChange(
-      Reference reference, int sourceIndex, int[] approvedCounts, int paymentCount) {
-    CountComparison total = CountComparison.EMPTY;
-    for (int stratum = 0; stratum < approvedCounts.length; stratum++) {
-      double earlierCount = reference.approvedCounts()[stratum];
-      // A slow source still reports the frauds of a stratum that has no payments any more.
-      if (earlierCount >= reference.paymentCount() >> (SCORE_BOUND_COUNT + 1)) {
-        double count = approvedCounts[stratum];
-        double fraudCount = reference.fraudCounts()[sourceIndex][stratum];
-        double scale = fraudCount / earlierCount * reference.paymentCount() / paymentCount;
-        total =
-            total.add(
-                new CountComparison(
-                    scale * count,
-                    fraudCount,
-                    scale * scale * (1 + count + count * count / earlierCount)));
-      }
-    }
-    return total;
+  List<RecordSample.Row> selectComparableRows(List<RecordSample.Row> rows, Schema schema) {
+    boolean includesDeclined = LevelGuard.readsRetiredFeature(artifact, schema);
+    return rows.stream().filter(row -> includesDeclined || !row.declined()).toList();
   }
 
-  /** Returns the source's frauds since new merchants began, over those at the other merchants. */
-  private static double computeNewMerchantFactor(
-      int sourceIndex, List<RecordSample.Row> frauds, Predicate<RecordSample.Row> isNew) {
-    long startTime =
-        frauds.stream()
-            .filter(isNew)
-            .mapToLong(RecordSample.Row::eventTime)
+  /** Scores further payments with {@code newArtifact}, which is linked on {@code rows}. */
+  void replaceModel(byte[] newArtifact, List<RecordSample.Row> rows, Schema schema) {
+    Model newModel = Artifacts.load(newArtifact, List.of());
+    PredictionRecord record = new PredictionRecord(schema);
+    Map<Stratum, double[]> sums = new HashMap<>();
+    double[] totals = {Double.MIN_NORMAL, Double.MIN_NORMAL};
+    for (RecordSample.Row row : selectComparableRows(rows, schema)) {
+      Stratum stratum = getStratum(getMerchantId(record.decode(row.record())));
+      double[] scores = {model.score(record), newModel.score(record)};
+      for (double[] sum :
+          List.of(
+              totals,
+              sums.computeIfAbsent(
+                  stratum, _ -> new double[] {Double.MIN_NORMAL, Double.MIN_NORMAL}))) {
+        Arrays.setAll(sum, index -> sum[index] + scores[index]);
+      }
+    }
+    for (Stratum stratum : strata.values()) {
+      double[] sum = sums.getOrDefault(stratum, totals);
+      stratum.exposurePerScore *= sum[0] / sum[1];
+    }
+    artifact = newArtifact;
+    model = newModel;
+  }
+
+  /**
+   * Forgets the days before {@code firstDay}, and fits the risks.
+   *
+   * @param isCovered takes a source index and a merchant id
+   */
+  void fitRisks(int firstDay, int sourceCount, BiPredicate<Integer, String> isCovered) {
+    strata.values().forEach(stratum -> stratum.days.headMap(firstDay).clear());
+    strata
+        .entrySet()
+        .removeIf(entry -> !entry.getKey().equals(OTHERS) && entry.getValue().days.isEmpty());
+    risks.clear();
+    strata
+        .keySet()
+        .forEach(
+            id -> risks.put(id, IntStream.range(0, sourceCount).mapToDouble(_ -> 1).toArray()));
+    for (int iteration = 0; iteration < ITERATION_COUNT && strata.size() > 1; iteration++) {
+      Map<Integer, double[][]> totalsByDay = new HashMap<>();
+      strata.forEach(
+          (id, stratum) ->
+              stratum.days.forEach(
+                  (eventDay, day) -> {
+                    double[][] totals =
+                        totalsByDay.computeIfAbsent(eventDay, _ -> new double[2][sourceCount]);
+                    day.fraudCounts.forEach((source, count) -> totals[0][source] += count);
+                    Arrays.setAll(
+                        totals[1],
+                        source -> totals[1][source] + getRisks(id)[source] * day.exposure);
+                  }));
+      omissions.clear();
+      strata
+          .tailMap(OTHERS, false)
+          .keySet()
+          .forEach(id -> fitStratum(id, totalsByDay, source -> isCovered.test(source, id)));
+    }
+  }
+
+  /** Returns the merchants that a source seems to omit, although it is not declared to. */
+  List<Omission> listOmissions() {
+    return strata.size() > 1 ? omissions : List.of();
+  }
+
+  /** Returns the exposure per payment of {@code eventDay}, or of the nearest day with payments. */
+  double computeMeanExposure(int sourceIndex, int eventDay) {
+    int nearestDay =
+        strata.values().stream()
+            .flatMap(
+                stratum ->
+                    Arrays.asList(
+                        stratum.days.floorKey(eventDay), stratum.days.ceilingKey(eventDay))
+                        .stream())
+            .filter(Objects::nonNull)
+            .min(
+                (first, second) ->
+                    Integer.compare(Math.abs(first - eventDay), Math.abs(second - eventDay)))
+            .orElse(eventDay);
+    double exposure = 0;
+    double paymentCount = 0;
+    for (Map.Entry<String, Stratum> entry : strata.entrySet()) {
+      Day day = entry.getValue().days.getOrDefault(nearestDay, new Day());
+      exposure += getRisks(entry.getKey())[sourceIndex] * day.exposure;
+      paymentCount += day.paymentCount;
+    }
+    return paymentCount == 0 ? 0 : exposure / paymentCount;
+  }
+
+  /** Returns the mean exposure of {@code rows}, by source. */
+  double[] computeMeanExposures(List<RecordSample.Row> rows, Schema schema) {
+    PredictionRecord record = new PredictionRecord(schema);
+    double[] means = new double[getRisks(OTHERS).length];
+    for (RecordSample.Row row : rows) {
+      String id = getMerchantId(record.decode(row.record()));
+      double exposure = getStratum(id).exposurePerScore * model.score(record) / rows.size();
+      Arrays.setAll(means, source -> means[source] + exposure * getRisks(id)[source]);
+    }
+    return means;
+  }
+
+  /** Returns the large merchants whose first payments came on {@code firstDay} or later. */
+  List<String> listMerchantsSince(int firstDay) {
+    return strata.keySet().stream()
+        .filter(id -> !id.equals(OTHERS) && getStratum(id).days.headMap(firstDay).isEmpty())
+        .toList();
+  }
+
+  /** Returns the first event day with a payment. */
+  int getFirstDay() {
+    return strata.values().stream()
+        .flatMap(stratum -> stratum.days.keySet().stream().limit(1))
+        .min(Integer::compare)
+        .orElse(0);
+  }
+
+  static String getMerchantId(PredictionRecord record) {
+    return new String(record.merchantId, 0, record.merchantIdLength, StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Makes one step of iterative proportional fitting. A source whose labels are not due yet takes
+   * the lowest risk of the others, since a slow source that omits a merchant is the common case.
+   */
+  private void fitStratum(String id, Map<Integer, double[][]> totalsByDay, IntPredicate isCovered) {
+    double[] own = getRisks(id);
+    double[] counts = new double[own.length];
+    double[] expectedCounts = new double[own.length];
+    getStratum(id)
+        .days
+        .forEach(
+            (eventDay, day) -> {
+              double[][] totals = Objects.requireNonNull(totalsByDay.get(eventDay));
+              for (int source = 0; source < own.length; source++) {
+                if (isCovered.test(source) && totals[1][source] > 0) {
+                  counts[source] += Math.max(0, day.fraudCounts.getOrDefault(source, 0.0));
+                  expectedCounts[source] +=
+                      day.exposure * Math.max(0, totals[0][source]) / totals[1][source];
+                }
+              }
+            });
+    double pooledRisk =
+        (Arrays.stream(counts).sum() + 1) / (Arrays.stream(expectedCounts).sum() + 1);
+    double priorRisk =
+        IntStream.range(0, own.length)
+            .mapToDouble(source -> (counts[source] + 1) / (expectedCounts[source] + 1 / pooledRisk))
             .min()
-            .orElse(Long.MAX_VALUE);
-    List<RecordSample.Row> rows =
-        frauds.stream()
-            .filter(row -> row.sourceIndex() == sourceIndex && row.eventTime() >= startTime)
-            .toList();
-    return (rows.size() + 1.0) / (rows.stream().filter(isNew.negate()).count() + 1.0);
-  }
-
-  private static Predicate<RecordSample.Row> findNewMerchants(
-      Strata strata, List<RecordSample.Row> rows, Schema schema) {
-    List<Integer> hashes =
-        new ArrayList<>(listLargeMerchants(rows, schema, 3 * MIN_MERCHANT_SHARE));
-    hashes.removeAll(strata.merchantHashes());
-    PredictionRecord record = new PredictionRecord(schema);
-    return row -> hashes.contains((int) Input.hashMerchant(record.decodeHeader(row.record())));
-  }
-
-  private static List<Integer> listLargeMerchants(
-      List<RecordSample.Row> rows, Schema schema, double minShare) {
-    PredictionRecord record = new PredictionRecord(schema);
-    Map<Integer, Integer> counts = new TreeMap<>();
-    rows.forEach(
-        row ->
-            counts.merge(
-                (int) Input.hashMerchant(record.decodeHeader(row.record())), 1, Integer::sum));
-    counts.values().removeIf(count -> count < minShare * rows.size());
-    return List.copyOf(counts.keySet());
-  }
-
-  private static int[] countApproved(Strata strata, List<RecordSample.Row> rows, Schema schema) {
-    double[] scores =
-        RecordSample.computeScores(rows, schema, Artifacts.load(strata.artifact(), List.of()));
-    PredictionRecord record = new PredictionRecord(schema);
-    int[] counts = new int[strata.getCount()];
-    for (int index = 0; index < scores.length; index++) {
-      double score = scores[index];
-      RecordSample.Row row = rows.get(index);
-      int merchantIndex =
-          strata
-              .merchantHashes()
-              .indexOf((int) Input.hashMerchant(record.decodeHeader(row.record())));
-      int stratum =
-          merchantIndex >= 0
-              ? strata.scoreBounds().length + 1 + merchantIndex
-              : (int) Arrays.stream(strata.scoreBounds()).filter(bound -> score >= bound).count();
-      counts[stratum] += row.declined() ? 0 : 1;
+            .orElseThrow();
+    for (int source = 0; source < own.length; source++) {
+      own[source] =
+          isCovered.test(source) ? (counts[source] + priorRisk) / (expectedCounts[source] + 1) : 0;
+      double expectedCount = pooledRisk * expectedCounts[source];
+      if (counts[source] + 1 < MAX_OMITTED_SHARE * expectedCount) {
+        omissions.add(new Omission(source, id, expectedCount));
+      }
     }
-    return counts;
+  }
+
+  private Stratum getStratum(String merchantId) {
+    return Objects.requireNonNull(strata.get(strata.containsKey(merchantId) ? merchantId : OTHERS));
+  }
+
+  private double[] getRisks(String merchantId) {
+    return Objects.requireNonNull(risks.get(risks.containsKey(merchantId) ? merchantId : OTHERS));
+  }
+
+  /** Returns 1 if the prediction has an example, and the newest one is not declined. */
+  private static int countApproved(@Nullable Outcome[] outcomes) {
+    int count = 0;
+    for (Outcome outcome : outcomes) {
+      count = outcome == null ? count : outcome.weight() == 0 ? 0 : 1;
+    }
+    return count;
   }
 }

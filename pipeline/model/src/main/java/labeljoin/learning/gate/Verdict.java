@@ -2,6 +2,7 @@ package labeljoin.learning.gate;
 
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.model.RateInterval;
 import labeljoin.learning.learner.RoundResult;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param acceptable whether there is a hold or a correction that an operator can end
  * @param notes for the manifest
  * @param warnings each a code, a colon and details
+ * @param suggestions the declarations that the labels point to, in the same form
+ * @param interval null while there are too few labels
  * @param matchRates by source: the share of its recent label events that matched a payment, or NaN
  * @param idleSourceIndexes the sources that mostly send {@code declined}, for scores that are no
  *     longer served
@@ -25,6 +28,8 @@ public record Verdict(
     boolean acceptable,
     Map<String, String> notes,
     List<String> warnings,
+    List<String> suggestions,
+    @Nullable RateInterval interval,
     List<Double> matchRates,
     List<Integer> idleSourceIndexes,
     List<Integer> additiveSourceIndexes) {}

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class ForestFit {
   ForestFit(
       PipelineConfig config,
       Schema schema,
+      Declarations declarations,
       TrainingSample sample,
       ValueWatch watch,
       MerchantStatistics merchants,
@@ -73,8 +75,14 @@ final class ForestFit {
                           .anyMatch(pattern -> pattern.namesValue(input, hash))));
     }
 
-    int[] flaggedRows =
-        ReversalBursts.removeBursts(sample, rows, selectRows(sample::isSampledAsFlagged));
+    DeclaredCoverage coverage =
+        new DeclaredCoverage(
+            config,
+            declarations,
+            schema,
+            rows,
+            ReversalBursts.removeBursts(sample, rows, selectRows(sample::isSampledAsFlagged)));
+    int[] flaggedRows = coverage.selectMainRows();
     factors =
         new DevelopmentFactors(Arrays.stream(flaggedRows).mapToObj(rows::get).toList(), steps);
     MaturityModel maturity = new MaturityModel(rows, columns, flaggedRows, factors);
@@ -89,6 +97,7 @@ final class ForestFit {
             factors::getExposure,
             stage -> getFactors().computePriorExposure(config, stage));
     sourceMix.correctExposures(columns, exposures);
+    coverage.replaceExposures(factors, exposures);
     DeclinedOutcomes.imputeLabels(schema, sample, rows, exposures);
     holdout = Holdout.choose(rows);
 

@@ -15,6 +15,7 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.MerchantTable;
@@ -111,6 +112,7 @@ public final class Learner {
   private long workCredit;
   private boolean fitOutdated;
   private Schema schema;
+  private Declarations declarations = Declarations.NONE;
 
   /** The number of further fits that try no {@link Blend}, because the last one gained nothing. */
   private int blendPauseCount;
@@ -224,6 +226,11 @@ public final class Learner {
     this.schema = schema;
   }
 
+  /** Sets the declarations of the next fit. They are no part of the saved state. */
+  public void setDeclarations(Declarations newDeclarations) {
+    declarations = newDeclarations;
+  }
+
   /**
    * Trains on the next chunk of the round's changes, which are sorted by (eventTime, idHash,
    * record) across chunks.
@@ -316,6 +323,7 @@ public final class Learner {
         new ForestFit(
             config,
             schema,
+            declarations,
             sample,
             watch,
             merchants,

@@ -35,14 +35,15 @@ class AcceptedFeedsTest {
   }
 
   @Test
-  void acceptingAgainEndsThatCorrection() {
+  void acceptingAgainLeavesNoFinding() {
     delayIssuer();
     driver.playDays(5, 0.125, 1);
     driver.acceptedCut = driver.day;
-    assertThat(driver.playRound(1, 0.125, 1).acceptable()).isTrue();
+    driver.playRound(1, 0.125, 1);
     driver.acceptedCut = driver.day;
 
     assertThat(driver.playDays(3, 0.125, 1)).noneMatch(Verdict::acceptable);
+    assertThat(driver.getServedLevel()).isGreaterThan(1.0 / 3);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package labeljoin.learning.gate;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.learner.RoundResult;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
@@ -70,6 +73,9 @@ final class GateDriver {
   /** The candidates' factor on the second segment's odds. */
   double attackedFactor = 1;
 
+  /** Whether further changes of {@code attackRate} are in the sampled labels alone. */
+  boolean attackIsUncounted;
+
   /** The rate of false fraud labels outside the segment. */
   double falseRate;
 
@@ -106,6 +112,12 @@ final class GateDriver {
   private final SplittableRandom random;
   private final Map<Integer, Long> issuerCountsByDay = new HashMap<>();
   private final PredictionRecord record = new PredictionRecord(CONFIG.initialSchema());
+  private final List<Resolution> resolutions = new ArrayList<>();
+
+  /** By event day and source: the factor by which the segments change the labels. */
+  private final List<double[]> segmentFactors = new ArrayList<>();
+
+  private Verdict lastVerdict;
   private PublicationGate gate = new PublicationGate(CONFIG, Times.NONE);
   private Model servedModel = Artifacts.load(Artifacts.createPrior(), List.of());
 
@@ -136,20 +148,65 @@ final class GateDriver {
     return state;
   }
 
-  /** Restarts the gate without the anchors' components that release 0.3.0 lacks. */
+  /** Restarts the gate from the state that release 0.3.0 would have had. */
   void restartFromOldRelease() {
     PublicationGate.State state =
         PublicationGate.ENVELOPE.decode(gate.saveState(), PublicationGate.State.class);
-    state.level().anchors().replaceAll(anchor -> anchor.withMeanScore(0, 0));
-    gate = PublicationGate.restore(CONFIG, PublicationGate.ENVELOPE.encode(state));
+    List<LevelGuard.Anchor> anchors = state.level().anchors();
+    anchors.replaceAll(
+        anchor ->
+            new LevelGuard.Anchor(
+                anchor.day(), anchor.artifact(), anchor.retractions(), 0, 0, 0, 0, 0));
+    PublicationGate.Hold hold =
+        lastVerdict.acceptable()
+            ? new PublicationGate.Hold(anchors.getFirst().day(), List.of(ISSUER))
+            : null;
+    gate =
+        PublicationGate.restore(
+            CONFIG,
+            PublicationGate.ENVELOPE.encode(
+                new PublicationGate.State(
+                    state.history(),
+                    new PublicationGate.Reference(anchors, hold, Integer.MIN_VALUE),
+                    state.highScores(),
+                    state.rows(),
+                    state.fraudRows(),
+                    state.acceptedCut(),
+                    null,
+                    null,
+                    null,
+                    null)));
   }
 
   /** Restarts the gate as if the second feature had been added after its anchors. */
   void restartWithAddedFeature() {
     PublicationGate.State state =
         PublicationGate.ENVELOPE.decode(gate.saveState(), PublicationGate.State.class);
-    state.level().anchors().replaceAll(anchor -> anchor.withMeanScore(anchor.meanScore(), 1));
+    state
+        .level()
+        .anchors()
+        .replaceAll(
+            anchor ->
+                new LevelGuard.Anchor(
+                    anchor.day(),
+                    anchor.artifact(),
+                    anchor.retractions(),
+                    anchor.meanScore(),
+                    1,
+                    0,
+                    anchor.minLogLift(),
+                    anchor.maxLogLift()));
     gate = PublicationGate.restore(CONFIG, PublicationGate.ENVELOPE.encode(state));
+  }
+
+  void setDeclarations(Declarations declarations) {
+    gate.setDeclarations(declarations);
+  }
+
+  /** Gives the next round the operator's statement. */
+  void resolveChange(Resolution.Cause cause, String source, Integer sinceDay) {
+    acceptedCut = day;
+    resolutions.add(new Resolution(cause, source, sinceDay));
   }
 
   /** Plays one round per day. */
@@ -165,6 +222,12 @@ final class GateDriver {
     DailyCount.Sum counts = new DailyCount.Sum();
     for (int endDay = day + dayCount; day < endDay; day++) {
       counts.addPredictions(day, paymentsPerDay * (1 + declinedMultiple));
+      segmentFactors.add(
+          attackIsUncounted
+              ? segmentFactors.getLast()
+              : IntStream.range(0, SHARES.length)
+                  .mapToDouble(this::computeSegmentFactor)
+                  .toArray());
       for (int source = 0; source < SHARES.length; source++) {
         drawLabels(source, day, counts);
       }
@@ -184,7 +247,7 @@ final class GateDriver {
                 .toArray(),
             new double[2],
             new long[] {time, time, chargebackWatermark});
-    gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
+    addCounts(counts);
     gate.addChanges(
         cut,
         IntStream.range(day - (samplesEveryDay ? dayCount : 1), day)
@@ -205,8 +268,11 @@ final class GateDriver {
             cut,
             schema,
             acceptedCut,
+            List.copyOf(resolutions),
             hasCandidate ? createCandidate(level, segmentFactor) : null,
             hasCandidate);
+    resolutions.clear();
+    lastVerdict = verdict;
     if (verdict.candidate() != null) {
       servedModel = Artifacts.load(verdict.candidate().artifact(), List.of());
     }
@@ -217,14 +283,14 @@ final class GateDriver {
   void addPastLabels(int source) {
     DailyCount.Sum counts = new DailyCount.Sum();
     IntStream.range(0, day).forEach(labelDay -> drawLabels(source, labelDay, counts));
-    gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
+    addCounts(counts);
   }
 
   /** Adds as many payments and labels again to all the days so far. */
   void duplicatePastTraffic() {
     DailyCount.Sum counts = new DailyCount.Sum();
     IntStream.range(0, day).forEach(eventDay -> counts.addPredictions(eventDay, paymentsPerDay));
-    gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
+    addCounts(counts);
     IntStream.range(0, SHARES.length).forEach(this::addPastLabels);
   }
 
@@ -232,7 +298,28 @@ final class GateDriver {
   void retractPastLabels(int fromDay, int toDay) {
     DailyCount.Sum counts = new DailyCount.Sum();
     IntStream.range(fromDay, toDay).forEach(labelDay -> retractLabels(labelDay, 1, counts));
-    gate.addActivity(new JoinActivity(0, new long[2], new long[2], List.of(), counts.toList()));
+    addCounts(counts);
+  }
+
+  private void addCounts(DailyCount.Sum counts) {
+    long fraudCount = 0;
+    for (DailyCount count : counts.toList()) {
+      fraudCount += count.key().kind() == DailyCount.Kind.FRAUD_ADDED ? count.count() : 0;
+      fraudCount -= count.key().kind() == DailyCount.Kind.FRAUD_REMOVED ? count.count() : 0;
+    }
+    gate.addActivity(
+        new JoinActivity(0, new long[2], new long[] {0, fraudCount}, List.of(), counts.toList()));
+  }
+
+  /** Returns the source's labels on today's payments over those without the segments' fraud. */
+  private double computeSegmentFactor(int source) {
+    double segmentShare = day < segmentEndDay ? 1.0 / segmentPeriod : 0;
+    double segmentFactor = !segmentLabeled ? 0 : attackRate == 0 ? 1 : attackRate / FRAUD_RATE;
+    if (issuerOwnsSegment) {
+      segmentFactor *= source == ISSUER ? 1 / shares[ISSUER] : 0;
+    }
+    segmentFactor *= issuerOmitsSegment && source == ISSUER ? 0 : 1;
+    return 1 + segmentShare * (segmentFactor - 1) + Math.max(0, attackedRate / FRAUD_RATE - 1) / 20;
   }
 
   private void retractLabels(int labelDay, double share, DailyCount.Sum counts) {
@@ -249,6 +336,7 @@ final class GateDriver {
                   * FRAUD_RATE
                   * shares[source]
                   / (MAX_DELAYS[source] - MIN_DELAYS[source] + 1)
+                  * segmentFactors.get(labelDay - delay)[source]
                   * labelFactor.getFactor(source, labelDay - delay, labelDay));
       counts.addCount(new DailyCount.Key(DailyCount.Kind.EVENT, source, 0, labelDay), count);
       issuerCountsByDay.merge(labelDay, source == ISSUER ? count : 0, Long::sum);
@@ -290,7 +378,9 @@ final class GateDriver {
     boolean fraud =
         (segmentLabeled || !inSegment)
             && random.nextDouble()
-                < Math.max(FRAUD_RATE, inSegment ? attackRate : attacked ? attackedRate : 0);
+                < (inSegment && attackRate > 0
+                    ? attackRate
+                    : Math.max(FRAUD_RATE, attacked ? attackedRate : 0));
     long idHash = random.nextLong();
     // The hash chooses the source, so that the other draws do not depend on the options.
     double uniform = (idHash >>> 11) * 0x1p-53;

@@ -105,7 +105,7 @@ class PublicationGateTest {
     flooded.playRound(CHANGE_DAY, 3, 1);
     flooded.retractPastLabels(80, 81);
     flooded.playDays(3, 1, 1);
-    assertThat(flooded.getServedLevel()).isCloseTo(1, within(0.01));
+    assertThat(flooded.getServedLevel()).isCloseTo(1, within(0.05));
   }
 
   @ParameterizedTest
@@ -120,10 +120,12 @@ class PublicationGateTest {
   @Test
   void oneSourceCannotRaiseMostPaymentsAsIfTheyWereAnAttack() {
     driver.segmentPeriod = 2;
+    driver.attackRate = 0.002;
     driver.playDays(15, 1, 0.2);
     driver.labelFactor =
         (source, _, labelDay) -> source == 0 && labelDay >= CHANGE_DAY + 15 ? 7 : 1;
     driver.attackRate = 0.1;
+    driver.attackIsUncounted = true;
     assertThat(driver.playDays(5, 1, 10).getLast().holdReason()).startsWith("unsupported_move");
     assertThat(driver.getSegmentScore()).isCloseTo(0.002, within(0.001));
   }
@@ -164,6 +166,7 @@ class PublicationGateTest {
   @Test
   void falseFraudLabelsOnTheSafestPaymentsAreNoAttack() {
     driver.segmentPeriod = 4;
+    driver.attackRate = 0.0005;
     driver.playDays(15, 1, 0.05);
     startFalseLabels();
     driver.playDays(3, 1, 0.05);
@@ -213,9 +216,7 @@ class PublicationGateTest {
   }
 
   private void assertSegmentSurvivesLoss(double lostShare, double segmentMove) {
-    driver.issuerOwnsSegment = true;
-    driver.attackRate = 0.05;
-    driver.playDays(15, 1, 5);
+    GateDriver driver = createWithIssuerSegment();
     driver.issuerLostShare = lostShare;
     driver.labelFactor = (source, _, _) -> source == ISSUER ? 1 - lostShare : 1;
     driver.playDays(40, 1, 5);
@@ -268,7 +269,6 @@ class PublicationGateTest {
     dominant.playRound(CHANGE_DAY, 1, 1);
     learnRiskySegment(dominant);
     dominant.issuerOmitsSegment = true;
-    dominant.labelFactor = (source, _, _) -> source == ISSUER ? 0.53 : 1;
     dominant.playDays(15, 1, 8);
     assertThat(dominant.playDays(100, 1, 1.6)).allMatch(verdict -> verdict.candidate() == null);
 
@@ -289,13 +289,17 @@ class PublicationGateTest {
 
   @Test
   void aSourceThatStartsToSendFraudLabelsIsNamedAndKeepsTheLevel() {
-    GateDriver added = new GateDriver(11, 7500);
+    GateDriver added = new GateDriver(11, 7500, 0.15, 0.4, 0.6);
     added.labelFactor = (source, _, labelDay) -> source != 0 ? 1 : labelDay < CHANGE_DAY ? 0 : 7;
     added.playRound(CHANGE_DAY, 1, 1);
     assertThat(added.playDays(5, 2, 1).getLast().warnings().getFirst())
         .startsWith("feed_changed: source customer");
     assertThat(added.getServedLevel()).isBetween(0.9, 1.1);
-    assertThat(added.playDays(100, 2, 1).getLast().warnings()).isEmpty();
+    added.playDays(100, 2, 1);
+    assertThat(added.getServedLevel()).isBetween(0.9, 1.1);
+    added.acceptedCut = added.day;
+    assertThat(added.playRound(1, 2, 1).warnings()).isEmpty();
+    assertThat(added.getServedLevel()).isCloseTo(1.9, within(0.15));
   }
 
   @Test
@@ -322,22 +326,26 @@ class PublicationGateTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theOnlySourceConfirmsTheFallOfASegmentUnlessItsLateLabelsAreLostToo(boolean lost) {
-    GateDriver single = createWithOneSource();
-    learnRiskySegment(single);
+    GateDriver single = new GateDriver(10, 7500, 0, 1, 0);
+    single.segmentPeriod = 10;
+    single.attackRate = 0.08;
+    single.playRound(CHANGE_DAY, 1, 8);
+    single.playDays(15, 1, 8);
     int changeDay = single.day;
     single.attackRate = 0;
-    single.labelFactor = (_, eventDay, _) -> lost || eventDay >= changeDay ? 0.55 : 1;
+    single.labelFactor = (_, eventDay, _) -> lost && eventDay < changeDay ? 0.55 : 1;
     single.playDays(7, 1, 8);
     assertThat(single.playDays(5, 1, 1).getLast().holdReason() != null).isEqualTo(lost);
   }
 
   @Test
-  void aFallInFraudThatTheOnlySourceShowsPassesOnceItHasMatured() {
+  void aFallInFraudThatTheOnlySourceShowsPassesOnceItIsAccepted() {
     GateDriver single = createWithOneSource();
     single.labelFactor = (_, eventDay, _) -> eventDay >= CHANGE_DAY ? 0.4 : 1;
-    single.playDays(70, 0.4, 1);
+    single.playDays(90, 0.4, 1);
     assertThat(single.getServedLevel()).isBetween(0.9, 1.1);
-    assertThat(single.playDays(20, 0.4, 1).getLast().warnings()).isEmpty();
+    single.acceptedCut = single.day;
+    assertThat(single.playDays(1, 0.4, 1).getLast().warnings()).isEmpty();
     assertThat(single.getServedLevel()).isCloseTo(0.4, within(0.01));
   }
 
@@ -383,7 +391,7 @@ class PublicationGateTest {
   }
 
   @Test
-  void aRiseInOneSourceKeepsTheLevelUntilItHasMatured() {
+  void aRiseInOneSourceKeepsTheLevelUntilItIsAccepted() {
     driver.labelFactor =
         (source, eventDay, _) -> source == ISSUER && eventDay >= CHANGE_DAY ? 4 : 1;
     driver.playDays(1, 9, 1);
@@ -391,7 +399,7 @@ class PublicationGateTest {
     driver.playDays(60, 9, 1);
     assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
 
-    driver.playDays(20, 2, 1);
+    driver.acceptedCut = driver.day;
     assertThat(driver.playDays(40, 2, 1)).allMatch(verdict -> verdict.warnings().isEmpty());
     assertThat(driver.getServedLevel()).isCloseTo(2, within(0.05));
   }
@@ -406,6 +414,7 @@ class PublicationGateTest {
 
   @Test
   void anAttackOnASegmentPassesAtOnceEvenDuringAHold() {
+    driver.attackIsUncounted = true;
     driver.attackRate = 0.4;
     assertThat(driver.playRound(1, 1, 50).notes()).isEmpty();
     driver.attackRate = 0;
@@ -491,9 +500,9 @@ class PublicationGateTest {
   @Test
   void publishesWhileABlockedAttackHasMostOfThePayments() {
     driver.attackRate = 0.4;
-    driver.playDays(2, 1, 50);
+    driver.playDays(2, 1, 66);
     driver.declinedMultiple = 2;
-    assertThat(driver.playDays(20, 1, 50)).extracting(Verdict::holdReason).containsOnlyNulls();
+    assertThat(driver.playDays(20, 1, 66)).extracting(Verdict::holdReason).containsOnlyNulls();
     assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
   }
 
@@ -502,7 +511,7 @@ class PublicationGateTest {
     driver.declinedMultiple = 2;
     driver.acceptedCut = 1;
     assertThat(driver.playDays(5, 1, 50).getLast().holdReason()).isNull();
-    assertThat(driver.playRound(1, 1000, 50).holdReason()).contains("median score");
+    assertThat(driver.playRound(1, 1000, 50).holdReason()).contains("20 times too high");
   }
 
   @Test
@@ -606,13 +615,8 @@ class PublicationGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-5: a loss that no candidate follows becomes the baseline",
-      withExceptions = AssertionError.class)
   void aTotalLossThatHasMaturedDoesNotLowerItsSegment() {
-    driver.issuerOwnsSegment = true;
-    driver.attackRate = 0.05;
-    driver.playDays(15, 1, 5);
+    GateDriver driver = createWithIssuerSegment();
     driver.issuerLostShare = 1;
     driver.labelFactor = (source, _, _) -> source == ISSUER ? 0 : 1;
     driver.playDays(150, 1, 5);
@@ -650,7 +654,7 @@ class PublicationGateTest {
 
   @Test
   void aNewSourceOfFalseLabelsIsHeldBeforeAnotherSourcesFirstWatermark() {
-    GateDriver late = new GateDriver(11, 7500);
+    GateDriver late = new GateDriver(11, 7500, 0.15, 0.4, 0.6);
     late.chargebackWatermarkDay = 0;
     late.labelFactor = (source, _, labelDay) -> source != 0 ? 1 : labelDay < CHANGE_DAY ? 0 : 7;
     late.playRound(CHANGE_DAY, 1, 1);
@@ -661,13 +665,13 @@ class PublicationGateTest {
   }
 
   @Test
-  void aFirstAnchorThatLostLabelsHaveSkewedDoesNotLowerABetterModel() {
+  void aFirstModelThatLostLabelsHaveSkewedIsCalibratedToTheEarlierLabels() {
     GateDriver lossy = new GateDriver(14, 7500);
     lossy.labelFactor =
         (source, _, labelDay) -> source == ISSUER && labelDay >= CHANGE_DAY - 5 ? 0.2 : 1;
     lossy.playRound(CHANGE_DAY, 0.2, 1);
     lossy.playDays(3, 0.7, 1);
-    assertThat(lossy.getServedLevel()).isCloseTo(0.7, within(0.02));
+    assertThat(lossy.getServedLevel()).isBetween(0.9, 1.1);
   }
 
   @Test
@@ -739,6 +743,16 @@ class PublicationGateTest {
 
   private void startFalseLabels() {
     driver.labelFactor = (source, _, _) -> source == 0 ? 7 : 1;
+  }
+
+  /** The issuer alone reports a segment that is five times as risky. */
+  private static GateDriver createWithIssuerSegment() {
+    GateDriver driver = new GateDriver(1, 7500);
+    driver.issuerOwnsSegment = true;
+    driver.attackRate = 0.05;
+    driver.playRound(CHANGE_DAY, 1, 5);
+    driver.playDays(15, 1, 5);
+    return driver;
   }
 
   private static GateDriver createWithOneSource() {

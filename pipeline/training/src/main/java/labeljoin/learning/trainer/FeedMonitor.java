@@ -3,6 +3,7 @@ package labeljoin.learning.trainer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
@@ -11,6 +12,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinActivity.LabelCount;
+import labeljoin.learning.declaration.ReportCalendar;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class FeedMonitor {
     private long predictionCount;
     private long firstWatermark = Times.NONE;
     private final DailyTraffic traffic = new DailyTraffic();
+    private Map<String, ReportCalendar> calendars = Map.of();
   }
 
   private static final class Feed {
@@ -126,6 +129,19 @@ final class FeedMonitor {
         }
       }
     }
+  }
+
+  /** Sets the declared calendars, by source name. A new one ends the source's outage. */
+  void setCalendars(Map<String, ReportCalendar> calendars) {
+    for (int index = 0; index < state.feeds.size(); index++) {
+      String source = config.labelSources().get(sourceIndexes.get(index)).name();
+      Feed feed = state.feeds.get(index);
+      if (feed.silence.isBroken()
+          && !Objects.equals(calendars.get(source), state.calendars.get(source))) {
+        feed.silence = new SilenceDetector();
+      }
+    }
+    state.calendars = calendars;
   }
 
   /** Forgets the volume of each silent or degraded feed of sources that have little to send. */
@@ -240,6 +256,7 @@ final class FeedMonitor {
       feed.silence.observe(
           cut.time(),
           cut.watermarks()[index],
+          state.calendars.get(source.name()),
           countPredictionsFrom(activity, feed.silence.getWatermark()),
           countsByFeed.get(index),
           feed.flood.hasFraudLabels() || !additiveSourceIndexes.contains(sourceIndex));

@@ -22,10 +22,15 @@ import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.record.Policy;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
+import labeljoin.learning.declaration.Coverage;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.ReportCalendar;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.learner.Learner;
 import labeljoin.learning.learner.RoundResult;
@@ -109,13 +114,45 @@ public final class ModelAdmin {
    */
   public CompletableFuture<PauseState> resume() {
     return runOnLoop(
-        () -> scope.callController(TrainingProtocol.RESUME, new Resume(false, deadline)));
+        () -> scope.callController(TrainingProtocol.RESUME, new Resume(false, null, deadline)));
   }
 
   /** Ends a pause, and accepts the label feeds as they are, which ends any hold. */
   public CompletableFuture<PauseState> acceptFeeds() {
     return runOnLoop(
-        () -> scope.callController(TrainingProtocol.RESUME, new Resume(true, deadline)));
+        () -> scope.callController(TrainingProtocol.RESUME, new Resume(true, null, deadline)));
+  }
+
+  /** Ends a pause, and tells the next round why the labels have changed. */
+  public CompletableFuture<PauseState> resolveChange(Resolution resolution) {
+    return runOnLoop(
+        () ->
+            scope.callController(TrainingProtocol.RESUME, new Resume(true, resolution, deadline)));
+  }
+
+  /** Replaces the calendar of {@code source}, or removes it, and returns all declarations. */
+  public CompletableFuture<Declarations> declareCalendar(
+      String source, @Nullable ReportCalendar calendar) {
+    return runOnLoop(
+        () ->
+            scope.callController(
+                TrainingProtocol.DECLARE_CALENDAR,
+                new TrainingProtocol.DeclareCalendar(source, calendar, deadline)));
+  }
+
+  /** Replaces the coverage of {@code source}, or removes it, and returns all declarations. */
+  public CompletableFuture<Declarations> declareCoverage(
+      String source, @Nullable Coverage coverage) {
+    return runOnLoop(
+        () ->
+            scope.callController(
+                TrainingProtocol.DECLARE_COVERAGE,
+                new TrainingProtocol.DeclareCoverage(source, coverage, deadline)));
+  }
+
+  public CompletableFuture<Declarations> readDeclarations() {
+    return runOnLoop(
+        () -> scope.callController(TrainingProtocol.READ_DECLARATIONS, Empty.INSTANCE));
   }
 
   /**

@@ -6,14 +6,17 @@ import labeljoin.core.config.Times;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinActivity.LabelCount;
+import labeljoin.learning.declaration.ReportCalendar;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a feed whose labels stop while its watermark advances and predictions continue.
  *
  * <p>Labels are expected only for the time, and the predictions, that the watermark has passed, so
- * a paused feed is never silent. Labels too count only as the watermark passes them: in a backlog
- * they enter the cuts long before it does. The expectation is the lower of one by time and one by
- * predictions, so neither a surge nor a lull in traffic raises it. The fields are the saved state.
+ * a paused feed is never silent, and not for the days on which a declared calendar closes it.
+ * Labels too count only as the watermark passes them: in a backlog they enter the cuts long before
+ * it does. The expectation is the lower of one by time and one by predictions, so neither a surge
+ * nor a lull in traffic raises it. The fields are the saved state.
  */
 final class SilenceDetector {
   /** What the watermark has passed, and the events that arrived meanwhile. */
@@ -86,6 +89,7 @@ final class SilenceDetector {
   void observe(
       long cutTime,
       long newWatermark,
+      @Nullable ReportCalendar calendar,
       long predictionCount,
       List<LabelCount> labelCounts,
       boolean affectsTraining) {
@@ -107,6 +111,11 @@ final class SilenceDetector {
             ? 0
             : unpassedPredictionCount * advance / Math.max(advance, cutTime - watermark);
     unpassedPredictionCount -= passedCount;
+    if (calendar != null && advance > 0) {
+      double openShare = calendar.computeOpenShare(watermark, newWatermark);
+      passedCount *= openShare;
+      advance = Math.round(openShare * advance);
+    }
     watermark = Math.max(watermark, newWatermark);
     double silentMillis = gap.millis();
     gap =

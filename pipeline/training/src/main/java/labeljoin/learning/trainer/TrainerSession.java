@@ -128,6 +128,8 @@ final class TrainerSession {
           Double.NaN,
           List.of(),
           featureWarnings,
+          List.of(),
+          null,
           holdReason == null);
     }
     Verdict verdict = result.verdict();
@@ -149,6 +151,8 @@ final class TrainerSession {
                 listPolicyWarnings(result))
             .flatMap(List::stream)
             .toList(),
+        verdict.suggestions(),
+        verdict.interval(),
         false);
   }
 
@@ -164,6 +168,7 @@ final class TrainerSession {
   }
 
   private void handleReplayedRound(FinishedRound finished) {
+    monitor.setCalendars(runner.getState().getDeclarations().calendars());
     monitor.observe(finished.round().cut(), finished.activity(), finished.round().acceptedCut());
     trainedCut = finished.round().cut().number();
     lastReplayedRound = finished;
@@ -328,6 +333,7 @@ final class TrainerSession {
   private CompletableFuture<?> checkFeedsAndRunRound(
       CutSummary cut, boolean intermediate, JoinActivity activity, long startMillis) {
     long observedCut = monitor.getObservedCut();
+    monitor.setCalendars(getAssignment().statements().declarations().calendars());
     monitor.observe(cut, activity, getAssignment().acceptedCut());
     long retentionMillis = services.context().getCluster().config().retentionMillis();
     if (monitor.hasFlood()
@@ -350,13 +356,17 @@ final class TrainerSession {
       long startMillis) {
     TrainingState.Totals totals = runner.getState().getTotals();
     TrainingRound proposal =
-        TrainingRound.create(
-            totals.round() + 1,
-            totals.cut(),
-            cut,
-            services.state().getSchema(),
-            getAssignment().acceptedCut(),
-            intermediate);
+        runner
+            .getState()
+            .addStatements(
+                TrainingRound.create(
+                    totals.round() + 1,
+                    totals.cut(),
+                    cut,
+                    services.state().getSchema(),
+                    getAssignment().acceptedCut(),
+                    intermediate),
+                getAssignment().statements());
     return scope
         .callController(TrainingProtocol.BEGIN_ROUND, new BeginRound(epoch, proposal))
         .thenCompose(
@@ -394,6 +404,9 @@ final class TrainerSession {
         && isComplete(finished.round().cut())) {
       Map<String, String> notes = new TreeMap<>(learned.notes());
       notes.putAll(verdict.notes());
+      finished.round().cut().sourceProgress().rejectedCounts().values().stream()
+          .reduce(Long::sum)
+          .ifPresent(count -> notes.put("rejected_count", count.toString()));
       uploader.offer(
           new CandidateUploader.Offer(
               finished.round(),

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ControllerModule;
@@ -20,6 +21,8 @@ import labeljoin.core.model.ScoreTotals;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.storage.Archive;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.serving.ServingProtocol.VersionPage;
@@ -119,7 +122,11 @@ public final class TrainingCoordinator implements ControllerModule {
           });
       term.serve(
           TrainingProtocol.RESUME,
-          (_, request) -> resume(request.acceptFeeds(), request.deadline()));
+          (_, request) ->
+              request.resolution() == null
+                  ? resume(request.acceptFeeds(), request.deadline())
+                  : resolveChange(request.resolution(), request.deadline()));
+      serveDeclarations();
       TimedCommand.serveEndpoint(
           term,
           TrainingProtocol.SET_PINNED,
@@ -144,6 +151,35 @@ public final class TrainingCoordinator implements ControllerModule {
             return CompletableFuture.completedFuture(Empty.INSTANCE);
           });
       term.getLoop().repeatMillis(TICK_MILLIS, this::runPeriodicTasks);
+    }
+
+    private void serveDeclarations() {
+      term.serve(
+          TrainingProtocol.DECLARE_CALENDAR,
+          (_, request) ->
+              declare(
+                  current -> current.withCalendar(request.source(), request.calendar()),
+                  request.deadline()));
+      term.serve(
+          TrainingProtocol.DECLARE_COVERAGE,
+          (_, request) ->
+              declare(
+                  current -> current.withCoverage(request.source(), request.coverage()),
+                  request.deadline()));
+      term.serve(
+          TrainingProtocol.READ_DECLARATIONS,
+          (_, _) ->
+              term.confirmLeadership()
+                  .thenApply(_ -> assignment.getCommitted().statements().declarations()));
+    }
+
+    private CompletableFuture<Declarations> declare(
+        UnaryOperator<Declarations> change, long deadline) {
+      TimedCommand.checkDeadline(deadline, term.getContext().getClusterClock().getEventTime());
+      Statements current = assignment.getLatest().statements();
+      Statements next = current.withDeclarations(change.apply(current.declarations()));
+      return setAssignment(assignment.getLatest().withStatements(next))
+          .thenApply(_ -> next.declarations());
     }
 
     private void serveTrainer() {
@@ -272,8 +308,25 @@ public final class TrainingCoordinator implements ControllerModule {
       boolean accepts = (acceptFeeds || !endsPause) && report.acceptable();
       Assignment next =
           current.paused() ? current.withPaused(false).withResumedCut(getNewestCut()) : current;
-      return applyCommand(accepts ? next.withAcceptedCut(getNewestCut()) : next)
+      return applyCommand(accepts ? addResolution(next, Resolution.ACCEPTED) : next)
           .thenApply(_ -> new PauseState(false, accepts));
+    }
+
+    /** See {@link ModelAdmin#resolveChange}. */
+    private CompletableFuture<PauseState> resolveChange(Resolution resolution, long deadline) {
+      TimedCommand.checkDeadline(deadline, term.getContext().getClusterClock().getEventTime());
+      Assignment current = assignment.getLatest();
+      Assignment next =
+          current.paused() ? current.withPaused(false).withResumedCut(getNewestCut()) : current;
+      return applyCommand(addResolution(next, resolution))
+          .thenApply(_ -> new PauseState(false, resolution.acceptsLabels()));
+    }
+
+    private Assignment addResolution(Assignment current, Resolution resolution) {
+      long acceptedCut = Math.max(getNewestCut(), current.acceptedCut() + 1);
+      return current
+          .withAcceptedCut(acceptedCut)
+          .withStatements(current.statements().addResolution(acceptedCut, resolution));
     }
 
     CompletableFuture<?> acceptDataLoss() {
@@ -346,7 +399,9 @@ public final class TrainingCoordinator implements ControllerModule {
               recentScores.computeMean(),
               report.observedFraudRate(),
               report.warnings(),
-              report.matchRates()));
+              report.matchRates(),
+              report.suggestions(),
+              report.interval()));
       List<WaitReason> waitReasons = new ArrayList<>();
       if (committed.paused()) {
         waitReasons.add(WaitReason.Code.TRAINING_PAUSED.createReason());

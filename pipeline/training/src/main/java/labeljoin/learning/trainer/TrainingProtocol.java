@@ -2,15 +2,21 @@ package labeljoin.learning.trainer;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest.WindowSummary;
+import labeljoin.core.model.RateInterval;
 import labeljoin.core.record.Policy;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
+import labeljoin.learning.declaration.Coverage;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.ReportCalendar;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +44,18 @@ final class TrainingProtocol {
       boolean pinned,
       long resumedCut,
       long commandNumber,
-      long pinCommandNumber) {
+      long pinCommandNumber,
+      Statements statements) {
+    /** An assignment of release 0.3 has no statements. */
+    Assignment {
+      statements = Objects.requireNonNullElse(statements, Statements.NONE);
+    }
+
     /** Commands are numbered from 1. */
     static final long NO_COMMAND = 0;
 
-    static final Assignment INITIAL = new Assignment(null, 0, false, 0, 0, false, 0, 0, NO_COMMAND);
+    static final Assignment INITIAL =
+        new Assignment(null, 0, false, 0, 0, false, 0, 0, NO_COMMAND, Statements.NONE);
 
     Assignment withTrainer(@Nullable String nodeId) {
       return new Assignment(
@@ -54,7 +67,8 @@ final class TrainingProtocol {
           pinned,
           resumedCut,
           commandNumber,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
     }
 
     Assignment withPaused(boolean newValue) {
@@ -67,7 +81,8 @@ final class TrainingProtocol {
           pinned,
           resumedCut,
           commandNumber,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
     }
 
     Assignment withPinned(boolean newValue) {
@@ -80,7 +95,8 @@ final class TrainingProtocol {
           newValue,
           resumedCut,
           commandNumber,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
     }
 
     Assignment withAcceptedCut(long cut) {
@@ -93,7 +109,22 @@ final class TrainingProtocol {
           pinned,
           resumedCut,
           commandNumber,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
+    }
+
+    Assignment withStatements(Statements newValue) {
+      return new Assignment(
+          trainerNodeId,
+          epoch,
+          paused,
+          acceptedCut,
+          lostCut,
+          pinned,
+          resumedCut,
+          commandNumber,
+          pinCommandNumber,
+          newValue);
     }
 
     Assignment withResumedCut(long cut) {
@@ -106,7 +137,8 @@ final class TrainingProtocol {
           pinned,
           cut,
           commandNumber,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
     }
 
     Assignment withNextCommand() {
@@ -119,7 +151,8 @@ final class TrainingProtocol {
           pinned,
           resumedCut,
           commandNumber + 1,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
     }
 
     Assignment withPinCommandNumber(long number) {
@@ -132,7 +165,8 @@ final class TrainingProtocol {
           pinned,
           resumedCut,
           commandNumber,
-          number);
+          number,
+          statements);
     }
 
     Assignment withLostCut(long cut) {
@@ -145,7 +179,8 @@ final class TrainingProtocol {
           pinned,
           resumedCut,
           commandNumber,
-          pinCommandNumber);
+          pinCommandNumber,
+          statements);
     }
   }
 
@@ -169,6 +204,8 @@ final class TrainingProtocol {
       double observedFraudRate,
       List<Double> matchRates,
       List<String> warnings,
+      List<String> suggestions,
+      @Nullable RateInterval interval,
       boolean recovering) {
     /** Returns the report of a trainer that has not run a round. */
     static Report createEmpty(long epoch, long failingMillis, long stalledMillis) {
@@ -183,6 +220,8 @@ final class TrainingProtocol {
           Double.NaN,
           List.of(),
           List.of(),
+          List.of(),
+          null,
           true);
     }
   }
@@ -249,7 +288,14 @@ final class TrainingProtocol {
     }
   }
 
-  record Resume(boolean acceptFeeds, long deadline) {}
+  /** {@code resolution} is null for a resume that states no cause. */
+  record Resume(boolean acceptFeeds, @Nullable Resolution resolution, long deadline) {}
+
+  /** A null {@code calendar} removes the declaration. */
+  record DeclareCalendar(String source, @Nullable ReportCalendar calendar, long deadline) {}
+
+  /** A null {@code coverage} removes the declaration. */
+  record DeclareCoverage(String source, @Nullable Coverage coverage, long deadline) {}
 
   static final StateKey<Assignment> ASSIGNMENT =
       new StateKey<>("training-assignment", Assignment.class, false).withUrgentRoles(Role.TRAINER);
@@ -296,6 +342,13 @@ final class TrainingProtocol {
   /** Replies once no version is being committed. */
   static final Endpoint<SetPinned, NewestVersion> SET_PINNED =
       define("set-pinned", SetPinned.class, NewestVersion.class);
+
+  static final Endpoint<DeclareCalendar, Declarations> DECLARE_CALENDAR =
+      define("declare-calendar", DeclareCalendar.class, Declarations.class);
+  static final Endpoint<DeclareCoverage, Declarations> DECLARE_COVERAGE =
+      define("declare-coverage", DeclareCoverage.class, Declarations.class);
+  static final Endpoint<Empty, Declarations> READ_DECLARATIONS =
+      define("read-declarations", Empty.class, Declarations.class);
 
   private TrainingProtocol() {}
 

@@ -2,11 +2,15 @@ package labeljoin.learning.trainer;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.learner.Learner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed round: with the state after the previous round, all that determines its result.
@@ -18,6 +22,8 @@ import labeljoin.learning.learner.Learner;
  * @param acceptedCut the cut at which an operator had last accepted the label feeds as they were
  * @param intermediate whether it only works off a backlog or lets data expire, so that its model is
  *     not published
+ * @param declarations null if they are those of the previous round
+ * @param resolutions the operator's statements since the previous round
  */
 record TrainingRound(
     long number,
@@ -27,7 +33,14 @@ record TrainingRound(
     List<Integer> retiredFeatures,
     int learnerVersion,
     long acceptedCut,
-    boolean intermediate) {
+    boolean intermediate,
+    @Nullable Declarations declarations,
+    List<Resolution> resolutions) {
+  /** A round of release 0.3 has no resolutions. */
+  TrainingRound {
+    resolutions = Objects.requireNonNullElse(resolutions, List.of());
+  }
+
   static TrainingRound create(
       long number,
       long afterCut,
@@ -43,7 +56,24 @@ record TrainingRound(
         listRetiredFeatures(schema),
         Learner.VERSION,
         acceptedCut,
-        intermediate);
+        intermediate,
+        null,
+        List.of());
+  }
+
+  TrainingRound withStatements(
+      @Nullable Declarations newDeclarations, List<Resolution> newResolutions) {
+    return new TrainingRound(
+        number,
+        afterCut,
+        cut,
+        featureCount,
+        retiredFeatures,
+        learnerVersion,
+        acceptedCut,
+        intermediate,
+        newDeclarations,
+        newResolutions);
   }
 
   /** Returns the indexes of the features that a round of {@code schema} is trained without. */

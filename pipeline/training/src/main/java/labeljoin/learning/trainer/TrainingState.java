@@ -12,6 +12,7 @@ import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.gate.PublicationGate;
 import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.Learner;
@@ -88,6 +89,17 @@ final class TrainingState {
     return totals;
   }
 
+  /** Returns {@code round} with those of the operator's statements that no earlier round has. */
+  TrainingRound addStatements(TrainingRound round, Statements statements) {
+    return round.withStatements(
+        statements.declarations().equals(gate.getDeclarations()) ? null : statements.declarations(),
+        statements.listResolutionsAfter(gate.getAcceptedCut()));
+  }
+
+  Declarations getDeclarations() {
+    return gate.getDeclarations();
+  }
+
   byte[] saveLearner() {
     return learner.saveState();
   }
@@ -122,10 +134,19 @@ final class TrainingState {
   }
 
   Result finishRound(TrainingRound round, Schema schema) {
+    Declarations declarations =
+        round.declarations() == null ? gate.getDeclarations() : round.declarations();
+    gate.setDeclarations(declarations);
+    learner.setDeclarations(declarations);
     RoundResult result = learner.finishRound();
     Verdict verdict =
         gate.reviewRound(
-            round.cut(), schema, round.acceptedCut(), result.candidate(), result.refitted());
+            round.cut(),
+            schema,
+            round.acceptedCut(),
+            round.resolutions(),
+            result.candidate(),
+            result.refitted());
     RoundResult.Candidate candidate = verdict.candidate();
     String artifactHash =
         candidate == null ? totals.artifactHash() : Sha256.computeHash(candidate.artifact());

@@ -2,8 +2,10 @@ package labeljoin.learning.trainer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -16,10 +18,10 @@ import labeljoin.core.format.Codec;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinActivity.LabelCount;
+import labeljoin.learning.declaration.ReportCalendar;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedMonitorTest {
   private static final long BUCKET = JoinActivity.BUCKET_MILLIS;
@@ -357,12 +359,26 @@ class FeedMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K34: a holiday has the labels of an outage",
-      withExceptions = AssertionError.class)
-  void publishesThroughAHoliday() {
+  void publishesThroughADeclaredHolidayAndHoldsIfTheLabelsStayAway() {
     run(5 * BUCKETS_PER_DAY, NORMAL);
+    declareHoliday(5);
     assertNeverHeld(BUCKETS_PER_DAY, new Rates(5000, 100, 5, 0));
+    run(20, new Rates(5000, 100, 5, 0));
+    assertThat(monitor.findHoldReason()).startsWith("feed_silent: source issuer");
+  }
+
+  @Test
+  void declaringAHolidayEndsItsHold() {
+    run(5 * BUCKETS_PER_DAY, NORMAL);
+    run(20, new Rates(5000, 100, 5, 0));
+    assertThat(monitor.findHoldReason()).startsWith("feed_silent: source issuer");
+    declareHoliday(5);
+    assertNeverHeld(BUCKETS_PER_DAY - 20, new Rates(5000, 100, 5, 0));
+  }
+
+  private void declareHoliday(int day) {
+    monitor.setCalendars(
+        Map.of("issuer", new ReportCalendar(List.of(DayOfWeek.values()), List.of(day))));
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.cli.UsageException;
+import labeljoin.core.ServiceException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -274,8 +276,34 @@ public final class ModelsCommand {
         description = "Accepts them even if their hold has lasted since a pause.")
     private boolean acceptFeeds;
 
+    @Option(
+        names = "--real",
+        description = "States that the changed labels are right, so that the scores follow them.")
+    private boolean real;
+
+    @Option(
+        names = "--fault",
+        description = "States that they are wrong, so that the scores keep their level.")
+    private boolean fault;
+
+    @Option(
+        names = "--source",
+        paramLabel = "NAME",
+        description = "Limits that statement to one source.")
+    private @Nullable String source;
+
+    @Option(
+        names = "--since",
+        paramLabel = "DATE",
+        description = "The first UTC day of a fault that the status does not name.")
+    private @Nullable String since;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
+      if (real || fault || source != null || since != null) {
+        stateCause(client, output);
+        return;
+      }
       JsonNode reply =
           client.postJson("/v1/admin/training/resume?accept_feeds=" + acceptFeeds, Map.of());
       output.println("Training is resumed.");
@@ -284,6 +312,22 @@ public final class ModelsCommand {
       } else if (!acceptFeeds) {
         output.println("If the gate holds it, that hold stays; --accept-feeds ends it.");
       }
+    }
+
+    private void stateCause(OperatorClient client, PrintWriter output) {
+      if (real == fault) {
+        throw ServiceException.invalid("give either --real or --fault");
+      }
+      client.postJson(
+          "/v1/admin/training/resume?cause="
+              + (real ? "real" : "fault")
+              + (source == null ? "" : "&source=" + OperatorClient.encodeSegment(source))
+              + (since == null ? "" : "&since=" + OperatorClient.encodeSegment(since)),
+          Map.of());
+      output.println(
+          real
+              ? "Training is resumed, and follows the changed labels."
+              : "Training is resumed, and keeps the level from before the fault.");
     }
   }
 

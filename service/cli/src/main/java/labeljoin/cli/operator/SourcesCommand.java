@@ -17,6 +17,9 @@ import picocli.CommandLine.Parameters;
     description = "Lists, resizes and resumes the label sources of a running cluster.",
     subcommands = {
       SourcesCommand.ListSources.class,
+      DeclarationCommands.DeclareCalendar.class,
+      DeclarationCommands.DeclareCoverage.class,
+      DeclarationCommands.ListDeclarations.class,
       SourcesCommand.ResizeSource.class,
       SourcesCommand.ResumeSource.class
     })

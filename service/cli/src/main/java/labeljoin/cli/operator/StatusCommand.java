@@ -39,6 +39,19 @@ public final class StatusCommand extends OperatorCommand {
     status
         .path("training_warnings")
         .forEach(warning -> output.println("Warning: " + warning.asText()));
+    status
+        .path("training_suggestions")
+        .forEach(text -> output.println("Suggestion: " + text.asText()));
+    JsonNode nowcast = status.path("fraud_rate_nowcast");
+    if (nowcast.isObject()) {
+      output.printf(
+          Locale.ROOT,
+          "By the labels, %.3g%% of approved payments are fraud (%.3g%% to %.3g%%); %.0f%% of that rests on training.delay_prior.%n",
+          100 * nowcast.path("estimate").asDouble(),
+          100 * nowcast.path("low").asDouble(),
+          100 * nowcast.path("high").asDouble(),
+          100 * nowcast.path("prior_share").asDouble());
+    }
     if (status.hasNonNull("refusal_reason")) {
       output.println("No new model: " + status.path("refusal_reason").asText());
     }

@@ -37,6 +37,15 @@ class StoredFormatsTest {
           "labeljoin.core.cluster.SourceStates/sources/0/held",
           "labeljoin.core.cluster.SourceStates/sources/0/importEndTime",
           "labeljoin.core.cluster.SourceStates/sources/0/recentImports",
+          "labeljoin.learning.gate.PublicationGate$State/level/mix",
+          "labeljoin.learning.gate.PublicationGate$State/level/former",
+          "labeljoin.learning.gate.PublicationGate$State/level/hold/startDay",
+          "labeljoin.learning.gate.PublicationGate$State/level/hold/lastFindingDay",
+          "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/paymentCount",
+          "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/fraudCount",
+          "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/delivered",
+          "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/suspect",
+          "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/frontierDay",
           "labeljoin.learning.learner.Learner$State/formerFits",
           "labeljoin.learning.learner.Learner$State/fit/refusalCount");
 

@@ -78,8 +78,18 @@ public final class ClusterMessages {
             .setPendingCount(status.join().predictionCount())
             .setJoinDiskBytes(status.join().diskBytes())
             .addAllTrainingWarnings(status.training().warnings())
+            .addAllTrainingSuggestions(status.training().suggestions())
             .addAllWaitReasons(WaitReason.formatTexts(status.waitReasons()))
             .addAllWaitReasonCodes(status.listWaitCodes());
+    Optional.ofNullable(status.training().interval())
+        .ifPresent(
+            interval ->
+                message
+                    .getFraudRateNowcastBuilder()
+                    .setEstimate(interval.estimate())
+                    .setLow(interval.low())
+                    .setHigh(interval.high())
+                    .setPriorShare(interval.priorShare()));
     Optional.ofNullable(status.cut()).ifPresent(cut -> message.setCut(toCut(api, cut)));
     Optional.ofNullable(status.findTrainerId()).ifPresent(message::setTrainerNode);
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);

@@ -19,6 +19,7 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
@@ -51,6 +52,7 @@ final class AdminRoutes {
   private final TokenRoutes tokenRoutes;
   private final ColdStorageRoutes coldStorageRoutes;
   private final BackupRoutes backupRoutes;
+  private final DeclarationRoutes declarationRoutes;
   private final ClusterWriter clusterWriter;
 
   AdminRoutes(ScorerApi api) {
@@ -68,6 +70,7 @@ final class AdminRoutes {
             services.archive());
     tokenRoutes = new TokenRoutes(api, admin);
     coldStorageRoutes = new ColdStorageRoutes(api);
+    declarationRoutes = new DeclarationRoutes(api, modelAdmin);
     backupRoutes = new BackupRoutes(api);
     clusterWriter = new ClusterWriter(api);
   }
@@ -77,6 +80,7 @@ final class AdminRoutes {
             createCommands(),
             tokenRoutes.getRoutes(),
             coldStorageRoutes.getRoutes(),
+            declarationRoutes.getRoutes(),
             backupRoutes.getRoutes())
         .flatMap(List::stream)
         .map(this::addDeadlineCheck)
@@ -133,13 +137,7 @@ final class AdminRoutes {
                         request.getString("retire_topic"),
                         request.getFlag("accept_rejected"))),
         createRoute("training/pause", request -> awaitPauseState(getModelAdmin(request).pause())),
-        createRoute(
-            "training/resume",
-            request ->
-                awaitPauseState(
-                    request.getFlag("accept_feeds")
-                        ? getModelAdmin(request).acceptFeeds()
-                        : getModelAdmin(request).resume())),
+        createRoute("training/resume", request -> awaitPauseState(resumeTraining(request))),
         createRoute("models/import", this::importModel),
         createRoute(
             "models/{version}/pin",
@@ -163,6 +161,16 @@ final class AdminRoutes {
           Blocking.await(command.apply(request));
           return Reply.createJson(_ -> {});
         });
+  }
+
+  private CompletableFuture<ModelAdmin.PauseState> resumeTraining(Request request) {
+    Resolution resolution = declarationRoutes.readResolution(request);
+    if (resolution != null) {
+      return getModelAdmin(request).resolveChange(resolution);
+    }
+    return request.getFlag("accept_feeds")
+        ? getModelAdmin(request).acceptFeeds()
+        : getModelAdmin(request).resume();
   }
 
   private AdminClient getAdmin(Request request) {

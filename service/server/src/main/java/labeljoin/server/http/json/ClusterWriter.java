@@ -16,6 +16,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.model.RateInterval;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.Schema;
@@ -240,6 +241,18 @@ public final class ClusterWriter {
     json.writeEndObject();
     JsonOutput.writeOptionalNumber(json, "predicted_fraud_rate", training.predictedFraudRate());
     JsonOutput.writeOptionalNumber(json, "observed_fraud_rate", training.observedFraudRate());
+    JsonOutput.writeStrings(json, "training_suggestions", training.suggestions());
+    RateInterval interval = training.interval();
+    if (interval == null) {
+      json.writeNullField("fraud_rate_nowcast");
+    } else {
+      json.writeObjectFieldStart("fraud_rate_nowcast");
+      json.writeNumberField("estimate", interval.estimate());
+      json.writeNumberField("low", interval.low());
+      json.writeNumberField("high", interval.high());
+      json.writeNumberField("prior_share", interval.priorShare());
+      json.writeEndObject();
+    }
   }
 
   private static void writeFeature(JsonGenerator json, Schema.Feature feature) throws IOException {

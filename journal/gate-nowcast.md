@@ -1,0 +1,51 @@
+# A nowcast owns the level, and the operator declares what labels cannot show
+
+## Problem
+
+`ScenarioMatrix`, in the tests of `dev/evaluation`, plays random combinations of calendars, merchants, real changes and feed faults through the monitor, the learner and the gate.
+*Ratio* is a day's mean served score over the true fraud rate of all payments. On its tuning seeds 1 to 50, release 0.3.1 was off by over 1.25 on 15.2% of the days, and by over 1.6 in 18 runs.
+Its gate compared each candidate with an anchor model, so it only ever kept an earlier level. It followed no real change during a fault, and it kept a young anchor's error.
+
+The traffic and the estimator were written by one model, and the delays are assumptions. Seeds from 1001 on were run once for each version, and nothing was tuned on them.
+
+## Options
+
+Tuning seeds, without declarations unless stated. For speed, these runs replayed the learner's candidates of the first row, so declines did not feed back into them.
+
+| Option | Days off by over 1.25 | Runs off by over 1.6 |
+|---|---:|---:|
+| The anchor gate of 0.3.1 | 15.2% | 18 |
+| A nowcast, first version | 18.3% | 22 |
+| With a weaker prior on a large merchant's risk, and triangles that start at the first payment | 11.5% | 16 |
+| With postponed days, redundancy by source, later commits of a fault, and a daily drift of 3.5% for 2.5%. These four were not measured apart | 9.0% | 13 |
+| That with true declarations | 6.6% | 8 |
+
+Five of those 8 runs were a defect of the learner's declared coverage, below. The figures of the final version are in `docs/gate.md`.
+
+| Choice | Why not the other way |
+|---|---|
+| The nowcast bounds the learner's level, and does not replace it | It reads whole days, so it is a day late. It also knows no segment's delays |
+| Exposure is the score by the last published model, chain-linked | The join's counts have no strata. Served scores move with the level, and the approved share of them collapses when a blocked attack adds payments |
+| A merchant's risk by source comes from the examples, compared within each event day | A free factor in the triangle is confounded with the level from the day on which the merchant joins |
+| A lasting fault gets a new curve | If its cells are only excluded, one fault is all that the search can hold, and the source confirms no later real change |
+| No change matures into the baseline | That made lost labels a lower level after 74 days. The gate now asks |
+| Declared coverage goes to the learner | One factor cannot lower one merchant. In the 10 runs in which one joins, the days off by over 1.25 went from 19.2% to 4.1% |
+
+## What failed
+
+- **A Gamma prior whose mean was the lowest source's risk.** For a merchant that one source omits, that mean is near 0, and its weight was that of 1,500 labels. Every merchant that left became a fault of the customers' source.
+- **Zeros before the first payment** counted as open days, so a young cluster's first weekly file was a fault.
+- **The group with the most fraud as the learner's main group.** On a young cluster that is the merchant with the quick labels, and the others' scores were up to 5.6 times too high. The group with the most sources is now the main one.
+- **Gamma multipliers alone.** Their tail is too thin for a flood. A source with 200 times its labels was explained as 16 times the fraud, with a fault in another source.
+- **Committing a fault by the age of its onset.** A new source's zeros fit any onset, so the first day's labels were committed. A fault must now be suspect for a week.
+- **Moving a weekend's labels to Monday, and no more.** A source that spreads them over the week was a standing fault, at a level of 0.77. Each source now has factors by report weekday.
+- **A fixed drift.** In steady traffic its noise moved a held level by 11%. It is now estimated from the counts.
+- **Linking models on approved payments alone** lowered the level to 0.72 once the features of a blocked attack were retired.
+
+## Open
+
+- The gate has more lines than the one that it replaces. The segment checks still need an anchor, and the partitions' monitors keep their own counts.
+- The learner still estimates its own delays, and trains on the labels of a declared fault. Its corrections were not removed in turn.
+- A young cluster whose frauds are reported twice is scored up to 1.5 times too high in its fourth week: the prior adds late fraud that is mostly repeated reports.
+- A loss of half of the quickest source, followed by a surge of about twice, has the labels of a recovery until another source reports.
+- If a changed source has most of the labels and omits a segment, the end of an attack on that segment is taken for a fault of the others.

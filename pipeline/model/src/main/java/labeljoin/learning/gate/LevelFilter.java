@@ -1,0 +1,170 @@
+package labeljoin.learning.gate;
+
+import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The posterior of a day's level, the factor on the usual fraud rate. Its logarithm is a random
+ * walk with rare jumps, and each day has a Poisson count. The filter is exact on a grid.
+ */
+final class LevelFilter {
+  /**
+   * The last day's posterior.
+   *
+   * @param robustLogError from the mean absolute deviation, which a possible jump hardly widens
+   * @param logEvidence of all counts, without the terms that do not depend on the level
+   */
+  record Posterior(double logMean, double logError, double robustLogError, double logEvidence) {}
+
+  /** The daily steps that are weighed against each other. */
+  private static final double[] DRIFT_SIGMAS = {0.007, 0.015, 0.03, 0.05};
+
+  private static final double JUMP_SIGMA = 0.8;
+  private static final double JUMP_PROBABILITY = 1.0 / 200;
+  private static final double GRID_STEP = 0.06;
+  private static final int GRID_SIZE = 101;
+
+  /** A likelihood that is further below the highest one counts as this far below. */
+  private static final int MAX_LOG_RATIO = 60;
+
+  private static final int EXP_STEPS_PER_UNIT = 64;
+  private static final double[] NEGATIVE_EXPS =
+      IntStream.rangeClosed(0, MAX_LOG_RATIO * EXP_STEPS_PER_UNIT + 1)
+          .mapToDouble(index -> StrictMath.exp(-(double) index / EXP_STEPS_PER_UNIT))
+          .toArray();
+  private static final double[] LOG_LEVELS =
+      IntStream.range(0, GRID_SIZE)
+          .mapToDouble(index -> GRID_STEP * (index - GRID_SIZE / 2))
+          .toArray();
+  private static final double[] LEVELS = Arrays.stream(LOG_LEVELS).map(StrictMath::exp).toArray();
+
+  /** By the distance in grid steps. */
+  private static final double[] JUMP_SHARES =
+      IntStream.range(0, GRID_SIZE)
+          .mapToDouble(distance -> distance * GRID_STEP / JUMP_SIGMA)
+          .map(z -> StrictMath.exp(-z * z / 2) * GRID_STEP / JUMP_SIGMA / Math.sqrt(2 * Math.PI))
+          .toArray();
+
+  private double[] probabilities = new double[GRID_SIZE];
+  private double logEvidence;
+
+  private final double stepShare;
+
+  private LevelFilter(double driftSigma) {
+    stepShare = driftSigma * driftSigma / (2 * GRID_STEP * GRID_STEP);
+    Arrays.fill(probabilities, 1.0 / GRID_SIZE);
+  }
+
+  /** Returns the posterior mean of the random walk's daily step. */
+  static double estimateDrift(double[] counts, double[] expectedCounts) {
+    double[] logEvidences =
+        Arrays.stream(DRIFT_SIGMAS)
+            .map(sigma -> filterDays(counts, expectedCounts, sigma).logEvidence())
+            .toArray();
+    double maximum = Arrays.stream(logEvidences).max().orElseThrow();
+    double[] weights =
+        Arrays.stream(logEvidences).map(value -> StrictMath.exp(value - maximum)).toArray();
+    return IntStream.range(0, weights.length)
+            .mapToDouble(index -> weights[index] * DRIFT_SIGMAS[index])
+            .sum()
+        / Arrays.stream(weights).sum();
+  }
+
+  /** {@code expectedCounts} are those of level 1. */
+  static Posterior filterDays(double[] counts, double[] expectedCounts, double driftSigma) {
+    LevelFilter filter = new LevelFilter(driftSigma);
+    for (int index = 0; index < counts.length; index++) {
+      filter.addDay(counts[index], expectedCounts[index]);
+    }
+    double mean = computeMean(filter.probabilities, logLevel -> logLevel);
+    return new Posterior(
+        mean,
+        Math.sqrt(
+            computeMean(filter.probabilities, logLevel -> (logLevel - mean) * (logLevel - mean))),
+        Math.sqrt(Math.PI / 2)
+            * computeMean(filter.probabilities, logLevel -> Math.abs(logLevel - mean)),
+        filter.logEvidence);
+  }
+
+  /** Returns each day's level given all days, from one filter in each direction. */
+  static double[] smoothLevels(double[] counts, double[] expectedCounts, double driftSigma) {
+    double[][] forward = new double[counts.length][];
+    LevelFilter filter = new LevelFilter(driftSigma);
+    for (int index = 0; index < counts.length; index++) {
+      filter.addDay(counts[index], expectedCounts[index]);
+      forward[index] = filter.probabilities;
+    }
+    double[] levels = new double[counts.length];
+    filter = new LevelFilter(driftSigma);
+    for (int index = counts.length - 1; index >= 0; index--) {
+      double[] product = filter.predictDay();
+      for (int point = 0; point < GRID_SIZE; point++) {
+        product[point] *= forward[index][point];
+      }
+      levels[index] = StrictMath.exp(computeMean(product, logLevel -> logLevel));
+      filter.addDay(counts[index], expectedCounts[index]);
+    }
+    return levels;
+  }
+
+  /** Jumps start from the mode, which saves a full convolution. */
+  private double[] predictDay() {
+    int mode = GRID_SIZE / 2;
+    for (int point = 0; point < GRID_SIZE; point++) {
+      mode = probabilities[point] > probabilities[mode] ? point : mode;
+    }
+    double[] next = new double[GRID_SIZE];
+    for (int point = 0; point < GRID_SIZE; point++) {
+      double neighbors =
+          probabilities[Math.max(0, point - 1)] + probabilities[Math.min(GRID_SIZE - 1, point + 1)];
+      next[point] =
+          (1 - JUMP_PROBABILITY)
+                  * ((1 - 2 * stepShare) * probabilities[point] + stepShare * neighbors)
+              + JUMP_PROBABILITY * JUMP_SHARES[Math.abs(point - mode)];
+    }
+    return next;
+  }
+
+  private void addDay(double count, double expectedCount) {
+    double[] next = predictDay();
+    // The likelihood is highest at the ratio of the counts, or at the nearest end of the grid.
+    double bestLevel =
+        count > 0 ? Math.clamp(count / expectedCount, LEVELS[0], LEVELS[GRID_SIZE - 1]) : LEVELS[0];
+    double maximum = count * StrictMath.log(bestLevel) - expectedCount * bestLevel;
+    double total = 0;
+    for (int point = 0; point < GRID_SIZE; point++) {
+      next[point] *=
+          computeNegativeExp(maximum - (count * LOG_LEVELS[point] - expectedCount * LEVELS[point]));
+      total += next[point];
+    }
+    double scale = 1 / total;
+    for (int point = 0; point < GRID_SIZE; point++) {
+      next[point] *= scale;
+    }
+    probabilities = next;
+    logEvidence += maximum + StrictMath.log(total);
+  }
+
+  /** Interpolates e^-x in a table, which is as reproducible as StrictMath and ten times as fast. */
+  private static double computeNegativeExp(double x) {
+    if (x >= MAX_LOG_RATIO) {
+      return NEGATIVE_EXPS[MAX_LOG_RATIO * EXP_STEPS_PER_UNIT];
+    }
+    double position = (x > 0 ? x : 0) * EXP_STEPS_PER_UNIT;
+    int index = (int) position;
+    return NEGATIVE_EXPS[index]
+        + (position - index) * (NEGATIVE_EXPS[index + 1] - NEGATIVE_EXPS[index]);
+  }
+
+  /** Returns the mean of a function of the log level. */
+  private static double computeMean(double[] weights, DoubleUnaryOperator function) {
+    double sum = 0;
+    double weightSum = 0;
+    for (int point = 0; point < GRID_SIZE; point++) {
+      sum += weights[point] * function.applyAsDouble(LOG_LEVELS[point]);
+      weightSum += weights[point];
+    }
+    return sum / weightSum;
+  }
+}
