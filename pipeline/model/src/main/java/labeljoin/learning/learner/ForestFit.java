@@ -181,12 +181,17 @@ final class ForestFit {
       trees.add(tree);
       training.addTree(tree);
     }
-    for (TreeNode tree : ensemble.fitCorrections()) {
-      trees.add(tree);
-      base.addTree(tree);
-    }
+    // That moves the level, which the next tree or offset would otherwise take for its own effect.
+    int firstIndex = trees.size();
+    Observations observations = training.observations();
+    trees.add(
+        new TreeNode.Leaf(
+            (float)
+                observations.fitOffset(IntStream.range(0, observations.getCount()).toArray(), 0)));
+    trees.addAll(ensemble.fitCorrections());
+    trees.subList(firstIndex, trees.size()).forEach(base::addTree);
     NewCategories.addOffsets(trees, columns, training, base);
-    trees.addAll(Calibration.fitMerchantOffsets(training.columns(), training.observations()));
+    trees.addAll(Calibration.fitMerchantOffsets(training.columns(), observations));
     MissingValues corrected =
         new MissingValues(schema, PaymentSample.create(sample, rows, columns), intercept, trees);
     trees.addAll(corrected.fitOffsets(/* includesUnseen= */ true));

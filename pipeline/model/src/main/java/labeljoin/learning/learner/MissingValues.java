@@ -86,14 +86,23 @@ final class MissingValues {
     return trees;
   }
 
-  /** Returns the same offset for a value of a string feature that no row has. */
-  double solveUnseenOffset(int columnIndex) {
+  /**
+   * Returns the same offset for the values of a string feature outside {@code knownBins}, less what
+   * the trees have already learned of them. It never undoes what they have learned.
+   */
+  double solveNewValueOffset(int columnIndex, BitSet knownBins) {
     List<Integer> group = List.of(columnIndex);
-    // Such a value is in the last category, and has the risk level 0.
-    return solveOffset(
-        selectPresentRows(group),
-        group,
-        column -> column.categorical() ? column.upperKeys().length - 1 : column.findBin(0));
+    int[] rows = selectPresentRows(group);
+    byte[] bins = payments.columns().get(columnIndex).bins();
+    int[] newRows = Arrays.stream(rows).filter(row -> !knownBins.get(bins[row] & 0xFF)).toArray();
+    // An unseen value is in the last category, and has the risk level 0.
+    ToIntFunction<Column> getUnseenBin =
+        column -> column.categorical() ? column.upperKeys().length - 1 : column.findBin(0);
+    double offset = solveOffset(rows, group, getUnseenBin);
+    return Math.clamp(
+        offset - solveOffset(newRows, group, getUnseenBin),
+        Math.min(0, offset),
+        Math.max(0, offset));
   }
 
   /**

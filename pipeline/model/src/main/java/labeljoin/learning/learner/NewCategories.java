@@ -13,11 +13,6 @@ import labeljoin.learning.model.RiskTable;
  * which are usually the safest.
  */
 final class NewCategories {
-  /** The inverse variance of the prior on the offset, which is about a number of frauds. */
-  private static final double PRIOR_STRENGTH = 10;
-
-  private static final int ITERATION_COUNT = 6;
-
   private NewCategories() {}
 
   /**
@@ -28,60 +23,39 @@ final class NewCategories {
    */
   static void addOffsets(
       List<TreeNode> trees, List<Column> columns, Dataset training, MissingValues missingValues) {
-    List<TreeNode.Split> splits = trees.stream().flatMap(TreeNode::streamSplits).toList();
+    BitSet readColumns = new BitSet();
+    trees.stream()
+        .flatMap(TreeNode::streamSplits)
+        .forEach(split -> readColumns.set(split.columnIndex()));
     boolean[] labels = training.observations().labels;
     int[] fraudRows = IntStream.range(0, labels.length).filter(row -> labels[row]).toArray();
     for (int index = 0; index < training.columns().size(); index++) {
       Column column = training.columns().get(index);
-      BitSet knownBins = new BitSet();
-      for (TreeNode.Split split : splits) {
-        if (split.columnIndex() == index) {
-          knownBins.set(split.lowBin());
-        }
-      }
       if (!column.categorical()
           || column.input().kind() != Input.Kind.FEATURE
-          || knownBins.isEmpty()) {
+          || !readColumns.get(index)) {
         continue;
       }
-      // A value is known if a split names it, or if it precedes the newer half of the frauds.
+      // A value is known if it precedes the newer half of the frauds.
+      BitSet knownBins = new BitSet();
       for (int row = 0; fraudRows.length > 0 && row < fraudRows[fraudRows.length / 2]; row++) {
         knownBins.set(column.bins()[row] & 0xFF);
       }
       knownBins.clear(column.upperKeys().length - 1);
       knownBins.set(0);
       double offset =
-          fitOffset(
-              training.observations(),
-              IntStream.range(0, labels.length)
-                  .filter(row -> !knownBins.get(column.bins()[row] & 0xFF))
-                  .toArray(),
-              missingValues.solveUnseenOffset(index));
+          training
+              .observations()
+              .fitOffset(
+                  IntStream.range(0, labels.length)
+                      .filter(row -> !knownBins.get(column.bins()[row] & 0xFF))
+                      .toArray(),
+                  missingValues.solveNewValueOffset(index, knownBins));
       trees.add(
           new TreeNode.Split(
               columns.size(), 1, 1, new TreeNode.Leaf((float) offset), new TreeNode.Leaf(0)));
       columns.add(createVocabularyColumn(columns.get(index), knownBins));
     }
-  }
-
-  /** Returns the most probable offset of {@code rows}, and adds it to their margins. */
-  private static double fitOffset(Observations observations, int[] rows, double priorOffset) {
-    double offset = priorOffset;
-    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      double gradient = PRIOR_STRENGTH * (priorOffset - offset);
-      double hessian = PRIOR_STRENGTH;
-      for (int row : rows) {
-        double probability =
-            observations.computeProbability(row, observations.margins[row] + offset);
-        gradient += (observations.labels[row] ? 1 : 0) - probability;
-        hessian += probability * (1 - probability);
-      }
-      offset += TreeGrower.computeLeafStep(gradient, hessian);
-    }
-    for (int row : rows) {
-      observations.margins[row] += offset;
-    }
-    return offset;
   }
 
   /**

@@ -13,6 +13,11 @@ final class Observations {
 
   private static final double PRIOR_NEGATIVE_COUNT = 2;
   private static final double MAX_EXPONENT = 100;
+
+  /** The inverse variance of the prior on an offset, which is about a number of frauds. */
+  private static final double OFFSET_PRIOR_STRENGTH = 10;
+
+  private static final int OFFSET_ITERATION_COUNT = 6;
   private static final double LN_2 = StrictMath.log(2);
 
   final boolean[] labels;
@@ -148,6 +153,25 @@ final class Observations {
     double before = convertOdds(row, odds);
     double after = convertOdds(row, odds + patternOdds);
     return StrictMath.log(labels[row] ? after / before : (1 - after) / (1 - before));
+  }
+
+  /** Returns the most probable offset of the margins of {@code rows}, and adds it to them. */
+  double fitOffset(int[] rows, double priorOffset) {
+    double offset = priorOffset;
+    for (int iteration = 0; iteration < OFFSET_ITERATION_COUNT; iteration++) {
+      double gradient = OFFSET_PRIOR_STRENGTH * (priorOffset - offset);
+      double hessian = OFFSET_PRIOR_STRENGTH;
+      for (int row : rows) {
+        double probability = computeProbability(row, margins[row] + offset);
+        gradient += (labels[row] ? 1 : 0) - probability;
+        hessian += probability * (1 - probability);
+      }
+      offset += TreeGrower.computeLeafStep(gradient, hessian);
+    }
+    for (int row : rows) {
+      margins[row] += offset;
+    }
+    return offset;
   }
 
   /** Moves the added odds into the margins, so that later trees multiply them too. */
