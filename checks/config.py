@@ -23,6 +23,15 @@ class Source:
 
 
 @dataclass(frozen=True)
+class Aggregate:
+    name: str
+    key: str
+    function: str
+    window: str
+    feature: str | None = None
+
+
+@dataclass(frozen=True)
 class Config:
     speed: int | None = None
     """None selects the wall clock."""
@@ -33,6 +42,7 @@ class Config:
     interval: str = "15m"
     threshold: float = 0.98
     extra_feature_count: int = 0
+    aggregates: tuple[Aggregate, ...] = ()
 
     @property
     def clock_speed(self) -> int:
@@ -56,6 +66,9 @@ class Config:
         lines.append("features:")
         lines += [f"  - {{name: {name}, type: {kind}}}" for name, kind in FEATURE_TYPES.items()]
         lines += [f"  - {{name: extra{index}, type: float32}}" for index in range(self.extra_feature_count)]
+        lines += ["aggregates:"] if self.aggregates else []
+        for aggregate in self.aggregates:
+            lines.append(f"  - {{{', '.join(f'{key}: {value}' for key, value in vars(aggregate).items() if value)}}}")
         lines.append("label_sources:")
         for source in self.sources:
             min_delay = f", min_delay: {source.min_delay}" if source.min_delay else ""

@@ -26,7 +26,7 @@ class PlannedLabel:
 Population = Callable[[random.Random], tuple[Json, list[PlannedLabel]]]
 """Draws one payment's features and labels."""
 
-ScoreHandler = Callable[[Payment, dict, list[PlannedLabel]], list[PlannedLabel]]
+ScoreHandler = Callable[[Payment, Json, list[PlannedLabel]], list[PlannedLabel]]
 """Returns the labels to send for a payment, given its reply and the labels that were drawn."""
 
 

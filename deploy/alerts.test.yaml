@@ -42,6 +42,39 @@ tests:
           - exp_labels: {severity: page, instance: "n1"}
             exp_annotations:
               summary: The p99 on n1 is over 25 ms. Check its CPU and fsync time.
+  - name: A restarted copy of the aggregates is quiet, and lasting faults fire
+    interval: 1m
+    input_series:
+      - series: 'labeljoin_aggregate_reads_total{instance="n1"}'
+        values: 0+60000x30
+      - series: 'labeljoin_aggregate_unanswered_reads_total{instance="n1"}'
+        values: 0 0 5000x8 6000+1000x20
+      - series: 'labeljoin_aggregate_unsynced_copies{instance="n1"}'
+        values: 0 1 1 0x7 1x20
+      - series: 'labeljoin_aggregate_lag_cuts{instance="n1"}'
+        values: 0 900 300 2x7 500x20
+    alert_rule_test:
+      - {alertname: LabeljoinAggregatesMissing, eval_time: 5m, exp_alerts: []}
+      - {alertname: LabeljoinAggregateCopyUnsynced, eval_time: 12m, exp_alerts: []}
+      - {alertname: LabeljoinAggregatesBehind, eval_time: 12m, exp_alerts: []}
+      - alertname: LabeljoinAggregatesMissing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Over 1% of aggregates are missing, so scores are less accurate. Check for copies that are down or not in sync.
+      - alertname: LabeljoinAggregateCopyUnsynced
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: "n1"}
+            exp_annotations:
+              summary: A copy of the aggregates on n1 does not answer. Another failure makes values missing.
+      - alertname: LabeljoinAggregatesBehind
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: "n1"}
+            exp_annotations:
+              summary: The aggregates on n1 are over 240 cuts behind the join, so fraud counts are late.
   - name: One failed load is quiet
     interval: 1m
     input_series:

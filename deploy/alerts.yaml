@@ -24,6 +24,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot load a published model, and serves an older one."
+      - alert: LabeljoinAggregatesMissing
+        expr: sum(rate(labeljoin_aggregate_unanswered_reads_total[2m])) > 0.01 * sum(rate(labeljoin_aggregate_reads_total[2m]))
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of aggregates are missing, so scores are less accurate. Check for copies that are down or not in sync.
+      - alert: LabeljoinAggregateCopyUnsynced
+        expr: labeljoin_aggregate_unsynced_copies > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A copy of the aggregates on {{ $labels.instance }} does not answer. Another failure makes values missing.
+      - alert: LabeljoinAggregatesBehind
+        expr: labeljoin_aggregate_lag_cuts > 240
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The aggregates on {{ $labels.instance }} are over 240 cuts behind the join, so fraud counts are late.
 
   - name: labeljoin-durability
     rules:

@@ -591,7 +591,18 @@ components:
       type: object
       description: Name to value. A feature that is absent or null is missing; replies omit it.
       additionalProperties: {type: [number, string, boolean, "null"]}
-    DerivedFeatures: {type: object, additionalProperties: {type: [number, "null"]}}
+    DerivedFeatures: {type: object, description: The merchant features and the aggregates. Replies omit missing ones., additionalProperties: {type: [number, "null"]}}
+    Aggregate:
+      type: object
+      required: [name, type, key, function, feature, window, window_ms]
+      properties:
+        name: {type: string}
+        type: {enum: [float32, float64, int64]}
+        key: {type: string, description: A feature or merchant_id.}
+        function: {enum: [count, sum, mean, max, ratio_to_mean, distinct_count, fraud_count]}
+        feature: {type: [string, "null"]}
+        window: {type: string}
+        window_ms: {type: integer}
     Traffic:
       type: object
       required: [scorer_count, latency_bounds_seconds, scorers]
@@ -642,6 +653,7 @@ components:
         merchant_id: {$ref: "#/components/schemas/Id"}
         features: {$ref: "#/components/schemas/Features"}
         attempt: {$ref: "#/components/schemas/Count"}
+        return_derived_features: {type: [boolean, "null"], default: false, description: Adds derived_features to the reply.}
         model_version:
           description: >-
             Scores an old request by this version, instead of the one that is effective at its event_time.
@@ -658,6 +670,7 @@ components:
         model_version: {type: integer}
         decision: {enum: [approve, decline], description: Present if a policy applies.}
         approve_probability: {type: number, format: float, description: Present with decision.}
+        derived_features: {$ref: "#/components/schemas/DerivedFeatures"}
     AliasBatch:
       type: object
       anyOf: [{required: [aliases]}, {required: [watermark]}]
@@ -852,6 +865,7 @@ components:
         training_interval_ms: {type: integer}
         completeness_threshold: {type: number}
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
+        aggregates: {type: array, items: {$ref: "#/components/schemas/Aggregate"}}
         nodes:
           type: array
           items:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 from checks.config import Config, Source
 from checks.scenarios import (
+    aggregates,
     aliases,
     backup,
     bulk,
@@ -132,6 +133,7 @@ SCENARIOS = {
     "crashes-9": Scenario(run_crashes, replace(LOAD_CONFIG, speed=86_400, retention="3650d"), node_count=9),
     "cold-storage": Scenario(cold_storage.run_cold_storage, cold_storage.CONFIG),
     "backup": Scenario(backup.run_backup, cold_storage.CONFIG),
+    "aggregates": Scenario(aggregates.run_aggregates, aggregates.CONFIG),
     "aliases-3": Scenario(aliases.run_aliases, aliases.CONFIG),
     "aliases-9": Scenario(aliases.run_aliases, aliases.CONFIG, node_count=9),
     "overload": Scenario(overload.run_overload, overload.CONFIG),

@@ -55,7 +55,7 @@ class Traffic:
             return features, [report, PlannedLabel(report.feed, delay_ms, "legit", 1)]
         return features, []
 
-    def _handle_score(self, payment: Payment, reply: dict, labels: list[PlannedLabel]) -> list[PlannedLabel]:
+    def _handle_score(self, payment: Payment, reply: Json, labels: list[PlannedLabel]) -> list[PlannedLabel]:
         self.scores[(payment.event_time - self._origin) // DAY, payment.features["country"]].append(reply["score"])
         return [PlannedLabel(("decision", 0), 0, "declined")] if reply.get("decision") == "decline" else labels
 

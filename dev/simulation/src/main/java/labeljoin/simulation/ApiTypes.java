@@ -10,10 +10,12 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
 import labeljoin.node.api.LabelService;
 import labeljoin.workload.api.CutInfo;
 import labeljoin.workload.api.Example;
@@ -31,7 +33,7 @@ import labeljoin.workload.api.SourcedLabel;
 record ApiTypes(PipelineConfig config) {
   Pipeline toPipeline() {
     return new Pipeline(
-        config.initialSchema().features().stream()
+        config.initialSchema().listCallerFeatures().stream()
             .map(feature -> new Pipeline.Feature(feature.name(), feature.type().getPublicName()))
             .toList(),
         config.labelSources().stream()
@@ -46,7 +48,19 @@ record ApiTypes(PipelineConfig config) {
         config.retentionMillis(),
         config.dedupeWindowMillis(),
         config.trainingIntervalMillis(),
-        config.completenessThreshold());
+        config.completenessThreshold(),
+        config.initialSchema().listAggregates().stream().map(this::toAggregate).toList());
+  }
+
+  private Pipeline.Aggregate toAggregate(Schema.Feature feature) {
+    Aggregate aggregate = Objects.requireNonNull(feature.aggregate());
+    Schema schema = config.initialSchema();
+    return new Pipeline.Aggregate(
+        feature.name(),
+        Objects.requireNonNull(schema.findOperandName(aggregate.keyIndex())),
+        aggregate.function().getPublicName(),
+        schema.findOperandName(aggregate.inputIndex()),
+        aggregate.windowMillis());
   }
 
   PredictionRecord toRecord(ScoreRequest request) {
@@ -55,8 +69,13 @@ record ApiTypes(PipelineConfig config) {
     record.setMerchantId(request.merchantId());
     record.eventTime = request.eventTime();
     record.attempt = request.attempt();
-    for (int index = 0; index < record.getFeatureCount(); index++) {
-      switch (request.features().get(getFeatureName(index))) {
+    setValues(record, config.initialSchema().listCallerIndexes(), request.features());
+    return record;
+  }
+
+  private void setValues(PredictionRecord record, int[] indexes, Map<String, ?> values) {
+    for (int index : indexes) {
+      switch (values.get(getFeatureName(index))) {
         case null -> {}
         case Float value -> record.setFloat32(index, value);
         case Double value -> record.setFloat64(index, value);
@@ -65,15 +84,18 @@ record ApiTypes(PipelineConfig config) {
         case Object value -> record.setString(index, (String) value);
       }
     }
-    return record;
   }
 
   PredictionRecord toRecord(ServedRecord served) {
     PredictionRecord record = toRecord(served.request());
     for (int index = 0; index < record.derivedFeatures.length; index++) {
       record.derivedFeatures[index] =
-          served.derivedFeatures().getOrDefault(DerivedFeatures.NAMES.get(index), Float.NaN);
+          served
+              .derivedFeatures()
+              .getOrDefault(DerivedFeatures.NAMES.get(index), Float.NaN)
+              .floatValue();
     }
+    setValues(record, config.initialSchema().listAggregateIndexes(), served.derivedFeatures());
     return record;
   }
 
@@ -84,12 +106,17 @@ record ApiTypes(PipelineConfig config) {
 
   private ServedRecord toServedRecord(PredictionRecord record) {
     Map<String, Object> features = new TreeMap<>();
-    for (int index = 0; index < record.getFeatureCount(); index++) {
+    for (int index : config.initialSchema().listCallerIndexes()) {
       if (record.isPresent(index)) {
         features.put(getFeatureName(index), getValue(record, index));
       }
     }
-    Map<String, Float> derivedFeatures = new TreeMap<>();
+    Map<String, Number> derivedFeatures = new TreeMap<>();
+    for (int index : config.initialSchema().listAggregateIndexes()) {
+      if (record.isPresent(index)) {
+        derivedFeatures.put(getFeatureName(index), (Number) getValue(record, index));
+      }
+    }
     for (int index = 0; index < record.derivedFeatures.length; index++) {
       if (!Float.isNaN(record.derivedFeatures[index])) {
         derivedFeatures.put(DerivedFeatures.NAMES.get(index), record.derivedFeatures[index]);

@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long FAULT_MILLIS = 20_000;
   private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
+
+  /** The faults may leave no aggregate to audit, so payments go on for this long afterwards. */
+  private static final long HEALED_TRAFFIC_MILLIS = 3000;
+
   private static final int[] NODE_COUNTS = {
     3, 3, 3, 3, 3, 4, 6, 9, 12, 3, 3, 3, 3, 3, 4, 6, 9, 24, 3, 3, 3, 3, 3, 4, 6, 9, 12, 3, 3, 3, 3,
     3, 4, 6, 9, 30, 3
@@ -58,6 +62,20 @@ public final class Simulation {
    * storage.
    */
   public static final long FIRST_ALIAS_SEED = 2_000_000;
+
+  /** Seeds from this one on also have aggregates. */
+  public static final long FIRST_AGGREGATE_SEED = 3_000_000;
+
+  private static final String AGGREGATES_YAML =
+      """
+      aggregates:
+        - {name: merchant_count, key: merchant_id, function: count, window: 3h}
+        - {name: merchant_ratio, key: merchant_id, function: ratio_to_mean, feature: amount, window: 1h}
+        - {name: merchant_countries, key: merchant_id, function: distinct_count, feature: country, window: 1h}
+        - {name: merchant_frauds, key: merchant_id, function: fraud_count, window: 8h}
+        - {name: country_sum, key: country, function: sum, feature: amount, window: 2h}
+        - {name: country_max, key: country, function: max, feature: amount, window: 8h}
+      """;
 
   private static final String COLD_STORAGE_YAML =
       "cold_storage: {url: 's3://bucket', hot_period: 1h}";
@@ -105,10 +123,17 @@ public final class Simulation {
       long seed, List<Fault> faults, boolean hasPermanentFault, Consumer<String> trace) {
     this.hasPermanentFault = hasPermanentFault;
     this.seed = seed;
-    this.faults = faults;
+    // A removed scorer's copies of aggregates are not replaced, so full replication never returns.
+    this.faults =
+        faults.stream()
+            .filter(fault -> seed < FIRST_AGGREGATE_SEED || fault != Fault.REMOVE_NODE)
+            .toList();
     expires = seed % 5 == 4;
     hasBucket = seed >= FIRST_COLD_SEED && (seed < FIRST_ALIAS_SEED || seed % 2 == 1);
-    String yaml = CONFIG_YAML + (hasBucket ? COLD_STORAGE_YAML : "");
+    String yaml =
+        CONFIG_YAML
+            + (seed >= FIRST_AGGREGATE_SEED ? AGGREGATES_YAML : "")
+            + (hasBucket ? COLD_STORAGE_YAML : "");
     simulator =
         new Simulator(
             seed,
@@ -238,6 +263,9 @@ public final class Simulation {
         "PROGRESS: every copy is restored",
         status -> status.health().underReplicatedCount() == 0,
         RECOVERY_TIMEOUT_MILLIS);
+    if (seed >= FIRST_AGGREGATE_SEED) {
+      simulator.runForMillis(HEALED_TRAFFIC_MILLIS);
+    }
     long cut = cluster.flush().number();
     clients.stopPayments();
     cluster.getScorerIds().forEach(nodeId -> checkScoring(cluster, clients, "PROGRESS", nodeId));

@@ -53,6 +53,19 @@ class SimulationTest {
   }
 
   @Test
+  void keepsEveryInvariantWithAggregates() {
+    assertThat(
+            LongStream.range(0, 4)
+                .parallel()
+                .mapToObj(
+                    index ->
+                        new Simulation(Simulation.FIRST_AGGREGATE_SEED + index, message -> {})
+                            .findFailure())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  @Test
   void oneSeedGivesOneTrace() {
     List<Long> hashes =
         LongStream.of(7, 7, 16)

@@ -90,6 +90,7 @@ public final class ChaosCommand extends LoadCommand {
     requireRange("--rate", rate, 1, 1_000_000);
     String config =
         TrafficGenerator.createPipeline(40, 4)
+            .withAggregates(TrafficGenerator.AGGREGATES)
             .withAuditableRetention(CLOCK_SPEED)
             .formatYaml(CLOCK_ORIGIN, CLOCK_SPEED);
     if (printsConfig) {

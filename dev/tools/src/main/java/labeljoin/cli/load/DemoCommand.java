@@ -79,6 +79,7 @@ public final class DemoCommand extends LoadCommand {
     double speed = 86_400.0 * dayCount / secondCount;
     String config =
         TrafficGenerator.createPipeline(40, 4)
+            .withAggregates(TrafficGenerator.AGGREGATES)
             .withAuditableRetention(speed)
             .formatYaml(CLOCK_ORIGIN, speed);
     progress.printMessage("Starting " + local.nodeCount + " nodes in three zones");

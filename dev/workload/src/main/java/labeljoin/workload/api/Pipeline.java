@@ -2,6 +2,7 @@ package labeljoin.workload.api;
 
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's configuration, without its clock. Durations are milliseconds of event time.
@@ -16,10 +17,35 @@ public record Pipeline(
     long retentionMillis,
     long dedupeWindowMillis,
     long trainingIntervalMillis,
-    double completenessThreshold) {
+    double completenessThreshold,
+    List<Aggregate> aggregates) {
   public static final long MINUTE = 60_000;
   public static final long HOUR = 60 * MINUTE;
   public static final long DAY = 24 * HOUR;
+
+  /** Creates a pipeline without aggregates. */
+  public Pipeline(
+      List<Feature> features,
+      List<Source> sources,
+      List<Window> windows,
+      long retentionMillis,
+      long dedupeWindowMillis,
+      long trainingIntervalMillis,
+      double completenessThreshold) {
+    this(
+        features,
+        sources,
+        windows,
+        retentionMillis,
+        dedupeWindowMillis,
+        trainingIntervalMillis,
+        completenessThreshold,
+        List.of());
+  }
+
+  /** The declaration of an aggregate. {@code feature} is null for count and fraud_count. */
+  public record Aggregate(
+      String name, String key, String function, @Nullable String feature, long windowMillis) {}
 
   /** A feature; {@code type} is float32, float64, int64, bool or string. */
   public record Feature(String name, String type) {}
@@ -51,7 +77,20 @@ public record Pipeline(
         Math.max(retentionMillis, dayCount * DAY),
         dedupeWindowMillis,
         trainingIntervalMillis,
-        completenessThreshold);
+        completenessThreshold,
+        aggregates);
+  }
+
+  public Pipeline withAggregates(List<Aggregate> newAggregates) {
+    return new Pipeline(
+        features,
+        sources,
+        windows,
+        retentionMillis,
+        dedupeWindowMillis,
+        trainingIntervalMillis,
+        completenessThreshold,
+        newAggregates);
   }
 
   /** Returns the precedence of the source {@code name}; a higher index wins. */
@@ -71,6 +110,15 @@ public record Pipeline(
     yaml.append(", speed: " + clockSpeed + "}\nfeatures:\n");
     for (Feature feature : features) {
       yaml.append("  - {name: " + quote(feature.name()) + ", type: " + feature.type() + "}\n");
+    }
+    yaml.append(aggregates.isEmpty() ? "" : "aggregates:\n");
+    for (Aggregate aggregate : aggregates) {
+      yaml.append("  - {name: " + quote(aggregate.name()) + ", key: " + quote(aggregate.key()));
+      yaml.append(", function: " + aggregate.function());
+      if (aggregate.feature() != null) {
+        yaml.append(", feature: " + quote(aggregate.feature()));
+      }
+      yaml.append(", window: " + formatDuration(aggregate.windowMillis()) + "}\n");
     }
     yaml.append("label_sources:\n");
     for (Source source : sources) {

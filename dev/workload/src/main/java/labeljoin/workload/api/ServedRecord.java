@@ -2,6 +2,9 @@ package labeljoin.workload.api;
 
 import java.util.Map;
 
-/** A logged prediction record. A missing derived feature has no entry. */
+/**
+ * A logged prediction record. A missing derived feature has no entry; the others are Float, Double
+ * or Long.
+ */
 public record ServedRecord(
-    ScoreRequest request, ScoreReply reply, Map<String, Float> derivedFeatures) {}
+    ScoreRequest request, ScoreReply reply, Map<String, Number> derivedFeatures) {}

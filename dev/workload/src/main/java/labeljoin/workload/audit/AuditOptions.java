@@ -1,5 +1,7 @@
 package labeljoin.workload.audit;
 
+import labeljoin.workload.api.Pipeline;
+
 /**
  * What an audit may assume of a run.
  *
@@ -17,6 +19,9 @@ public record AuditOptions(
     boolean allowsStaleVersions,
     boolean allowsOtherClients,
     boolean checksCompleteness) {
+  /** A scorer treats a request as current for this much longer, in wall time. */
+  private static final long HORIZON_SLACK_MILLIS = 250;
+
   /** Returns options that check every promise in full. */
   public static AuditOptions createStrict(double clockSpeed) {
     return new AuditOptions(clockSpeed, 100, false, false, true);
@@ -35,6 +40,13 @@ public record AuditOptions(
   public AuditOptions withCompletenessCheck(boolean isChecked) {
     return new AuditOptions(
         clockSpeed, clockToleranceMillis, allowsStaleVersions, allowsOtherClients, isChecked);
+  }
+
+  /** Returns an age in event time beyond which every scorer takes a request for old. */
+  long getMaxCurrentAge() {
+    return Math.max(Pipeline.HOUR, (long) (10_000 * clockSpeed))
+        + (long) (HORIZON_SLACK_MILLIS * clockSpeed)
+        + getEventTimeTolerance();
   }
 
   /** Returns the clock tolerance in event time. */

@@ -50,12 +50,14 @@ public final class Auditor {
   private final Map<String, IdHistory> foreignIds = new LinkedHashMap<>();
   private final List<String> windowNames;
   private final List<ServedRecord> rescoringSample = new ArrayList<>();
+  private final AggregateAudit aggregates;
 
   private Auditor(Pipeline pipeline, History history, ClusterReader reader, AuditOptions options) {
     this.pipeline = pipeline;
     this.history = history;
     this.reader = reader;
     this.options = options;
+    aggregates = new AggregateAudit(pipeline, options, report);
     windowNames = pipeline.windows().stream().map(Pipeline.Window::name).toList();
   }
 
@@ -79,6 +81,7 @@ public final class Auditor {
     readUnmatchedLabels();
     ModelAudit models = new ModelAudit(pipeline, options, reader, report);
     checkModels(models);
+    aggregates.checkRecords(history, rescoringSample);
     long expiryTime =
         reader.getClusterTime() + options.getEventTimeTolerance() - pipeline.retentionMillis();
     boolean hasExpiry = removeExpiredIds(expiryTime, timeline.getFinalCut());
@@ -149,6 +152,7 @@ public final class Auditor {
           example -> {
             IdHistory id = getId(example.record().request().requestId());
             id.examples.add(summarize(id, example));
+            aggregates.addExample(example.record());
             if (ids.containsKey(id.requestId)
                 && Math.floorMod((id.requestId + window).hashCode() * 0x9E3779B1, stride) == 0) {
               rescoringSample.add(example.record());

@@ -32,8 +32,10 @@ public enum Check {
   MANIFEST_COUNTS,
   /** A request is scored by the highest version that is effective at its event time. */
   VERSION_RULE,
-  /** Each retry that one version answers gets the same score, at any age. */
+  /** Each retry that one version answers gets the same score, unless its aggregates differ. */
   RETRIES,
   /** Scoring a record again with its version gives the same bits. */
-  RESCORING
+  RESCORING,
+  /** An aggregate counts every prediction that it must, and none that it may not. */
+  AGGREGATES
 }

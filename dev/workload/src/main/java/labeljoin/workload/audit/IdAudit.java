@@ -89,7 +89,8 @@ final class IdAudit {
             Check.NO_PHANTOM_DATA,
             sent != null,
             () -> id.requestId + ": a stored record was refused or never sent: " + record);
-        if (sent != null) {
+        // Records that differ only in their aggregates may have one score.
+        if (sent != null && !records.contains(new LoggedRecord(sent, record.reply()))) {
           records.add(new LoggedRecord(sent, record.reply()));
         }
       }

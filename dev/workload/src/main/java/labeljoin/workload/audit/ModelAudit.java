@@ -30,9 +30,6 @@ final class ModelAudit {
   private static final int MAX_ARTIFACT_COUNT = 5;
   private static final int MAX_CUT_COUNT = 500;
 
-  /** A scorer treats a request as current for this much longer, in wall time. */
-  private static final long HORIZON_SLACK_MILLIS = 250;
-
   /** Versions expire while an audit runs, so the oldest fifth of the retention is not read. */
   private static final double READABLE_SHARE_OF_RETENTION = 0.8;
 
@@ -111,19 +108,44 @@ final class ModelAudit {
       if (first != null) {
         report.expect(
             Check.RETRIES,
-            Float.compare(first.score(), reply.score()) == 0,
+            Float.compare(first.score(), reply.score()) == 0
+                || differInAggregates(request, first, reply),
             () -> request.requestId() + " got " + first + ", and its retry " + reply);
       }
     }
   }
 
+  /**
+   * Returns whether the two replies have records that differ in their aggregates, and only there.
+   */
+  private boolean differInAggregates(ScoreRequest request, ScoreReply first, ScoreReply second) {
+    if (pipeline.aggregates().isEmpty()) {
+      return false;
+    }
+    if (request.eventTime() < readableFrom) {
+      return true;
+    }
+    Map<ScoreReply, Map<String, Number>> valuesByReply = new HashMap<>();
+    reader.getPrediction(request.requestId()).records().stream()
+        .filter(record -> request.equals(record.request()))
+        .forEach(
+            record -> valuesByReply.put(record.reply(), new HashMap<>(record.derivedFeatures())));
+    Map<String, Number> firstValues = valuesByReply.get(first);
+    Map<String, Number> secondValues = valuesByReply.get(second);
+    if (firstValues == null || secondValues == null || firstValues.equals(secondValues)) {
+      return false;
+    }
+    for (Pipeline.Aggregate aggregate : pipeline.aggregates()) {
+      firstValues.remove(aggregate.name());
+      secondValues.remove(aggregate.name());
+    }
+    return firstValues.equals(secondValues);
+  }
+
   /** Checks a reply to a request that was sent at the cluster time {@code sendTime}. */
   void checkVersion(String requestId, long eventTime, int version, long sendTime) {
     long tolerance = options.getEventTimeTolerance();
-    long maxCurrentAge =
-        Math.max(Pipeline.HOUR, (long) (10_000 * options.clockSpeed()))
-            + (long) (HORIZON_SLACK_MILLIS * options.clockSpeed());
-    boolean mayBeCurrent = sendTime - eventTime <= maxCurrentAge + tolerance;
+    boolean mayBeCurrent = sendTime - eventTime <= options.getMaxCurrentAge();
     Map.Entry<Long, Integer> effective = versionsByEffectiveTime.floorEntry(eventTime);
     // A request that is less than the tolerance ahead precedes every later manifest's lead time.
     if (effective == null || eventTime > sendTime + tolerance) {

@@ -37,8 +37,18 @@ final class RecordJson {
 
   private final Map<String, String> featureTypes = new HashMap<>();
 
+  /** A derived feature that is not an aggregate is a float32. */
+  private final Map<String, String> aggregateTypes = new HashMap<>();
+
   RecordJson(Pipeline pipeline) {
     pipeline.features().forEach(feature -> featureTypes.put(feature.name(), feature.type()));
+    for (Pipeline.Aggregate aggregate : pipeline.aggregates()) {
+      aggregateTypes.put(
+          aggregate.name(),
+          aggregate.function().endsWith("count")
+              ? "int64"
+              : "float64".equals(featureTypes.get(aggregate.feature())) ? "float64" : "float32");
+    }
   }
 
   static <T> T decodeBody(byte[] body, Decoder<T> decoder) {
@@ -82,14 +92,14 @@ final class RecordJson {
   /** An absent field gets a value that fails the audit. A record decodes as a partial example. */
   Example decodeExample(JsonParser json) throws IOException {
     Map<String, Object> features = Map.of();
-    Map<String, Float> derivedFeatures = new HashMap<>();
+    Map<String, Number> derivedFeatures = new HashMap<>();
     Map<String, String> scalars = new HashMap<>();
     for (String field; (field = nextField(json)) != null; ) {
       switch (field) {
         case "features" -> features = decodeFeatures(json);
         case "derived_features" -> {
           for (String name; (name = nextField(json)) != null; ) {
-            derivedFeatures.put(name, json.getFloatValue());
+            derivedFeatures.put(name, decodeDerivedValue(json, name));
           }
         }
         default -> scalars.put(field, json.skipChildren().getText());
@@ -132,6 +142,14 @@ final class RecordJson {
                 ? StatusJson.parseTime(scalars.get("event_time"))
                 : null,
             Boolean.parseBoolean(scalars.get("date_only"))));
+  }
+
+  private Number decodeDerivedValue(JsonParser json, String name) throws IOException {
+    return switch (aggregateTypes.getOrDefault(name, "float32")) {
+      case "int64" -> json.getLongValue();
+      case "float64" -> json.getDoubleValue();
+      default -> json.getFloatValue();
+    };
   }
 
   private Map<String, Object> decodeFeatures(JsonParser json) throws IOException {

@@ -101,7 +101,17 @@ final class StatusJson {
         json.required("retention_ms").asLong(),
         json.required("dedupe_window_ms").asLong(),
         json.required("training_interval_ms").asLong(),
-        json.required("completeness_threshold").asDouble());
+        json.required("completeness_threshold").asDouble(),
+        map(json.path("aggregates"), StatusJson::decodeAggregate));
+  }
+
+  private static Pipeline.Aggregate decodeAggregate(JsonNode json) {
+    return new Pipeline.Aggregate(
+        json.required("name").asText(),
+        json.required("key").asText(),
+        json.required("function").asText(),
+        json.required("feature").textValue(),
+        json.required("window_ms").asLong());
   }
 
   private static long getTime(JsonNode value) {

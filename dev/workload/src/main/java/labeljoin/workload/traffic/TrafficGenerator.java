@@ -23,6 +23,21 @@ import labeljoin.workload.api.ScoreRequest;
 public final class TrafficGenerator {
   public static final int STRING_COUNT = 8;
 
+  /** Every function, over two keys of this traffic that have both large and small values. */
+  public static final List<Pipeline.Aggregate> AGGREGATES =
+      List.of(
+          new Pipeline.Aggregate("merchant_count_1d", "merchant_id", "count", null, DAY),
+          new Pipeline.Aggregate(
+              "merchant_amount_mean_3d", "merchant_id", "mean", "amount_0", 3 * DAY),
+          new Pipeline.Aggregate(
+              "merchant_city_count_1d", "merchant_id", "distinct_count", "city", DAY),
+          new Pipeline.Aggregate(
+              "merchant_fraud_count_7d", "merchant_id", "fraud_count", null, 7 * DAY),
+          new Pipeline.Aggregate("city_amount_sum_1d", "city", "sum", "amount_0", DAY),
+          new Pipeline.Aggregate("city_amount_max_3d", "city", "max", "amount_0", 3 * DAY),
+          new Pipeline.Aggregate(
+              "city_amount_ratio_3d", "city", "ratio_to_mean", "amount_0", 3 * DAY));
+
   /** The lowest clock speed at which an early label's time is within the API's limit. */
   private static final double MIN_SPEED_FOR_EARLY_LABELS = 60;
 

@@ -114,7 +114,9 @@ class AuditorTest {
     history.beginScore(getRequest(5)).acknowledge(replies.get(5).reply());
     AuditReport report = audit();
     assertThat(report.isPassed()).as(report.toString()).isTrue();
-    assertThat(Check.values()).allMatch(check -> report.getCheckedCount(check) > 0);
+    assertThat(Check.values())
+        .filteredOn(check -> check != Check.AGGREGATES)
+        .allMatch(check -> report.getCheckedCount(check) > 0);
     assertThat(streaming.getCheckedCount(Check.LABELS))
         .isEqualTo(report.getCheckedCount(Check.LABELS) + 1);
   }
@@ -178,7 +180,7 @@ class AuditorTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AGGREGATES") // AggregateAuditTest has it.
   void plantedFaultFailsItsCheck(Check check) {
     runWithFault(check);
     assertThat(audit().getFailedChecks()).contains(check);
@@ -187,7 +189,15 @@ class AuditorTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"REVISIONS", "CUTS", "WATERMARKS", "FRONTIERS", "COMPLETENESS", "RETRIES"})
+      names = {
+        "REVISIONS",
+        "CUTS",
+        "WATERMARKS",
+        "FRONTIERS",
+        "COMPLETENESS",
+        "RETRIES",
+        "AGGREGATES"
+      })
   void plantedFaultFailsItsStreamingCheck(Check check) {
     runWithFault(check);
     assertThat(auditStreaming(Long.MAX_VALUE).getFailedChecks()).contains(check);
@@ -224,6 +234,7 @@ class AuditorTest {
     cluster = createCluster(check);
     runTraffic();
     switch (check) {
+      case AGGREGATES -> throw new IllegalArgumentException("the fake cluster has no aggregates");
       case NO_LOST_RECORD -> {
         String requestId = getRequest(5).requestId();
         cluster.records.remove(requestId);

@@ -63,7 +63,7 @@ class FakeCluster implements ClusterReader {
 
   ScoreReply score(ScoreRequest request) {
     int version = chooseVersion(request.eventTime());
-    Map<String, Float> derived = Map.of("merchant_volume", (float) version);
+    Map<String, Number> derived = Map.of("merchant_volume", (float) version);
     ScoreReply reply = new ScoreReply(computeScore(request, derived, version), version);
     ScoreRequest copy =
         new ScoreRequest(
@@ -225,7 +225,8 @@ class FakeCluster implements ClusterReader {
         .sum();
   }
 
-  private static float computeScore(ScoreRequest request, Map<String, Float> derived, int version) {
+  private static float computeScore(
+      ScoreRequest request, Map<String, Number> derived, int version) {
     return (Objects.hash(request.features(), derived, version) & 0xFFFF) / 65536f;
   }
 

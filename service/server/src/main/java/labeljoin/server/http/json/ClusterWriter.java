@@ -217,6 +217,7 @@ public final class ClusterWriter {
     json.writeStringField("function", aggregate.function().getPublicName());
     json.writeStringField("feature", schema.findOperandName(aggregate.inputIndex()));
     json.writeStringField("window", aggregate.window());
+    json.writeNumberField("window_ms", aggregate.windowMillis());
   }
 
   private void writeTraining(JsonGenerator json, TrainingProgress training) throws IOException {

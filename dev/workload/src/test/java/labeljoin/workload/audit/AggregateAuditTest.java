@@ -1,0 +1,73 @@
+package labeljoin.workload.audit;
+
+import static labeljoin.workload.api.Pipeline.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import labeljoin.workload.api.Label;
+import labeljoin.workload.api.LabelBatch;
+import labeljoin.workload.api.Pipeline;
+import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
+import labeljoin.workload.api.ServedRecord;
+import labeljoin.workload.traffic.TrafficGenerator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AggregateAuditTest {
+  private static final long NOW = 100 * HOUR;
+  private static final ScoreReply REPLY = new ScoreReply(0.5f, 0);
+
+  /** The amounts 2 and 4 must count, 12 may, and 100 is outside the window. The request has 6. */
+  @ParameterizedTest
+  @CsvSource({
+    "count, 2, 3",
+    "sum, 6, 18",
+    "mean, 3, 6",
+    "max, 4, 12",
+    "ratio_to_mean, 1, 2",
+    "distinct_count, 2, 3",
+    "fraud_count, 0, 1"
+  })
+  void acceptsExactlyTheValuesThatTheHistoryAllows(String function, double min, double max) {
+    assertThat(auditValue(function, NOW, min)).isTrue();
+    assertThat(auditValue(function, NOW, max)).isTrue();
+    assertThat(auditValue(function, NOW, min - 0.01)).isFalse();
+    assertThat(auditValue(function, NOW, max + 0.01)).isFalse();
+    assertThat(auditValue(function, NOW + 2 * HOUR, min)).as("of an old request").isFalse();
+  }
+
+  private static boolean auditValue(String function, long clockTime, double value) {
+    String feature = function.equals("count") || function.equals("fraud_count") ? null : "amount";
+    Pipeline pipeline =
+        TrafficGenerator.createPipeline(40, 1)
+            .withAggregates(
+                List.of(new Pipeline.Aggregate("value", "merchant_id", function, feature, HOUR)));
+    AuditReport report = new AuditReport();
+    AggregateAudit audit = new AggregateAudit(pipeline, AuditOptions.createStrict(1), report);
+    History history = new History(() -> clockTime);
+    for (ScoreRequest request :
+        List.of(createRequest(100, NOW - HOUR), createRequest(2, NOW - 1), createRequest(4, NOW))) {
+      history.beginScore(request).acknowledge(REPLY);
+      audit.addExample(new ServedRecord(request, REPLY, Map.of("value", 0)));
+    }
+    history.beginScore(createRequest(12, NOW - 1));
+    history.beginLabels(
+        new LabelBatch(
+            "customer",
+            0,
+            List.of(
+                new Label("r100", NOW, Label.Value.FRAUD, 0),
+                new Label("r2", NOW + 1, Label.Value.FRAUD, 0)),
+            null));
+    ScoreRequest request = createRequest(6, NOW);
+    history.beginScore(request).acknowledge(REPLY);
+    audit.checkRecords(history, List.of(new ServedRecord(request, REPLY, Map.of("value", value))));
+    return report.isPassed();
+  }
+
+  private static ScoreRequest createRequest(int amount, long eventTime) {
+    return new ScoreRequest("r" + amount, eventTime, "m", Map.of("amount", (float) amount), 0);
+  }
+}
