@@ -70,7 +70,7 @@ public final class Auditor {
     indexHistory();
     long cut = flushUntilStable();
     long heldLabelCount = reader.getHeldLabelCount();
-    CutTimeline timeline = new CutTimeline(pipeline, history, reader, cut);
+    CutTimeline timeline = new CutTimeline(pipeline, history, reader, cut, options);
     timeline.check(history, options, report);
     readExamples(cut);
     if (timeline.isComplete()) {

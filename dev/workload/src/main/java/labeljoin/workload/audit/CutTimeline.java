@@ -48,7 +48,12 @@ final class CutTimeline {
     }
   }
 
-  CutTimeline(Pipeline pipeline, History history, ClusterReader reader, long finalCut) {
+  CutTimeline(
+      Pipeline pipeline,
+      History history,
+      ClusterReader reader,
+      long finalCut,
+      AuditOptions options) {
     this.pipeline = pipeline;
     flushes = history.getAcknowledgedFlushes();
     labelCalls =
@@ -73,7 +78,8 @@ final class CutTimeline {
         sends.put(getWatermark(call), call);
       }
     }
-    computeDeadlines();
+    // Another client may have sent any watermark, which then says nothing of this history's labels.
+    computeDeadlines(options.allowsOtherClients() ? List.of() : listFeeds());
   }
 
   CutInfo getFinalCut() {
@@ -221,13 +227,13 @@ final class CutTimeline {
     }
   }
 
-  private void computeDeadlines() {
+  private void computeDeadlines(List<Feed> feeds) {
     Map<Long, Long> flushTicks = new HashMap<>();
     flushes.forEach(flush -> flushTicks.merge(flush.cut, flush.sendTick, Math::max));
     for (CutInfo cut : cuts) {
       long tick = flushTicks.getOrDefault(cut.cut(), 0L);
       addDeadline(recordDeadlines, tick, cut.cut());
-      for (Feed feed : listFeeds()) {
+      for (Feed feed : feeds) {
         long watermark = feed.getWatermark(cut);
         History.LabelCall send = watermark == NO_TIME ? null : findFirstSend(feed, watermark);
         tick = Math.max(tick, send == null ? 0 : send.sendTick);

@@ -96,6 +96,27 @@ class AuditorTest {
     return Auditor.audit(PIPELINE, history, cluster, OPTIONS);
   }
 
+  @Test
+  void anotherClientsWatermarkProvesNothingAboutTheLabelsOfTheHistory() {
+    cluster.now = START + 72 * DAY;
+    for (Pipeline.Source source : PIPELINE.sources()) {
+      for (int partition = 0; partition < source.partitionCount(); partition++) {
+        cluster.addLabels(new LabelBatch(source.name(), partition, List.of(), START + 65 * DAY));
+      }
+    }
+    score(createRequest("late", START, 1, 0));
+    flush();
+    sendLabels(createFraudBatch("late", START + 4 * DAY));
+    sendLabels(new LabelBatch("chargeback", 0, List.of(), START + 66 * DAY));
+    AuditReport report =
+        Auditor.audit(
+            PIPELINE,
+            history,
+            cluster,
+            OPTIONS.withOtherClients(true).withCompletenessCheck(false));
+    assertThat(report.isPassed()).as(report.toString()).isTrue();
+  }
+
   private AuditReport auditStreaming(long maxExampleCount) {
     GeneratedRun run =
         new GeneratedRun(GENERATOR, PAYMENT_COUNT, START + 72 * DAY, cluster.cuts.size(), replies);
