@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the poll loop between a fake topic and the controller's rules, on a simulated clock. */
 class TopicReaderTest {
@@ -352,12 +353,19 @@ class TopicReaderTest {
     assertStops("Kafka has lost messages");
   }
 
-  @Test
-  void validLabelsContinueWhileTheRejectedTopicIsUnavailable() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void validLabelsContinueWhileTheRejectedTopicIsUnavailable(boolean skips) throws Exception {
+    skipsRejected = skips;
     rejectedTopic = createProducer(/* acknowledges= */ false);
     topic.appendMessage(0, "not json");
-    runReader(() -> appendLabels(0, 2));
+    runReader(
+        () -> {
+          appendLabels(0, 2);
+          appendWatermarks(TIME);
+        });
     assertThat(cluster.getLabelIds()).hasSize(2);
+    assertThat(cluster.getWatermarks()).containsExactly(skips ? TIME : NONE, TIME);
     assertThat(topic.groupOffsets).isEmpty();
   }
 
@@ -369,6 +377,23 @@ class TopicReaderTest {
                 CompletableFuture.completedFuture(
                     LabelReceipt.newBuilder().setOtherGroup("first").build()));
     assertStops("group first already reads topic labels");
+  }
+
+  @Test
+  void readsOnceTheClusterIsAvailableAgain() throws Exception {
+    AtomicInteger callCount = new AtomicInteger();
+    target =
+        createTarget(
+            batch ->
+                callCount.incrementAndGet() % 3 == 0
+                    ? cluster.sendBatch(batch)
+                    : CompletableFuture.failedFuture(
+                        Refusals.createFailure(Status.Code.UNAVAILABLE, "no scorer answers")));
+    appendLabels(0, 2);
+    appendWatermarks(TIME);
+    runReader();
+    assertThat(cluster.getLabelIds()).hasSize(2);
+    assertThat(cluster.getWatermarks()).containsOnly(TIME);
   }
 
   @Test
