@@ -122,6 +122,24 @@ class FileCommandsTest {
   }
 
   @Test
+  void readsLabelIdsAndEventTimesOnlyFromNamedColumns() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("labels.csv"),
+            "label_id,request_id,event_time,label_time,label\n7,unscored,%s,%1$s,fraud\n"
+                .formatted(TIME));
+    assertThat(importLabels(file)).contains("--label-id-column", "--event-time-column");
+    assertThat(api.get("/v1/predictions/unscored").get("labels"))
+        .singleElement()
+        .matches(label -> !label.hasNonNull("label_id") && !label.hasNonNull("event_time"));
+
+    assertThat(importLabels(file, "--label-id-column=label_id", "--event-time-column=event_time"))
+        .doesNotContain("--label-id-column", "--event-time-column");
+    assertThat(api.get("/v1/predictions/unscored").get("labels"))
+        .anyMatch(label -> label.hasNonNull("label_id") && label.hasNonNull("event_time"));
+  }
+
+  @Test
   void leavesNoFileWhenAnExportFails() {
     assertThatThrownBy(
             () -> exportExamples(directory.resolve("examples.parquet"), "--window", "2d"))

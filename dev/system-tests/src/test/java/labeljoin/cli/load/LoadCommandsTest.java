@@ -161,6 +161,18 @@ class LoadCommandsTest {
   }
 
   @Test
+  void replayRefusesDatesThatAreCloserWithTheirYearsFirst() throws IOException {
+    Path input = directory.resolve("order.csv");
+    String arguments =
+        input + " --time-column time --label-column fraud --label-delay 1d --print-config";
+    Files.writeString(input, "time,x,fraud\n26/03/14,1,0\n26/03/15,2,1\n");
+    assertThatThrownBy(() -> runCommand("replay", arguments)).hasMessageContaining("--time-format");
+    assertThat(runCommand("replay", arguments + " --time-format ymd")).contains("2026-03-");
+    Files.writeString(input, "time,x,fraud\n14/03/26,1,0\n15/03/26,2,1\n");
+    assertThat(runCommand("replay", arguments)).contains("2026-03-");
+  }
+
+  @Test
   void printConfigFailsIfItsOutputIsNotWritten() throws IOException {
     Path input =
         Files.writeString(

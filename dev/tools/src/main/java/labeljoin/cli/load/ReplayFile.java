@@ -58,6 +58,8 @@ record ReplayFile(
                                 false))
                     .toList(),
             _ -> {});
+    // A replay has no range of plausible times that would expose a wrong order.
+    mapping.times().checkYearOrder(table.getPath());
     List<Pipeline.Feature> features =
         rows.getFeatures().stream()
             .map(feature -> new Pipeline.Feature(feature.name(), feature.type().getPublicName()))

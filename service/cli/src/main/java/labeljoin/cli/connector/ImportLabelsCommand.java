@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.cli.TableOptions;
@@ -18,7 +17,6 @@ import labeljoin.connectors.label.LabelMapping;
 import labeljoin.connectors.label.LabelMatches;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.label.LabelValues;
-import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TextFile;
 import labeljoin.core.config.Times;
 import labeljoin.core.request.RequestRules;
@@ -100,15 +98,14 @@ final class ImportLabelsCommand extends ConnectorCommand {
       names = "--label-id-column",
       paramLabel = "NAME",
       description =
-          "The column of label ids, such as disputes', or '' for none. Default: label_id, if the file has it.")
-  private String labelIdColumn = LabelFile.LABEL_ID_COLUMN;
+          "The column of ids that a label shares with its corrections, such as disputes'.")
+  private @Nullable String labelIdColumn;
 
   @Option(
       names = "--event-time-column",
       paramLabel = "NAME",
-      description =
-          "The column of the payments' exact times, or '' for none. Default: event_time, if the file has it.")
-  private String eventTimeColumn = LabelFile.EVENT_TIME_COLUMN;
+      description = "The column of the payments' times, to the millisecond.")
+  private @Nullable String eventTimeColumn;
 
   @Option(
       names = "--label",
@@ -157,6 +154,9 @@ final class ImportLabelsCommand extends ConnectorCommand {
         System.out.println(
             "Skipped " + labels.getSkippedLineCount() + " events by the mapping's rules");
       }
+      for (String option : labels.getSuggestedOptions()) {
+        System.out.println("Ignored a column, which " + option + " would read");
+      }
       printMatches(labels, mapping.aliased());
     }
   }
@@ -185,18 +185,11 @@ final class ImportLabelsCommand extends ConnectorCommand {
         table.createTimeColumns(timeColumns),
         labelColumn,
         revisionColumn,
-        isUnassigned(labelIdColumn) ? labelIdColumn : null,
-        isUnassigned(eventTimeColumn) ? table.createTimeColumns(List.of(eventTimeColumn)) : null,
+        labelIdColumn,
+        eventTimeColumn == null ? null : table.createTimeColumns(List.of(eventTimeColumn)),
         fixedLabel == null ? null : LabelValues.parseValue(fixedLabel),
         aliasColumn != null,
         null);
-  }
-
-  /** In a feed whose label time is named event_time, that column is not the payment's time. */
-  private boolean isUnassigned(String column) {
-    return !column.isEmpty()
-        && Stream.concat(timeColumns.stream(), Stream.of(idColumn, aliasColumn, labelColumn))
-            .noneMatch(name -> name != null && TableReader.isSameName(name, column));
   }
 
   private void refuseOptions(String givenName, String... excludedNames) {

@@ -6,6 +6,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The labels of a CSV or NDJSON file. Construction validates every row, in bounded memory. */
 public final class LabelFile {
-  public static final String LABEL_ID_COLUMN = "label_id";
-  public static final String EVENT_TIME_COLUMN = "event_time";
+  private static final String LABEL_ID_COLUMN = "label_id";
+  private static final String EVENT_TIME_COLUMN = "event_time";
   private static final String DATE_ONLY_COLUMN = "date_only";
   private static final String DEFAULT_REVISION_COLUMN = "revision";
   private static final FieldNames REVISION_NAME = new FieldNames(0, DEFAULT_REVISION_COLUMN);
@@ -43,8 +45,8 @@ public final class LabelFile {
    * Where a label's fields are.
    *
    * @param revisionColumn null for the column {@code revision}, which the file need not have
-   * @param labelIdColumn null for none. The file need not have one that is named {@code label_id}
-   * @param eventTimes null for none. The file need not have one that is named {@code event_time}
+   * @param labelIdColumn null for none
+   * @param eventTimes null for none
    * @param fixedValue the value of every row, in which case the file need not have {@code
    *     labelColumn}
    * @param aliased whether {@code idColumn} holds aliases
@@ -82,9 +84,7 @@ public final class LabelFile {
               revisionColumn,
               labelIdColumn,
               eventTimes == null ? null : eventTimes.getNames().getFirst())
-          .filter(
-              name ->
-                  name != null && !name.equals(LABEL_ID_COLUMN) && !name.equals(EVENT_TIME_COLUMN))
+          .filter(name -> name != null && events == null)
           .toList();
     }
   }
@@ -98,11 +98,11 @@ public final class LabelFile {
     /** Returns false for an expired time that is skipped, and throws for any other outside. */
     public boolean contains(TimeColumns times, NamedRow row, long time) {
       checkNotAhead(times, row, time);
-      if (time < minTime && times.mayBeCurrent(row, minTime, maxTime)) {
+      if (times.isAmbiguous(row, time, minTime, maxTime)) {
         throw times
             .getCell(row)
             .createError(
-                "is ambiguous: as %s it has expired, but it may be a later date. Pass --time-format dmy, mdy, ymd, epoch_seconds or epoch_millis"
+                "is ambiguous: it may be %s, or another time within retention. Pass --time-format dmy, mdy, ymd, epoch_seconds or epoch_millis"
                     .formatted(Times.formatTime(time)));
       } else if (time < minTime && !skipsExpired) {
         throw times
@@ -139,6 +139,7 @@ public final class LabelFile {
   private final TimeRange range;
   private final boolean isNdjson;
   private final List<String> unseenColumns;
+  private final Set<String> suggestedOptions = new TreeSet<>();
   private long totalRowCount;
   private long rowCount;
   private long skippedLineCount;
@@ -178,6 +179,11 @@ public final class LabelFile {
     return skippedLineCount;
   }
 
+  /** Returns the options that would read the file's unused columns label_id and event_time. */
+  public Set<String> getSuggestedOptions() {
+    return suggestedOptions;
+  }
+
   public long getExpiredRowCount() {
     return totalRowCount - rowCount;
   }
@@ -204,6 +210,12 @@ public final class LabelFile {
     if (mapping.eventTimes != null && hasValue(row, mapping.eventTimes.getNames().getFirst())) {
       mapping.eventTimes.observe(row);
     }
+    if (mapping.labelIdColumn == null && isUnused(row, LABEL_ID_COLUMN)) {
+      suggestedOptions.add("--label-id-column " + LABEL_ID_COLUMN);
+    }
+    if (mapping.eventTimes == null && isUnused(row, EVENT_TIME_COLUMN)) {
+      suggestedOptions.add("--event-time-column " + EVENT_TIME_COLUMN);
+    }
     unseenColumns.removeIf(name -> row.findColumn(name) >= 0);
     boolean hasRevision = row.findColumn(getRevisionColumn()) >= 0;
     if (!hasRevision && (isNdjson || totalRowCount == 0)) {
@@ -217,6 +229,12 @@ public final class LabelFile {
       }
     }
     totalRowCount++;
+  }
+
+  private boolean isUnused(NamedRow row, String column) {
+    return totalRowCount == 0
+        && TableReader.findColumns(row.getColumnNames(), column).length > 0
+        && TableReader.findColumns(mapping.times.getNames(), column).length == 0;
   }
 
   private String getRevisionColumn() {
@@ -250,10 +268,7 @@ public final class LabelFile {
 
   private long parseEventTime(TimeColumns eventTimes, NamedRow row) {
     if (eventTimes.isDateOnly(row)) {
-      throw eventTimes
-          .getCell(row)
-          .createError(
-              "is a date, but must be the payment's exact time; pass --event-time-column '' to ignore this column");
+      throw eventTimes.getCell(row).createError("is a date, but must be the payment's exact time");
     }
     long time = eventTimes.parse(row);
     range.checkNotAhead(eventTimes, row, time);

@@ -117,6 +117,10 @@ public final class TableReader implements RowReader {
   private final List<String> titleLines = new ArrayList<>();
   private final Header header;
   private final RecordReader records;
+
+  /** A record with this many values has every required column. */
+  private final int minValueCount;
+
   private final Map<String, Integer> indexesByName = new ConcurrentHashMap<>();
 
   /** The rows that were read ahead, since they may be the footer. */
@@ -128,6 +132,12 @@ public final class TableReader implements RowReader {
     this.dialect = dialect;
     this.text = text;
     header = readHeader(requiredColumns);
+    minValueCount =
+        1
+            + requiredColumns.stream()
+                .mapToInt(name -> findColumns(header.names(), name)[0])
+                .max()
+                .orElse(-1);
     records = new RecordReader(text, header.delimiter(), dialect);
   }
 
@@ -187,7 +197,7 @@ public final class TableReader implements RowReader {
       List<String> values =
           splitRecord(
               String.join("\n", titleLines.subList(index, titleLines.size())), header.delimiter());
-      if (values.size() >= header.names().size() && isData.test(new Row(values, lineNumber))) {
+      if (values.size() >= minValueCount && isData.test(new Row(values, lineNumber))) {
         throw new TableException(
             "%s, line %d: is the header, but line %d is a valid row. Move the header above every row, or pass --title-rows %d if the lines before it are titles"
                 .formatted(

@@ -1,5 +1,6 @@
 package labeljoin.connectors.table;
 
+import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -72,9 +73,21 @@ public final class TimeColumns {
     return parser.mayBeTime(getCell(row));
   }
 
-  /** Returns whether a time that was read as one before {@code minTime} has a later reading. */
-  public boolean mayBeCurrent(NamedRow row, long minTime, long maxTime) {
-    return parser.mayBeCurrent(getCell(row), minTime, maxTime);
+  /** Returns whether {@code row}, which was read as {@code time}, may be another one in range. */
+  public boolean isAmbiguous(NamedRow row, long time, long minTime, long maxTime) {
+    return time < minTime
+        ? parser.mayBeCurrent(getCell(row), minTime, maxTime)
+        : parser.isInRangeYearFirst(minTime, maxTime)
+            && parser.findTime(getCell(row), TimeParser.Format.YMD).orElse(time) != time;
+  }
+
+  /** Throws {@link TableException} if the observed dates are closer with their years first. */
+  public void checkYearOrder(Path file) {
+    if (parser.isShorterYearFirst()) {
+      throw new TableException(
+          "%s, column %s: is ambiguous; pass --time-format dmy or ymd"
+              .formatted(file, names.getFirst()));
+    }
   }
 
   /** Returns the joined value. */

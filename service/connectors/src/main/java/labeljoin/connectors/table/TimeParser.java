@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -88,8 +89,8 @@ public final class TimeParser {
   private boolean mayBeSpreadsheetDays = true;
   private boolean mayBeUnseparatedDates = true;
 
-  /** The column's latest time under each order, or {@code Long.MAX_VALUE} if a date is invalid. */
-  private final Map<Format, Long> latestTimesByOrder = new EnumMap<>(Format.class);
+  /** The column's times under each order. An invalid date counts as {@code Long.MAX_VALUE}. */
+  private final Map<Format, LongSummaryStatistics> timesByOrder = new EnumMap<>(Format.class);
 
   private @Nullable Cell largestNumber;
 
@@ -120,10 +121,12 @@ public final class TimeParser {
       hasMonthFirst |= Integer.parseInt(match.group("second")) > 12;
       mayBeYearFirst &= !hasMonthFirst && Integer.parseInt(match.group("third")) <= 31;
     }
-    if (match.matches() && match.group("first").length() <= 2) {
+    if (format == Format.AUTO && match.matches() && match.group("first").length() <= 2) {
       for (Format order : DATE_ORDERS) {
-        if (latestTimesByOrder.getOrDefault(order, 0L) != Long.MAX_VALUE) {
-          latestTimesByOrder.merge(order, findTime(cell, order).orElse(Long.MAX_VALUE), Math::max);
+        LongSummaryStatistics times =
+            timesByOrder.computeIfAbsent(order, _ -> new LongSummaryStatistics());
+        if (times.getMax() != Long.MAX_VALUE) {
+          times.accept(findTime(cell, order).orElse(Long.MAX_VALUE));
         }
       }
     }
@@ -144,11 +147,25 @@ public final class TimeParser {
                   != parseNumber(cell).toBigInteger().toString().length()
               || parse(largestNumber) < minTime);
     }
-    return format == Format.AUTO
-        && !hasIsoShape(cell.text())
-        && DATE_ORDERS.stream()
-            .filter(order -> latestTimesByOrder.getOrDefault(order, Long.MAX_VALUE) <= maxTime)
-            .anyMatch(order -> findTime(cell, order).orElse(Long.MIN_VALUE) >= minTime);
+    return timesByOrder.entrySet().stream()
+        .filter(order -> order.getValue().getMax() <= maxTime)
+        .anyMatch(order -> findTime(cell, order.getKey()).orElse(Long.MIN_VALUE) >= minTime);
+  }
+
+  /** Returns whether every observed date is from {@code minTime} to {@code maxTime} as YMD. */
+  boolean isInRangeYearFirst(long minTime, long maxTime) {
+    LongSummaryStatistics times = timesByOrder.get(Format.YMD);
+    return times != null && times.getMin() >= minTime && times.getMax() <= maxTime;
+  }
+
+  /** Returns whether the observed dates are valid as YMD, and then span less time than as DMY. */
+  boolean isShorterYearFirst() {
+    LongSummaryStatistics yearFirst = timesByOrder.get(Format.YMD);
+    LongSummaryStatistics dayFirst = timesByOrder.get(Format.DMY);
+    return yearFirst != null
+        && dayFirst != null
+        && yearFirst.getMax() != Long.MAX_VALUE
+        && yearFirst.getMax() - yearFirst.getMin() < dayFirst.getMax() - dayFirst.getMin();
   }
 
   /** Returns whether {@code cell} is a time under any format. */
@@ -156,7 +173,7 @@ public final class TimeParser {
     return Arrays.stream(Format.values()).anyMatch(other -> findTime(cell, other).isPresent());
   }
 
-  private OptionalLong findTime(Cell cell, Format otherFormat) {
+  OptionalLong findTime(Cell cell, Format otherFormat) {
     try {
       return OptionalLong.of(new TimeParser(otherFormat, zone).parse(cell));
     } catch (TableException invalid) {

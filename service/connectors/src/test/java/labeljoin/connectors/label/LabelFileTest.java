@@ -48,6 +48,8 @@ class LabelFileTest {
   private String revisionColumn;
   private LabelValue fixedValue;
   private boolean skipsExpired;
+  private boolean namesSubjectColumns;
+  private long retentionMillis = 180 * DAY;
 
   private TextFile openText(String content) throws IOException {
     return TextFile.open(
@@ -64,12 +66,12 @@ class LabelFileTest {
             times,
             "label",
             revisionColumn,
-            "label_id",
-            new TimeColumns(List.of("event_time"), format, zone),
+            namesSubjectColumns ? "label_id" : null,
+            namesSubjectColumns ? new TimeColumns(List.of("event_time"), format, zone) : null,
             fixedValue,
             false,
             null),
-        new LabelFile.TimeRange(TIME - 180 * DAY, TIME + DAY, skipsExpired));
+        new LabelFile.TimeRange(TIME - retentionMillis, TIME + DAY, skipsExpired));
   }
 
   private List<Label> readLabels(String content) throws IOException {
@@ -276,6 +278,24 @@ class LabelFileTest {
   }
 
   @Test
+  void refusesAColumnThatIsAlsoCurrentWithItsYearFirst() throws IOException {
+    retentionMillis = 400 * DAY;
+    assertThatThrownBy(() -> readLabels(HEADER + "a,26/02/25,fraud"))
+        .hasMessageContainingAll("line 2", "ambiguous", "--time-format");
+    assertThat(readLabels(HEADER + "a,26/02/26,fraud")).as("both readings are equal").hasSize(1);
+    assertThat(readLabels(HEADER + "a,24/02/26,fraud\nb,25/02/26,fraud")).hasSize(2);
+    format = TimeParser.Format.DMY;
+    assertThat(readLabels(HEADER + "a,26/02/25,fraud")).hasSize(1);
+  }
+
+  @Test
+  void refusesARowBeforeTheHeaderThatLacksAnUnusedColumn() {
+    String header = HEADER.replace("\n", ",note\n");
+    assertThatThrownBy(() -> readLabels("a,2026-03-14,fraud\n" + header + "b,2026-03-14,fraud,x"))
+        .hasMessageContaining("line 1 is a valid row");
+  }
+
+  @Test
   void aTitleThatIsAValidRowNeedsItsOption() throws IOException {
     fixedValue = LabelValue.LABEL_VALUE_FRAUD;
     String content = "Disputes\nCreated,46095\nrequest_id,label_time\n8800001,2026-03-14 09:30\n";
@@ -346,6 +366,7 @@ class LabelFileTest {
 
   @Test
   void readsTheOptionalLabelIdAndEventTime() throws IOException {
+    namesSubjectColumns = true;
     String header = "Label ID,event_time," + HEADER;
     String row = ",8800001,2026-03-14 09:30,fraud\n";
     assertThat(readLabels(header + "dp_1,2026-03-13T09:30:00.001Z" + row + "," + row))
