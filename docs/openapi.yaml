@@ -715,9 +715,8 @@ components:
       required: [source]
       properties:
         source: {type: string}
-        partition:
-          $ref: "#/components/schemas/Count"
-          description: If absent, the labels may belong to any partition, and the watermark is partition 0's.
+        partition: {$ref: "#/components/schemas/Count"}
+        covers_other_partitions: {type: [boolean, "null"], description: "Whether the labels may belong to any partition of the source, as in a backfill."}
         labels: {type: array, maxItems: 50000, items: {$ref: "#/components/schemas/Label"}}
         watermark: {$ref: "#/components/schemas/OptionalTime"}
       examples:

@@ -287,12 +287,7 @@ class GrpcApiTest {
             .setValue(LabelValue.LABEL_VALUE_LEGIT)
             .build();
     LabelBatch batch =
-        LabelBatch.newBuilder()
-            .setSource("issuer")
-            .setPartition(0)
-            .addLabels(label)
-            .setWatermarkMs(0)
-            .build();
+        LabelBatch.newBuilder().setSource("issuer").addLabels(label).setWatermarkMs(0).build();
     assertRefused(
         () -> stub.sendLabels(batch.toBuilder().addLabels(label.toBuilder().clearValue()).build()),
         Status.Code.INVALID_ARGUMENT,
@@ -464,6 +459,14 @@ class GrpcApiTest {
     ScoreBatch reply = call.read();
     assertThat(call.read()).as("the end of the stream").isNull();
     return reply;
+  }
+
+  @Test
+  void aUnaryRefusalHasItsReasonInATrailer() {
+    var key = io.grpc.Metadata.Key.of("labeljoin-reason", io.grpc.Metadata.ASCII_STRING_MARSHALLER);
+    assertThatThrownBy(() -> stub.score(createPayment().setEventTimeMs(0).build()))
+        .extracting(failure -> Status.trailersFromThrowable(failure).get(key))
+        .isEqualTo("event_time_expired");
   }
 
   private void assertPaymentRefused(Payment.Builder payment, String messagePart) {

@@ -243,6 +243,23 @@ class HttpValuesTest {
     assertThat(scorer.log.labelAppends).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''                                | true
+          ,"partition":null                 | true
+          ,"partition":0                    | true
+          ,"covers_other_partitions":false  | true
+          ,"covers_other_partitions":true   | false
+          """)
+  void labelsBelongToPartitionZeroByDefault(String fields, boolean isAttributed) {
+    sendLabels("customer", formatLabel("a", "2020-01-01T00:00:00Z"), fields);
+    assertThat(scorer.log.labelAppends.getLast().events().getFirst().attributed())
+        .isEqualTo(isAttributed);
+  }
+
   @Test
   void limitsTheLabelCount() {
     String label = formatLabel("a", "2020-01-01T00:00:00Z");

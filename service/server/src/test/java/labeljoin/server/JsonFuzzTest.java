@@ -169,10 +169,7 @@ class JsonFuzzTest {
     assertThat(actual)
         .isEqualTo(
             new LabelService.Batch(
-                tree.get("source").textValue(),
-                tree.hasNonNull("partition") ? parseCount(tree, "partition") : null,
-                labels,
-                watermark));
+                tree.get("source").textValue(), parseCount(tree, "partition"), labels, watermark));
   }
 
   private static long parseTime(JsonNode value) {

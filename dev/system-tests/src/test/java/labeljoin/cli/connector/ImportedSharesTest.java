@@ -111,9 +111,7 @@ class ImportedSharesTest {
     try (TestCluster cluster = TestCluster.start(CONFIG, 3)) {
       ApiCaller api = new ApiCaller(cluster.get());
       String url = "--url=" + cluster.get().getScorerUrls().getFirst();
-      api.post(
-          "/v1/labels",
-          Map.of("source", "issuer", "partition", 0, "labels", labels.subList(1, 1000)));
+      api.post("/v1/labels", Map.of("source", "issuer", "labels", labels.subList(1, 1000)));
       CommandRunner.runCommand(
           List.of("payments", "import", file.toString(), "--source=issuer", url));
       CommandRunner.runCommand(

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of {@code POST /v1/labels}.
  *
- * @param attributed if false, {@code partition} is 0 and is not sent
+ * @param attributed if false, the labels may belong to any partition of the source
  */
 public record LabelBatch(
     String source,

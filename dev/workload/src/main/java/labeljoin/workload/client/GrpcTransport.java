@@ -68,10 +68,11 @@ final class GrpcTransport implements Transport {
 
   @Override
   public void sendLabels(LabelBatch batch, History history) {
-    var message = labeljoin.api.v1.LabelBatch.newBuilder().setSource(batch.source());
-    if (batch.attributed()) {
-      message.setPartition(batch.partition());
-    }
+    var message =
+        labeljoin.api.v1.LabelBatch.newBuilder()
+            .setSource(batch.source())
+            .setPartition(batch.partition())
+            .setCoversOtherPartitions(!batch.attributed());
     Optional.ofNullable(batch.watermark()).ifPresent(message::setWatermarkMs);
     for (Label label : batch.labels()) {
       var builder =

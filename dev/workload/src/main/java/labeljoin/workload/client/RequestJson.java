@@ -54,8 +54,9 @@ final class RequestJson {
     return encodeObject(
         json -> {
           json.writeStringField("source", batch.source());
-          if (batch.attributed()) {
-            json.writeNumberField("partition", batch.partition());
+          json.writeNumberField("partition", batch.partition());
+          if (!batch.attributed()) {
+            json.writeBooleanField("covers_other_partitions", true);
           }
           json.writeArrayFieldStart("labels");
           for (Label label : batch.labels()) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Releases before 0.4 set no flag but that of {@code aliased}.
  *
  * @param aliased whether {@code requestId} holds the name of an {@link Alias} instead
- * @param attributed whether the sender named {@code partition}; otherwise the event may belong to
- *     any partition of its source
+ * @param attributed whether {@code partition} is known; otherwise the event may belong to any
+ *     partition of its source
  * @param labelId which of the source's labels of the prediction the event changes, or null for all
  * @param eventTime that of the prediction, or null if {@code labelTime} selects the prediction
  * @param dateOnly whether {@code labelTime} is the start of a day whose time of day is unknown

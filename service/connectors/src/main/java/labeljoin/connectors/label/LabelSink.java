@@ -23,8 +23,10 @@ public record LabelSink(LabeljoinClient client, String source) {
    * @param partition null if the labels may belong to any
    */
   public Optional<String> send(@Nullable Integer partition, List<Label> labels) {
-    LabelBatch.Builder batch = LabelBatch.newBuilder().setSource(source).addAllLabels(labels);
-    return sendBatch(partition == null ? batch : batch.setPartition(partition));
+    return sendBatch(
+        createBatch(partition == null ? 0 : partition)
+            .setCoversOtherPartitions(partition == null)
+            .addAllLabels(labels));
   }
 
   private LabelBatch.Builder createBatch(int partition) {

@@ -2,7 +2,6 @@ package labeljoin.node.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -59,22 +58,17 @@ public final class LabelService {
   /**
    * Labels of one source partition, and a watermark or {@link Times#NONE}.
    *
-   * @param namedPartition if null, the labels may belong to any partition of the source
+   * @param coversOtherPartitions whether the labels may belong to any partition of the source
    */
   public record Batch(
       String source,
-      @Nullable Integer namedPartition,
+      int partition,
       List<Label> labels,
       long watermark,
-      @Nullable StreamRange range) {
-    public Batch(
-        String source, @Nullable Integer namedPartition, List<Label> labels, long watermark) {
-      this(source, namedPartition, labels, watermark, null);
-    }
-
-    /** Returns the partition of the watermark and the range. */
-    public int partition() {
-      return Objects.requireNonNullElse(namedPartition, 0);
+      @Nullable StreamRange range,
+      boolean coversOtherPartitions) {
+    public Batch(String source, int partition, List<Label> labels, long watermark) {
+      this(source, partition, labels, watermark, null, false);
     }
   }
 
@@ -401,7 +395,7 @@ public final class LabelService {
               sourceIndex,
               batch.partition(),
               label.aliased(),
-              batch.namedPartition() != null || batch.range() != null,
+              !batch.coversOtherPartitions(),
               label.labelId(),
               label.eventTime(),
               label.dateOnly()));

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,10 @@ final class FrameWriter {
         encodeHeader("grpc-status", Integer.toString(status.getCode().value())),
         encodeHeader(
             "grpc-message", DESCRIPTION_ESCAPER.escape(new String(utf8, StandardCharsets.UTF_8))),
-        encodeHeader("grpc-accept-encoding", "gzip"));
+        encodeHeader("grpc-accept-encoding", "gzip"),
+        status.getCause() instanceof ServiceException refusal && !refusal.getReason().isEmpty()
+            ? encodeHeader("labeljoin-reason", refusal.getReason())
+            : new byte[0]);
   }
 
   private static byte[] encodeHeader(String name, String value) {

@@ -36,7 +36,7 @@ final class GrpcErrors {
           case TOO_LARGE -> Status.RESOURCE_EXHAUSTED;
           case UNAVAILABLE -> Status.UNAVAILABLE;
         };
-    return status.withDescription(expected.getMessage());
+    return status.withDescription(expected.getMessage()).withCause(expected);
   }
 
   static Refusal toRefusal(RuntimeException failure) {

@@ -30,10 +30,11 @@ final class LabelBatchReader {
     }
     return new LabelService.Batch(
         batch.getSource(),
-        batch.hasPartition() ? batch.getPartition() : null,
+        batch.getPartition(),
         labels,
         batch.hasWatermarkMs() ? batch.getWatermarkMs() : Times.NONE,
-        batch.hasRange() ? readRange(batch.getRange()) : null);
+        batch.hasRange() ? readRange(batch.getRange()) : null,
+        batch.getCoversOtherPartitions());
   }
 
   static LabelService.AliasBatch readAliasBatch(AliasBatch batch) {

@@ -16,7 +16,7 @@ import labeljoin.node.api.LabelService.Label;
 /** Decodes the body of {@code /v1/labels}. */
 public final class LabelBatchParser {
   private static final FieldNames BATCH_FIELDS =
-      new FieldNames(1, "source", "partition", "labels", "watermark");
+      new FieldNames(1, "source", "partition", "labels", "watermark", "covers_other_partitions");
   private static final FieldNames LABEL_FIELDS =
       new FieldNames(
           2,
@@ -37,7 +37,8 @@ public final class LabelBatchParser {
 
   private static LabelService.Batch readBatch(JsonInput input) throws IOException {
     String source = "";
-    Integer partition = null;
+    int partition = 0;
+    boolean coversOtherPartitions = false;
     List<Label> labels = List.of();
     long watermark = Times.NONE;
     int seenMask = 0;
@@ -45,14 +46,17 @@ public final class LabelBatchParser {
       seenMask = BATCH_FIELDS.markSeen(seenMask, name);
       switch (name) {
         case "source" -> source = input.readString(name);
-        case "partition" -> partition = input.isNull() ? null : input.readOptionalCount(name);
+        case "partition" -> partition = input.readOptionalCount(name);
+        case "covers_other_partitions" ->
+            coversOtherPartitions = !input.isNull() && input.readBool(name);
         case "labels" -> labels = input.isNull() ? List.of() : readLabels(input);
         case "watermark" -> watermark = input.isNull() ? Times.NONE : input.readTime(name);
         default -> input.skipValue();
       }
     }
     BATCH_FIELDS.checkRequired(seenMask);
-    return new LabelService.Batch(source, partition, labels, watermark);
+    return new LabelService.Batch(
+        source, partition, labels, watermark, null, coversOtherPartitions);
   }
 
   private static List<Label> readLabels(JsonInput input) throws IOException {
