@@ -44,7 +44,12 @@ public record ClusterStatus(
 
   /** Returns whether any client has written to the cluster. */
   public boolean hasData() {
-    return liveCount + heldLabelCount > 0 || getFrontier(0) != CutInfo.NO_TIME;
+    return liveCount + heldLabelCount > 0
+        || (cut != null
+            && cut.watermarks().stream()
+                .flatMap(List::stream)
+                .anyMatch(time -> time != CutInfo.NO_TIME))
+        || getFrontier(0) != CutInfo.NO_TIME;
   }
 
   /** Returns a window's frontier, or {@link CutInfo#NO_TIME}. */
