@@ -8,7 +8,6 @@ import labeljoin.api.v1.Alias;
 import labeljoin.api.v1.AliasBatch;
 import labeljoin.cli.TableOptions;
 import labeljoin.client.LabeljoinClient;
-import labeljoin.connectors.label.LabelFile;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.NamedRow;
@@ -104,10 +103,7 @@ public final class AliasesCommand {
     /** An alias is for good, so a key that an export has damaged must not become one. */
     private static String parseKey(Cell cell) {
       String key = cell.parseId();
-      if (cell.isMissing() || LabelFile.REFORMATTED_ID.matcher(key).matches()) {
-        throw cell.createError(
-            "is a missing value or was formatted as a number; export the column as text. If it is exact, send it to /v1/aliases");
-      }
+      cell.checkExportedId("send it to /v1/aliases");
       return key;
     }
   }

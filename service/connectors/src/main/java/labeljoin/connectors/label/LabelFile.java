@@ -34,10 +34,6 @@ public final class LabelFile {
   private static final String DEFAULT_REVISION_COLUMN = "revision";
   private static final FieldNames REVISION_NAME = new FieldNames(0, DEFAULT_REVISION_COLUMN);
 
-  /** What a spreadsheet or a data frame makes of an id that consists of digits. */
-  public static final Pattern REFORMATTED_ID =
-      Pattern.compile("\\d+[.,]0+|\\d{1,3}(?:,\\d{3})+(?:\\.0+)?|'\\d+");
-
   private static final Pattern JSON_INTEGER = Pattern.compile("-?\\d+");
   private static final Pattern DECIMAL_COMMA_INTEGER = Pattern.compile("\\d+,0{1,2}");
 
@@ -283,12 +279,8 @@ public final class LabelFile {
       if (!object.isString(column) && !JSON_INTEGER.matcher(id).matches()) {
         throw cell.createError("must be a string or an integer");
       }
-    } else if (cell.isMissing()) {
-      throw cell.createError(
-          "is the marker of a missing value. If the id is exact, import it from NDJSON");
-    } else if (REFORMATTED_ID.matcher(id).matches()) {
-      throw cell.createError(
-          "is an id that was formatted as a number, and would match no payment; export the column as text. If the id is exact, import it from NDJSON");
+    } else {
+      cell.checkExportedId("import it from NDJSON");
     }
     return id;
   }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.Label;
 import labeljoin.client.LabeljoinClient;
@@ -141,25 +142,16 @@ public final class PaymentImport {
 
   private void checkPayment(Table table, Payment payment) {
     if (!table.hasTypedNumbers()) {
-      checkId(payment, mapping.idColumn(), payment.id());
-      checkId(payment, mapping.merchantColumn(), payment.merchantId());
+      Stream.of(mapping.idColumn(), mapping.merchantColumn())
+          .filter(Objects::nonNull)
+          .forEach(
+              name -> payment.row().getStringCell(name).checkExportedId("import it from Parquet"));
     }
     range.contains(mapping.times(), payment.row(), payment.eventTime());
     TimeColumns labelTimes = mapping.labelTimes();
     if (payment.label() != null && labelTimes != null) {
       range.checkNotAhead(labelTimes, payment.row(), payment.labelTime());
       findSource(payment);
-    }
-  }
-
-  /** Later labels and payments would not match such an id. */
-  private static void checkId(Payment payment, @Nullable String column, String id) {
-    if (column != null && LabelFile.REFORMATTED_ID.matcher(id).matches()) {
-      throw payment
-          .row()
-          .getCell(column)
-          .createError(
-              "is an id that was formatted as a number; export the column as text. If the id is exact, import it from Parquet");
     }
   }
 

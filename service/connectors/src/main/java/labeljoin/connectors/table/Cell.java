@@ -21,6 +21,10 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
   private static final Pattern ROUNDED_ID =
       Pattern.compile("\\d(?:[.,]\\d+)?[eE]\\+\\d+|\\d\\.\\d+E\\d+");
 
+  /** What a spreadsheet or a data frame makes of an id that consists of digits. */
+  private static final Pattern REFORMATTED_ID =
+      Pattern.compile("\\d+[.,]0+|\\d{1,3}(?:,\\d{3})+(?:\\.0+)?|'\\d+");
+
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
   private static final Set<String> MISSING_MARKERS =
       Set.of("", "na", "n/a", "#n/a", "nan", "null", "\\n");
@@ -64,6 +68,17 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
           RequestRules.checkId("an id", id);
           return id;
         });
+  }
+
+  /** Refuses an id that an export has probably damaged, so that it would match no other. */
+  public void checkExportedId(String remedy) {
+    if (isMissing()) {
+      throw createError("is the marker of a missing value. If the id is exact, " + remedy);
+    } else if (REFORMATTED_ID.matcher(text).matches()) {
+      throw createError(
+          "is an id that was formatted as a number; export the column as text. If the id is exact, "
+              + remedy);
+    }
   }
 
   /** Converts the text by one of the API's {@link RequestRules}, and locates its refusal. */
