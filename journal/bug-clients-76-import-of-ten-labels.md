@@ -3,5 +3,5 @@
 - **Found by:** an independent tester, which is a model.
 - **How it showed:** That partition had 0.3% of the fraud. It is what remains of clients-52.
 - **Cause:** The controller knows an import's size, but not its payments' times. So each cohort must be able to afford all of it.
-- **Fix:** A label that names no partition counts for all of them, and so does the history of earlier releases: see [source-facts.md](source-facts.md#labels-without-a-partition).
+- **Fix:** An imported label counts for every partition, and so does the history of earlier releases: see [source-facts.md](source-facts.md#labels-without-a-partition).
 - **Test:** `DeliveryPlannerTest.passesAPausedFeedAfterASmallImportThatIsSpreadOverTheHistory`.

@@ -25,7 +25,7 @@ Input is skipped or changed only if no valid reading makes it data. Otherwise th
 | Padding | Keeping it changes the ids of earlier imports; removing it was the bug | An error inside the quotes of an id or string, until `--padding` says which |
 | A double for a retired string | An error blocks the import for a feature that nothing reads; `5411` guesses the text | Missing |
 
-Left: `26/03/25` is read day first where that is within the retention, and always in `replay`, which has no range to test it against.
+A column that is also within the retention with its years first is an error. `replay` has no such range, so there it is one if the dates span less time that way. Left: in `replay`, a column with only one date.
 
 ## Libraries
 

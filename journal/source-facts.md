@@ -40,7 +40,10 @@ leader. A rule in the controller for all offsets without an epoch would loop on 
 
 ## Labels without a partition
 
-Each label is marked, so the planner knows its cohort and delay, and counts it at the lowest watermark of its source. A large import would then hold the windows for as long as its cohorts are kept. So a second
+An import sets `covers_other_partitions`. At first an omitted `partition` meant the same, which also covered the command of 0.3.0. But the default is documented as 0, and a released gRPC client cannot send a 0:
+any paused partition then held the windows of such a client, against rule 9 ([check-0.4-inputs.md](check-0.4-inputs.md)).
+
+Each such label is marked, so the planner knows its cohort and delay, and counts it at the lowest watermark of its source. A large import would then hold the windows for as long as its cohorts are kept. So a second
 estimate leaves out cohorts.
 
 | Cohorts left out | Verdict |

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Fraud needs enough history even if the lagging feeds never sent any. The other events are
  * often too rare for that, so they hold a frontier only from the first past one that would be
  * missing. While they are that rare, each counts for every partition of its source, as does any
- * event that named no partition.
+ * event whose partition is unknown.
  */
 record DeliveryEstimate(long frontier, double completeness) {
   /** By feed index: its own watermark, and the lowest and the highest of its source. */
