@@ -21,7 +21,6 @@ and runs `sources resume` while a node is down or paused. Last, the cluster is r
 | Run | Payments | Malformed | Revisions with a wrong label | Payments without an example |
 |---|---|---|---|---|
 | Before the fixes | 3,066 | 44 | 0 | 0 |
-RUN2
 
 ## Finds
 
