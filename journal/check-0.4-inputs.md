@@ -11,6 +11,7 @@ The tester is a model, and wrote none of the code that it checked. It read the c
 | A paused partition holds only its own share (rule 9) | 14,400 payments from a client that omits `partition` for 0. Paused in turn: partition 0, one without labels, and a source of one partition without labels | Find 1 |
 | A file that 0.3.1 read gives the same labels | 30,000 random tables, with four delimiters, quotes and line breaks, through both releases' readers | 29,997 equal. 0.3.1 refused the other 3 for a trailing blank value |
 | No row is dropped or changed with exit code 0 | Titles, rows before the header, padding, dates and extra columns, through the command | Finds 2 to 4 |
+| Other spellings of a file give the same labels | 54 variants of one label file, through the command, after the fixes | None was misread. 18 were refused with their cause, and the trial's own wrapper broke the one with a space in its path |
 | The change feed takes `window` | Each window, none, an empty and an unknown one, and with `after_cut` | Held |
 | A LightGBM model gives the library's scores through a `float32` feature | The script of outside-18 | Held |
 
@@ -21,6 +22,9 @@ and runs `sources resume` while a node is down or paused. Last, the cluster is r
 | Run | Payments | Malformed | Revisions with a wrong label | Payments without an example |
 |---|---|---|---|---|
 | Before the fixes | 3,066 | 44 | 0 | 0 |
+| After them, in another order of faults | 3,187 | 39 | 0 | 0 |
+
+A killed connector's partitions wait for Kafka's session timeout, so during some faults nothing was being read.
 
 ## Finds
 
