@@ -1,6 +1,6 @@
 # A worse model was accepted after 8 refusals (K22)
 
-Known from the project's own documents.
+Known from the project's own documents. The comparison with the former model has since been [deleted](imported-history-and-stale-models.md), with these tests of it.
 
 **Cause.** The ninth candidate passed whatever its loss, so that an outdated model could not serve for good. Without new data it was the very candidate that had been refused 8 times.
 

@@ -7,7 +7,7 @@ Found by an independent tester, which is a model. After `features add`, the rati
 **Fix.** Without a finding, or after a schema change, a correction goes no further than the mean score needs. The script gives 0.98 to 1.05.
 
 **Second cause, in the learner.** For about two days the ratio was still up to 1.97. A split on the new feature's risky value left the safe values in one leaf with all older rows, so they kept the old rate.
-`AddedFeatures` refits that split on the rows since the feature began. It then keeps their mean at the model's earlier one, unless their labels contradict it. On three seeds the ratio on the first two days was 0.83 to 1.14.
+`AddedFeatures`, which [the offsets of missing values](missing-values.md) have replaced, refitted that split on the rows since the feature began. It then kept their mean at the model's earlier one, unless their labels contradict it. On three seeds the ratio on the first two days was 0.83 to 1.14.
 
 **Wrong guess.** I had taken the risky values for a pattern.
 

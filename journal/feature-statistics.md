@@ -1,0 +1,23 @@
+# Feature statistics come from the join
+
+## Problem
+
+A null feature and amounts in cents both changed the scores for days, and no status field or metric named the feature.
+
+## Options
+
+None but the last was built.
+
+| Source | Why not |
+|---|---|
+| Histograms in the scorers | Work on the scoring path, and state to merge and keep for the retention |
+| Hourly histograms in the trainer | It sees a payment only when its first window closes, which can be days later, or never if a feed stops. A query could not start within an hour |
+| **Scan the predictions in the join** | Chosen: any period, no new state, and exact for small ones |
+
+A week at 40,000 payments a second cannot be scanned. A sample by id would still read every block, so a large period is sampled by time: the start of each of 64 parts, narrowed until it has few enough rows, and weighted.
+A change within a part is therefore dated to within 1/64 of the period. This path has a unit test with uneven traffic, and was not run on a cluster at that rate.
+
+## Warnings
+
+The index against the week before is always high for the hour of the day or a weekend flag. So a warning also needs a difference from the same hours a week earlier.
+Missing values have their own warning, and drift is judged on the present ones, so that an added feature gets none. With 500 payments and 10 bins, chance gives an index of about 0.02.
