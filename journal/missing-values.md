@@ -19,7 +19,7 @@ A better side is no fix. Any fixed path is the score of one typical value, and t
 Missing values now follow the larger side, and no pattern includes them. The base trees may still split on absence, which keeps old rows without a feature from diluting it. The offsets then undo that split, and
 the correction trees give its effect to other inputs. So absence is never evidence. The alternative, to keep it where labels prove it, had 2.98 when such a feature became null in all payments. A single request cannot tell the two apart.
 
-Offsets of correlated features count their covariance twice. So there are further ones for sets: each key's aggregates, all aggregates, the caller's features, the derived ones, and whatever the newest rows lack together.
+Offsets of correlated features count their covariance twice. So there are further ones for sets: each key's aggregates, all aggregates, the caller's features, the derived ones, and up to 8 that the newest rows lack together.
 
 ## Results
 
@@ -59,5 +59,6 @@ An unseen value fails every test for a category, so it scored like the safest va
 ## What failed, and what was left
 
 - **Refitting the strong splits after the blend,** to learn an added feature from 6 frauds as `AddedFeatures` did. It missed that case, and lowered average precision by 0.005 on claims and 0.01 on ULB. An added feature now needs the usual significance.
+- **A set for each feature, of those that are usually missing with it.** With 2,000 features that are each missing half of the time, a fit took 345 s and the artifact 43 MB. Sets must now hold in all of those rows: 26 s and 0.4 MB, against 21 s in 0.3.1. A score there still takes half as long again.
 - **A changed unit** is not corrected. Each rule that I drafted to detect it also fits the hour of the day or a flood of card tests. The [monitor](feature-statistics.md) names the feature, and the operator decides.
 - **Wrong guess.** I expected that a surge during an outage would be taken for the effect of absence, and undone. On one seed it was followed sooner than without the outage, but overshot to 1.30 on day 10.

@@ -31,6 +31,9 @@ final class MissingValues {
   /** This many of the newest rows show which features are missing together. */
   private static final int NEWEST_ROW_COUNT = 256;
 
+  /** A sparse schema has as many sets as features, and each costs a node for each member. */
+  private static final int MAX_OBSERVED_GROUP_COUNT = 8;
+
   private static final int ITERATION_COUNT = 8;
 
   private final Schema schema;
@@ -133,7 +136,7 @@ final class MissingValues {
 
   /**
    * Returns sets of column indexes, smallest first: each feature that the trees use, those that the
-   * newest rows usually lack together with it, and those of each origin.
+   * newest rows lack together, and those of each origin.
    */
   private List<List<Integer>> listGroups() {
     List<Integer> used = new ArrayList<>();
@@ -149,19 +152,34 @@ final class MissingValues {
       }
     }
     Set<List<Integer>> groups = new LinkedHashSet<>(usedByOrigin.values());
-    for (int index : used) {
-      int[] rows =
-          Arrays.stream(payments.rows())
-              .skip(Math.max(0, payments.rows().length - NEWEST_ROW_COUNT))
-              .filter(row -> isMissing(index, row))
-              .toArray();
-      groups.add(List.of(index));
-      if (rows.length > 0) {
-        groups.add(
-            used.stream().filter(other -> 2 * countMissing(other, rows) > rows.length).toList());
+    used.forEach(index -> groups.add(List.of(index)));
+    groups.addAll(listObservedGroups(used));
+    return groups.stream().sorted(Comparator.comparingInt(List::size)).toList();
+  }
+
+  /**
+   * Returns, for the features that are missing most, all of {@code used} that go missing with each.
+   */
+  private List<List<Integer>> listObservedGroups(List<Integer> used) {
+    int[] allRows = payments.rows();
+    int[] newestRows =
+        Arrays.copyOfRange(allRows, Math.max(0, allRows.length - NEWEST_ROW_COUNT), allRows.length);
+    Set<List<Integer>> groups = new LinkedHashSet<>();
+    for (int index :
+        used.stream()
+            .sorted(Comparator.comparingInt(column -> -countMissing(column, newestRows)))
+            .toList()) {
+      int[] rows = Arrays.stream(newestRows).filter(row -> isMissing(index, row)).toArray();
+      if (rows.length == 0 || groups.size() == MAX_OBSERVED_GROUP_COUNT) {
+        break;
+      }
+      List<Integer> group =
+          used.stream().filter(other -> countMissing(other, rows) == rows.length).toList();
+      if (group.size() > 1) {
+        groups.add(group);
       }
     }
-    return groups.stream().sorted(Comparator.comparingInt(List::size)).toList();
+    return List.copyOf(groups);
   }
 
   /** Returns the names of the sets in which {@code input} can go missing; none if it cannot. */
