@@ -148,6 +148,7 @@ final class RateEstimator {
     if (resolutions.stream().anyMatch(Resolution::acceptsLabels)) {
       firstBaselineDay = today + 1;
     }
+    firstBaselineDay = Math.min(firstBaselineDay, today + 1);
     mix.addLargeMerchants(payments.stream().map(RecordSample.Row::record).toList(), schema);
     mix.fitRisks(
         firstDay,
@@ -189,7 +190,7 @@ final class RateEstimator {
     double tolerance =
         Math.clamp(
             StrictMath.exp(logError), findings.isEmpty() ? MIN_FREE_TOLERANCE : 1, MAX_TOLERANCE);
-    if (!(rates[0] > 0 && tolerance > 0)) {
+    if (!(rates[0] > 0 && Double.isFinite(rates[1] * tolerance))) {
       return new Result(findings, null, measured, null);
     }
     return new Result(
