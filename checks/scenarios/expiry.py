@@ -19,16 +19,18 @@ def run_expiry(session: Session) -> None:
     for index in range(PAYMENT_COUNT):
         client.score(Payment(f"old-{index}", start))
     matched, late = Label("old-0", "customer", start + 1, "fraud"), Label("old-1", "issuer", start + HOUR, "fraud")
-    orphan, early = Label("orphan", "customer", start, "fraud"), Label("early", "customer", start, "fraud")
+    early_time = start + retention - 5 * DAY
+    orphan = Label("orphan", "customer", start, "fraud")
+    early = Label("early", "customer", start, "fraud", event_time=early_time)
     for label in (matched, orphan, orphan, early):
         client.send_label(label)
     run_heartbeats(session, start + 2 * DAY)
     first_cut = client.flush()
     first_version = wait_until("a model is published", 10, lambda: client.find_manifest("1d", first_cut))["version"]
 
-    run_heartbeats(session, start + retention - 5 * DAY)
+    run_heartbeats(session, early_time)
     client.send_label(late)
-    client.score(Payment("early", client.get_now()))
+    client.score(Payment("early", early_time))
     cut = client.flush().number
     examples, unmatched, held_count = client.read_examples("1d", cut), read_unmatched(session), get_held_count(session)
     statuses = [client.call("GET", path).status for path in list_old_paths(first_cut.number, first_version)]
