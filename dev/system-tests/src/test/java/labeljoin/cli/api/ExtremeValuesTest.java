@@ -63,9 +63,13 @@ class ExtremeValuesTest {
             .toList();
     try (TestCluster cluster = TestCluster.start(config + SMALL_PIPELINE, 3)) {
       ApiCaller api = new ApiCaller(cluster.get());
-      api.score("oldest", readNow(api).minus(Duration.ofDays(36_499)), Map.of());
-      api.sendLabels(
-          "issuer", List.of(createLabel("oldest", YEAR_ZERO, "fraud", Integer.MAX_VALUE)));
+      Instant oldestTime = readNow(api).minus(Duration.ofDays(36_499));
+      api.score("oldest", oldestTime, Map.of());
+      // Without the event time, a label that is dated so long before its payment is held.
+      Map<String, Object> label =
+          new HashMap<>(createLabel("oldest", YEAR_ZERO, "fraud", Integer.MAX_VALUE));
+      label.put("event_time", oldestTime.toString());
+      api.sendLabels("issuer", List.of(label));
       runPipeline(api, features, "1h", 1);
       assertThat(api.get("/v1/predictions/oldest").at("/examples/0/label").asInt()).isEqualTo(1);
     }
