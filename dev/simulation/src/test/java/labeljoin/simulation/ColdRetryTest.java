@@ -46,6 +46,11 @@ class ColdRetryTest {
     int newestVersion = rollBackModel();
     assertThat(first).allMatch(reply -> reply.modelVersion() < newestVersion);
     if (joinBlocked) {
+      // The feature monitor has read the cold blocks into the joiners' caches.
+      scenario
+          .simulator
+          .getMachines()
+          .forEach(machine -> machine.getProcess().throwOnLoop("joiner"));
       sendLabels(coldPayments);
     }
     waitUntilFailureIsReported();

@@ -26,7 +26,7 @@ class RoleIsolationTest {
   @Test
   void scoresWithoutAFailureWhileARoleThrowsOrFillsTheHeap() throws Exception {
     try (TrainingCluster cluster =
-        new TrainingCluster("-javaagent:" + createAgent() + "=" + directory)) {
+        new TrainingCluster("", "-javaagent:" + createAgent() + "=" + directory)) {
       cluster.expectRoleFailures();
       for (String url : cluster.nodes.getScorerUrls()) {
         callersByUrl.put(url, new ApiCaller(List.of(url), cluster.nodes.getDirectory(), ""));

@@ -35,7 +35,9 @@ class RunningClusterTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = new TrainingCluster();
+    cluster =
+        new TrainingCluster(
+            "aggregates: [{name: count, key: merchant_id, function: count, window: 1h}]");
     api = cluster.api;
     cluster.waitForVersions(2);
   }

@@ -36,7 +36,7 @@ class StatusPageTest {
   @BeforeAll
   void startCluster() throws Exception {
     browser = new Browser();
-    cluster = new TrainingCluster();
+    cluster = new TrainingCluster("");
     url = cluster.nodes.getNode("n1").httpUrl();
     cluster.waitForVersions(2);
   }

@@ -30,8 +30,8 @@ final class TrainingCluster implements AutoCloseable {
   private volatile boolean stopped;
   private final CompletableFuture<Void> traffic;
 
-  TrainingCluster(String... javaOptions) throws Exception {
-    cluster = TestCluster.start(Launcher.CONFIG_YAML, 3, javaOptions);
+  TrainingCluster(String extraYaml, String... javaOptions) throws Exception {
+    cluster = TestCluster.start(Launcher.CONFIG_YAML + extraYaml, 3, javaOptions);
     nodes = cluster.get();
     api = new ApiCaller(nodes);
     traffic = CompletableFuture.runAsync(this::sendTraffic, Thread::startVirtualThread);
