@@ -65,6 +65,13 @@ class SimulationTest {
         .isEmpty();
   }
 
+  /** A copy that was behind for longer than the retention once read a deleted attempt. */
+  @Test
+  void aScanForAggregatesSkipsRowsWhoseAttemptsAreDeleted() {
+    assertThat(new Simulation(Simulation.FIRST_AGGREGATE_SEED + 59, message -> {}).findFailure())
+        .isEmpty();
+  }
+
   @Test
   void oneSeedGivesOneTrace() {
     List<Long> hashes =

@@ -95,9 +95,10 @@ public final class AggregateCursor implements Cursor<KeyRows> {
     }
 
     private int visitRow(ScannedRow row, List<KeyRows> output) {
+      // An expired row may remain in its block after its attempts have been deleted.
       boolean mayHaveChanged =
           row.arrivalCut <= query.cut()
-              && row.eventTime > afterTime
+              && row.eventTime > Math.max(afterTime, state.getDroppedTime())
               && (row.arrivalCut > query.afterCut() || row.isAnnotatedAfter(query.afterCut()));
       return mayHaveChanged && row.isOwned() ? changes.addChanges(row, output) : 0;
     }
