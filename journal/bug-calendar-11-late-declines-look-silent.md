@@ -8,4 +8,5 @@
 - **Rejected.** Correcting only the usual rate: if high scores were served before the declines began, the prediction would be too low, and a broken source would count as idle. A shorter average would do the same after each attack.
 - **Test.** `DeclineForecastTest.ignoresThePaymentsBeforeTheFirstLabel`, which also checks that a broken source does not count as idle.
 - **Cost.** 64 more numbers for each source in the checkpoint.
-- **Still open, as calendar-11b.** The usual rate also lags a large rise of the declines, which `DeclineForecastTest.aSourceIsIdleSoonAfterItsRisenDeclinesEnd` shows. And by reading, the forecast sees a score only once its first window has closed, which can be after the monitor has missed 100 labels. Both holds end by themselves. Neither was run on a cluster.
+- **calendar-11b.** The usual rate also lagged a large rise of the declines. It is now scaled by the ratio of the last 50 labels to their usual number. Using their own rate instead made a broken source idle after 18 days. The test is `DeclineForecastTest.aSourceIsIdleSoonAfterItsRisenDeclinesEnd`.
+- **Still open.** By reading, the forecast sees a score only once its first window has closed, which can be after the monitor has missed 100 labels. That hold ends by itself. It was not run on a cluster.

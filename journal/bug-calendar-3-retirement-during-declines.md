@@ -7,3 +7,5 @@
   That alone made the quality gate refuse candidates for up to three days, since its held-out rows were selected alike. It now uses only later rows while the shift applies.
 - **Test.** `CalendarTrafficTest.isCalibratedAfterRetiringAFeatureThatDecidedDeclines`.
 - **Cost.** The quality gate has few rows in the first hours after such a retirement.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

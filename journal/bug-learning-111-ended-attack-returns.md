@@ -16,3 +16,5 @@ The mean score over the fraud rate, on one seed of a unit test:
 | Both | None | 0.91 | 0.77 | 0.91 |
 | Both | The second | 1.04 | 0.64 | 0.84 |
 | Both | Both | 2.15 | 1.33 | 1.74 |
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

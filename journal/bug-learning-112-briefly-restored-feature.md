@@ -5,3 +5,5 @@
 - **Cause.** By reading, the restoration drops the former fit, and most rows of the second retirement's reference day lack the feature.
 - **Open, and no fix was tried.**
 - **Test.** `RetirementShiftTest.keepsTheLevelIfAFeatureIsBrieflyRestored` is expected to fail.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

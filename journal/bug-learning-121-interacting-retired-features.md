@@ -5,3 +5,5 @@
 - **Cause.** The fix of [learning-111](bug-learning-111-ended-attack-returns.md) caused the first case: before it, two seeds had 0.73 and 0.86. By reading, the first former fit takes the second feature from approved rows, and the second fit's forest lacks the first feature.
 - **Open, and no fix was tried.** That fix stays, since learning-111 had a larger error, of up to 3.4, and needed only one feature that mattered. Features that are retired within a day could share one former fit.
 - **Test.** `RetirementShiftTest.keepsTheLevelAfterTwoInteractingFeaturesAreRetired` is expected to fail.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

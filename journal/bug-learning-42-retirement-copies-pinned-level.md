@@ -7,3 +7,5 @@
 - **Fix.** It uses no served score. The learner keeps its last forest from before the retirement, and the shift restores at most what that forest loses when declined rows get the retired values of approved ones.
 - **Tests.** `RetirementShiftTest`.
 - **Cost.** One more forest in the checkpoint. A feature that is retired before the first fit gets no shift.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

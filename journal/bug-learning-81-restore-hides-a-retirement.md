@@ -5,3 +5,5 @@
 - **Cause.** `RetirementShift.FormerFit` detected a retirement by the count of retired features.
 - **Fix.** It also tests whether the serving forest reads a retired feature.
 - **Test.** `RetirementShiftTest.keepsTheLevelIfAnotherFeatureIsRestoredAtOnce`.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

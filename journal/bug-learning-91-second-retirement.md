@@ -10,3 +10,5 @@
 - **The same mistake elsewhere.** `TrafficMix` compared counts of retired features, like [learning-81](bug-learning-81-restore-hides-a-retirement.md). That did not cause this bug, since a second retirement changes the count. But it missed a retirement beside a restore, and then estimated a factor of 0.002 for an unchanged mix. It now compares the features. This was shown only in a unit test.
 - **Tests.** `RetirementShiftTest.keepsTheLevelAfterASecondRetirement`, which had 0.39 of the fraud rate with a gap of 48 hours, and `TrafficMixTest.retiringAFeatureWhileRestoringAnotherIsNoChangeOfTheMix`.
 - **Cost.** The checkpoint has one more forest for each earlier retirement, until 1,000 sampled frauds follow it. The component `formerFit`, which no release stored, became `formerFits`, and its line in `stored-formats.txt` was replaced.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

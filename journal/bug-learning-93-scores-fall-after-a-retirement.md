@@ -5,3 +5,5 @@
 - **Cause.** Scorers drop a retired feature at once, while the serving model still splits on it. That model sees a missing value in every payment, and scores the risky ones like the others.
 - **Fix.** The model [averages over the values of a missing feature](missing-values.md), and a feature now retires with a model.
 - **Test.** `StrongFeatureTest.theServingModelKeepsItsLevelAfterARetirement` drops the feature in memory. It had 0.17 of the fraud rate before the fix.
+
+A feature now also stays in records until a model without it serves; see [exploration.md](exploration.md).

@@ -10,3 +10,5 @@ So a repeated probe is still approved until the next fit is published.
 **Test.** `LearnerTest.aRepeatedProbeIsDeclinedByLaterFits`.
 
 **Cost.** None known.
+
+**Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.

@@ -47,7 +47,7 @@ A segment has 40% fraud for 40 days, and scores above 0.15 are declined and labe
 | 0.2.0 | 42% | 93%, and only 76% approved 50 days after the end |
 | The previous fit's blocked patterns are kept, with 10% probes | 15%; recovered after 18 to 24 days | 16%; recovered after 36 days |
 
-An end cannot be seen where everything is declined, so any recovery needs approvals. Options that were rejected by reasoning:
+An end cannot be seen where everything is declined, so any recovery needs approvals. A [policy](exploration.md) has since replaced the probes. Options that were rejected by reasoning:
 
 - **Expire a pattern after some weeks.** All of a continuing attack is then approved until it is learned again, which takes days at this volume.
 - **Train on declined rows with their served score as the label.** That confirms itself, and never recovers.

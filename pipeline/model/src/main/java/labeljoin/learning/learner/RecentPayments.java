@@ -18,8 +18,11 @@ public final class RecentPayments {
 
   private static final int MAX_DAY_COUNT = 7;
 
-  /** A threshold with this many rows at or above it gives the rate a standard error of about 3%. */
-  private static final int STABLE_DECLINED_ROW_COUNT = 1000;
+  /** A threshold with this many rows at or above it gives the rate a standard error under 2%. */
+  private static final int STABLE_DECLINED_ROW_COUNT = 4000;
+
+  /** In standard errors. */
+  private static final double MAX_NEWEST_DAY_DEVIATION = 2.5;
 
   /** With fewer, there is no threshold, and every payment is approved. */
   private static final int MIN_DECLINED_ROW_COUNT = 10;
@@ -59,13 +62,15 @@ public final class RecentPayments {
   /**
    * Returns the threshold at which {@code policy} would have declined the share of these payments
    * that is closest to its rate, had {@code model} scored them. It uses whole days, since traffic
-   * varies by the hour, and as few as give a stable result.
+   * varies by the hour, and as few as give a stable result. It adds no day that the newest
+   * contradicts, so that it follows an attack.
    *
    * @param schema decodes every record, and has the features as they are served now
    */
   public float findThreshold(Policy policy, Model model, Schema schema) {
     PredictionRecord record = new PredictionRecord(schema);
     List<ScoredPayment> scored = new ArrayList<>();
+    List<ScoredPayment> newestDay = List.of();
     float threshold = Policy.NO_THRESHOLD;
     for (int day = 0; day < MAX_DAY_COUNT; day++) {
       while (scored.size() < payments.size() && payments.get(scored.size()).dayIndex() == day) {
@@ -77,15 +82,34 @@ public final class RecentPayments {
       }
       scored.sort(Comparator.comparingDouble(ScoredPayment::score).reversed());
       int declinedRowCount = countDeclinedRows(scored, policy.declineRate());
-      threshold =
-          declinedRowCount < MIN_DECLINED_ROW_COUNT
-              ? Policy.NO_THRESHOLD
-              : scored.get(declinedRowCount - 1).score();
+      newestDay = day == 0 ? List.copyOf(scored) : newestDay;
+      if (declinedRowCount < MIN_DECLINED_ROW_COUNT) {
+        continue;
+      }
+      float candidate = scored.get(declinedRowCount - 1).score();
+      if (threshold != Policy.NO_THRESHOLD
+          && missesRate(newestDay, candidate, policy.declineRate())) {
+        break;
+      }
+      threshold = candidate;
       if (declinedRowCount >= STABLE_DECLINED_ROW_COUNT) {
         break;
       }
     }
     return threshold;
+  }
+
+  private static boolean missesRate(
+      List<ScoredPayment> scored, float threshold, double declineRate) {
+    double excess = 0;
+    double variance = 0;
+    for (ScoredPayment payment : scored) {
+      double declineProbability = payment.score() >= threshold ? payment.declineProbability() : 0;
+      double term = payment.weight() * (declineProbability - declineRate);
+      excess += term;
+      variance += term * term;
+    }
+    return Math.abs(excess) > MAX_NEWEST_DAY_DEVIATION * Math.sqrt(variance);
   }
 
   /** {@code scored} is in descending order. Payments with equal scores share a decision. */

@@ -34,6 +34,19 @@ class ModelFormatTest {
         .isEqualTo(Arrays.binarySearch(keys, drawnKey | 1) < 0);
   }
 
+  /** Stored versions of release 0.3 split on this key. The value is from release 0.3.1. */
+  @Test
+  void thePaymentHashIsThatOfEarlierReleases() {
+    PredictionRecord record =
+        new PredictionRecord(
+            new FeatureType[] {FeatureType.FLOAT32, FeatureType.INT64, FeatureType.STRING});
+    record.setMerchantId("merchant");
+    record.setFloat32(0, 12.5f);
+    record.setString(2, "DE");
+    assertThat(new Input(Input.Kind.PAYMENT_HASH, 0, null).computeKey(record, 0))
+        .isEqualTo(4488974135807077067L);
+  }
+
   @Test
   void largeTableTakesUnderNineBytesAMerchant() {
     long[] keys = new SplittableRandom(1).longs(200_000).sorted().toArray();

@@ -1,0 +1,65 @@
+# Exploration, declines and retirement
+
+## Problem
+
+Declines select the rows that get labels. A blocked attack that has ended gives the same labels as one that continues, so only approvals can tell them apart.
+Release 0.3 got approvals by scoring up to 10% of a blocked pattern without that pattern. The score was then no honest probability, the caller could not choose the cost,
+and an attack that repeated its approved payments got 18% through (K23). After a retirement, `RetirementShift` guessed the level from stored former forests. It had six fixes, and
+three bugs stayed open (learning-111b, 112, 121). Independent testers, which are models, found them.
+
+All figures below are from `PolicyRun`, a closed loop of the learner and the gate, unless they name a cluster. It has 6,000 payments a day, a threshold of 0.3, 5% exploration and a round each day.
+The attack has 60% fraud in 108 payments a day. A model wrote this traffic and the learner's changes, so other traffic may be harder. *Ratio* is a day's mean score over its true fraud rate.
+
+## Where the decision is stored
+
+The decision and its probability are one float32, with the decision in its sign. It follows the derived features, whose count was already stored, so log entries and blocks kept their layouts,
+and a record without a decision has the bytes that it had. A field of its own would have needed a new kind of entry and a new block format.
+
+## Where the policy is stored
+
+| Option | Result |
+|---|---|
+| In the manifest, so that `policy set` publishes a version | Rejected by reasoning. It needs the least code, but changes `model_version` during a pin, and publishes the prior as version 1 on a new cluster |
+| In the schema, by event time | Chosen. Retirements already had the announcement, the gossip, and the undoing after a failover or a clock step |
+
+A decline rate needs a threshold for each model. A table of quantiles in each manifest would be missing for imported models and stale for pinned ones. So the publisher asks the trainer for one number
+before it commits any version, and the trainer rescores its sample of the newest days. The rate counts declines and not the payments above the threshold, since that is what a user sees.
+On three nodes with 20,000 payments a day and a rate of 5%, nine days with 19 versions had 4.79% to 5.24%.
+That run used as many days as gave 1,000 rows above the threshold, and in `PolicyRun` with the same volume 2 of 30 days were off by over 10%. With 4,000 rows, and no day that the newest one contradicts,
+none of those was, and on six new seeds 1 of 60 (0.88 of the rate). Three runs with a beginning attack had 0.91 to 1.08.
+A day with 400 declines has a standard error of 5% from chance alone, so smaller counts cannot stay within 10%.
+
+## How the learner uses the propensity
+
+| Option | Attack approved while blocked | Days from its end to approval | Ratio in the 4 days after both of its features are retired |
+|---|---|---|---|
+| Each explored row repeated 20 times in the fit, 3 seeds | 41% to 43% | 2 to 4 | 0.39 to 1.00 |
+| Declined rows left out; explored ones sampled with the inverse propensity, 3 seeds | As below | As below | 0.56 to 0.81 |
+| That, and imputed labels after a retirement; 9 seeds for the attack, and 3 | 4.4% to 5.7% | 9 to 14 | 0.78 to 1.00 |
+
+Those runs had the gate of 0.3. With the nowcast, the last cell is 0.89 to 1.05. Three more seeds then had 4.6% to 5.4% and 9 to 13 days. On three nodes, one run each, the attack was approved again after about 10 days, and the retirement gave 0.92 to 1.03.
+
+Plain weights were the plan, and they failed. The likely cause is that the splits and patterns are significance tests: a few explored payments without a report, counted 20 times each, prove that the attack has ended.
+They are also unnecessary while the fit has the features that decided the declines, since the approved rows then give the right rate for each combination of values.
+
+So weights are used only where the selection is no longer explained. `DeclinedOutcomes` gives each declined row a label drawn from its logged score, times the weighted ratio of observed to expected fraud among the explored
+rows of its period. Each row keeps its own features, so no single label is multiplied. Without exploration the ratio is 1, which gave 0.82 to 1.02. The unit tests of `RetirementShift` showed two faults of the first version:
+
+| Fault | Mean score over the fraud rate | Fix |
+|---|---|---|
+| Retiring an irrelevant feature imputed a pinned model's inflated scores | 4.2 and 4.4 | Impute only if a tree that predicts the declines splits on a retired feature |
+| Risky payments that had stopped coming stayed in the level | 2.7 and 1.5, as without any declines | Scale each day's imputed fraud down to the last day's mean score. For a continuing attack this lowers the ratio by about 0.05 |
+
+## What remains
+
+- An attack that ends after the retirement of its feature is an ordinary fall of the fraud rate. After 1,500 payments the mean score was 2.9 times the rate, where a learner that saw every label had 2.3, and
+  `RetirementShift` 1.9. After 15,000 it is within 25%.
+- Until the explored payments show an attack's end, the mean score of all payments is too high: 1.7 to 1.9 times in this traffic.
+- Without exploration, wrong logged scores of payments that a retired feature declined do enter the level.
+
+## Retirement
+
+A retiring feature is served but not trained on. The controller drops it once neither the effective version nor any later or staged one reads it, and refuses candidates from rounds that began earlier.
+Dropping it in the scorers by version was rejected by reasoning: it would have put a list of features into each manifest, and a rollback would have brought a dropped feature back into the records.
+
+`FraudRateMismatch` compared the mean of all scores with the fitted rate of the approved payments alone. Both now cover all payments: their quotient was 0.92 to 1.16 while an attack was blocked.
