@@ -30,5 +30,5 @@ The last check also covers the second between the new quorum and its first term,
   A refused coordinator could also block the majority's elections; see [copies-5](bug-copies-5-refused-coordinator-blocks-election.md).
   The tester's script demands prevention, so it still reports the bug; `flush` now works in it.
 - **Tests.** `ZooKeeperServiceTest.formsNoQuorumFromASnapshotThatNoReachableNodeExposes` is expected to fail. `followsNoLeaderThatLacksCommitsWhichItsNodeHasActedOn` covers the last check, and
-  `RollbackTest.theBranchThatASnapshotOfOneZoneLostIsKeptAndNamed`, which also returns to the lost branch as the runbook says; `MetadataHistoryTest`.
+  `ForkedHistoryTest.theBranchThatAWronglyConfirmedSnapshotLostIsKeptAndNamed`, which also returns to the lost branch as the runbook says; `MetadataHistoryTest`.
 - **Cost.** One more key in each metadata commit, one more read at a term's start, one more call after a ZooKeeper election, and up to five small syncs a second on each node.

@@ -5,4 +5,4 @@
 - **Cause.** The procedure lacked two steps. That first start stores in every log replica that it has lost acknowledged writes, which is true. And after a long stop, expiry waits until the time is confirmed.
 - **Fix.** The procedure now has `declare-data-lost` and `clock confirm`. No code changed. The tester's scripts follow the old procedure, so they still report these bugs, and then recover by those commands.
 - **Rejected.** Taking an emptied `metadata-position` for both commands. It is also the remedy for one lost identity directory, where that would trust a damaged log, or delete by a wrong clock.
-- **Test.** `RollbackTest.aCopyThatWasStartedWithItsPositionsIsRecoveredAfterADeclaredLoss` shows that the first step keeps every record of the copy. `ColdBlocksTest.anOldCopyNamesNoExpiredObjectOnceItsClockIsConfirmed` shows the effect of the second on one store. It has no fix to undo, but fails if expiry does not wait for the confirmation.
+- **Test.** `RecoveredCopyTest.aCopyThatWasStartedWithItsPositionsIsRecoveredAfterADeclaredLoss` shows that the first step keeps every record of the copy. `ColdBlocksTest.anOldCopyNamesNoExpiredObjectOnceItsClockIsConfirmed` shows the effect of the second on one store. It has no fix to undo, but fails if expiry does not wait for the confirmation.

@@ -6,5 +6,5 @@
   A second case needs no refused connection: followers did not object to a winner that answers and lacks their commits.
 - **Wrong guess.** A higher zxid alone does not block. Such a server waits for followers for seconds without voting, and the others elected one of themselves in 0.8 to 1.2 s.
 - **Fix.** A coordinator stops its server while a majority of the coordinators shows another branch. A follower objects to every winner that it refuses for its history. In the same run, `flush` then took about a second.
-- **Tests.** `RollbackTest.aRefusedCoordinatorWithTheHighestZxidDoesNotBlockAnElection` and `ZooKeeperServiceTest.electsAnotherLeaderIfTheWinnerLacksCommitsThatAMajorityHasActedOn`. Both failed without the fix.
+- **Tests.** `ForkedHistoryTest.aRefusedCoordinatorWithTheHighestZxidDoesNotBlockAnElection` and `ZooKeeperServiceTest.electsAnotherLeaderIfTheWinnerLacksCommitsThatAMajorityHasActedOn`. Both failed without the fix.
 - **Cost.** None: such a server could be in no quorum.

@@ -4,5 +4,5 @@
 - **Symptom.** 401 at first, and 200 after the restart.
 - **Cause.** A later epoch published the copy's tokens over those of the identity directories.
 - **Fix.** The first controller of a copy commits its node's tokens if their epoch is not below its own, which only a run after the copy can cause. The stale tokens of one coordinator with an emptied position thus undo nothing.
-- **Test.** `RollbackTest.aCopyRefusesARevokedTokenThroughRestarts`, which failed before.
+- **Test.** `RecoveredCopyTest.aCopyRefusesARevokedTokenThroughRestarts`, which failed before.
 - **Cost.** None.

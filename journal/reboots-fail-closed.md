@@ -44,5 +44,5 @@ An independent tester's scripts for K2 and K16 pass. Its scripts for K3b, K25, K
 
 - A snapshot that includes the memory cannot be detected. Nor can a rollback to between two runs that used different values of `RUNTIME_DIRECTORY`, unless the identity directory or a peer exposes it.
 - The archive still trusts `archive-position`. After the restore of a whole coordinator, a backup could omit a file whose other holder has gone away since the coordinator's disk was verified.
-- The simulator's metadata store only models the coordinators' rule. `ZooKeeperServiceTest` and `RollbackTest` run the real one.
+- The simulator's metadata store only models the coordinators' rule. `ZooKeeperServiceTest` and `ForkedHistoryTest` run the real one.
 - The gain in latency was not measured again, and the systemd unit was not run under systemd.
