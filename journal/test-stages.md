@@ -1,0 +1,17 @@
+# Tests in two stages
+
+`.ci/run` took 29 minutes, and timing-sensitive tests had failed on an overloaded machine. A timed run showed two causes.
+
+- The evaluation module ran on one thread for over 14 minutes. `CalendarTrafficTest` alone took 627 s.
+- Maven starts a module only after its dependencies' tests. `ZooKeeperServiceTest` (165 s) and `S3BlobStoreTest` (34 s) thus delayed every process test, which then ran beside the simulator's.
+
+| Option | Result |
+|---|---|
+| One Maven run for each module, all at once | Maven 3.8 resolves a sibling only from the same run or the user's repository, and installing there lets a stale jar hide an error |
+| More forks for each module | A fork takes whole classes, so the longest class remains |
+| **JUnit's concurrent methods in the modules without wall time, and the process tests afterwards, alone** | Below |
+
+The first run took 17 minutes, while other work kept 20 to 50 threads busy: 7:33 for `bin/test unit`, 7:15 for `bin/test system`, 0:51 for the release archive and 1:11 for the scenarios of `checks`, which now run at once.
+`CalendarTrafficTest` (248 s) bounds the first stage.
+
+The system tests now run on the packaged jars, as a release does. That broke one test, whose Java agent had relied on the test class path.
