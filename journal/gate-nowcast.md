@@ -20,7 +20,15 @@ Tuning seeds, without declarations unless stated. For speed, these runs replayed
 | With postponed days, redundancy by source, later commits of a fault, and a daily drift of 3.5% for 2.5%. These four were not measured apart | 9.0% | 13 |
 | That with true declarations | 6.6% | 8 |
 
-Five of those 8 runs were a defect of the learner's declared coverage, below. The figures of the final version are in `docs/gate.md`.
+Five of those 8 runs were a defect of the learner's declared coverage, below.
+
+| Seeds 1001 to 1050 | Days off by over 1.25 | Runs off by over 1.6 | Real changes followed within 7 days |
+|---|---:|---:|---:|
+| Release 0.3.1 | 12.6% | 21 | 4 of 19 |
+| The nowcast | 7.9% | 14 | 12 |
+| With true declarations | 4.8% | 4 | 14 |
+
+The last two rows also have the learner's other changes of release 0.4, and precede the last fix below. In the last, the runs without a large merchant or declines replayed the candidates of the row above.
 
 | Choice | Why not the other way |
 |---|---|
@@ -41,10 +49,13 @@ Five of those 8 runs were a defect of the learner's declared coverage, below. Th
 - **Moving a weekend's labels to Monday, and no more.** A source that spreads them over the week was a standing fault, at a level of 0.77. Each source now has factors by report weekday.
 - **A fixed drift.** In steady traffic its noise moved a held level by 11%. It is now estimated from the counts.
 - **Linking models on approved payments alone** lowered the level to 0.72 once the features of a blocked attack were retired.
+- **Trusting every change of the exposure.** Amounts in cents tripled it without a further label, and after the repair the gate served 0.48 and 1.66. For a week after such a change, the bounds now span each day's exposure.
 
 ## Open
 
 - The gate has more lines than the one that it replaces. The segment checks still need an anchor, and the partitions' monitors keep their own counts.
+- With declarations, 4 runs were off by over 1.6: two cold pilots with a large merchant and declines, a cold fall after a postponed weekly file, and a surge while customers lost half. None was analysed, so that those seeds stay unused.
+- The interval is meant to hold the true rate on 95% of the days, and held it on 86 to 88%.
 - The learner still estimates its own delays, and trains on the labels of a declared fault. Its corrections were not removed in turn.
 - A young cluster whose frauds are reported twice is scored up to 1.5 times too high in its fourth week: the prior adds late fraud that is mostly repeated reports.
 - A loss of half of the quickest source, followed by a surge of about twice, has the labels of a recovery until another source reports.

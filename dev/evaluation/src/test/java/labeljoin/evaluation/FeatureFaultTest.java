@@ -23,6 +23,15 @@ class FeatureFaultTest {
   }
 
   @Test
+  void theGateDoesNotTakeAChangedUnitForMoreRiskOnceItIsRepaired() {
+    long repairTime = FAULT_TIME + 2 * DAY;
+    List<Double> ratios =
+        new FeatureFaultRun(new FeatureFaultStream(Fault.AMOUNT_IN_CENTS, repairTime, 43))
+            .playRounds(repairTime + DAY, DAY / 2);
+    assertThat(ratios.reversed().subList(0, 2)).allMatch(ratio -> ratio > 0.8 && ratio < 1.25);
+  }
+
+  @Test
   void immatureRowsInAnotherUnitDoNotMoveItsScores() {
     List<Double> ratios = playFirstDay(Fault.AMOUNT_IN_CENTS);
     assertThat(ratios.getLast() / ratios.getFirst()).isBetween(0.8, 1.25);

@@ -66,8 +66,12 @@ final class LevelGuard {
       List<RecordSample.Row> frauds,
       List<RecordSample.Row> sourceFrauds) {}
 
-  /** The mean scores of {@link Samples#measured} that the labels support. */
-  record Support(double minRate, double maxRate) {}
+  /**
+   * The mean scores of {@link Samples#measured} that the labels support.
+   *
+   * @param mixChanged whether the payments' scores have just moved, so the anchor may misread them
+   */
+  record Support(double minRate, double maxRate, boolean mixChanged) {}
 
   /**
    * The result of a review.
@@ -135,7 +139,7 @@ final class LevelGuard {
       double anchorFactor = level.findEvenFactor(evenMove);
       // During a finding the learner is the one that the changed labels mislead.
       evenFactor =
-          findings.isEmpty()
+          findings.isEmpty() || support.mixChanged()
               ? Math.clamp(
                   1.0, Math.min(evenFactor, anchorFactor), Math.max(evenFactor, anchorFactor))
               : anchorFactor;

@@ -2,6 +2,7 @@ package labeljoin.learning.gate;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -193,10 +194,13 @@ final class RateEstimator {
     if (!(rates[0] > 0 && Double.isFinite(rates[1] * tolerance))) {
       return new Result(findings, null, measured, null);
     }
+    DoubleSummaryStatistics recent = mix.summarizeRecentExposures();
     return new Result(
         findings,
         new LevelGuard.Support(
-            estimate.level() * rates[0] / tolerance, estimate.level() * rates[1] * tolerance),
+            estimate.level() * rates[0] * recent.getMin() / tolerance,
+            estimate.level() * rates[1] * recent.getMax() * tolerance,
+            recent.getMin() < recent.getMax()),
         measured,
         createInterval(estimate, development, computeRates(development, approved, schema)));
   }

@@ -3,6 +3,7 @@ package labeljoin.learning.gate;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.Outcome;
@@ -241,6 +243,26 @@ final class TrafficMix {
       paymentCount += day.paymentCount;
     }
     return paymentCount == 0 ? 0 : exposure / paymentCount;
+  }
+
+  /**
+   * Returns the small merchants' exposure per payment on the last week's days, over that of the
+   * newest day. Days that differ little count as 1. A change may be one of risk or of a feature's
+   * meaning, and until labels have shown which, the level may belong to any of those days.
+   */
+  DoubleSummaryStatistics summarizeRecentExposures() {
+    double[] means =
+        getStratum(OTHERS).days.descendingMap().values().stream()
+            .limit(DelayCurve.RECENT_DAY_COUNT)
+            .filter(day -> day.paymentCount >= LevelGuard.MIN_ROW_COUNT && day.exposure > 0)
+            .mapToDouble(day -> day.exposure / day.paymentCount)
+            .toArray();
+    return DoubleStream.concat(
+            DoubleStream.of(1),
+            Arrays.stream(means)
+                .map(mean -> mean / means[0])
+                .filter(ratio -> Math.max(ratio, 1 / ratio) > Discrepancy.MIN_FACTOR))
+        .summaryStatistics();
   }
 
   /** Returns the mean exposure of {@code rows}, by source. */
