@@ -49,7 +49,6 @@ final class CalendarRun {
       List<String> refusals,
       List<String> warnings) {}
 
-  private final int roundsPerDay;
   private final CalendarStream stream;
   private final OfflineJoin join;
   private final TrainerDriver trainer;
@@ -60,6 +59,7 @@ final class CalendarRun {
   private Model model = Artifacts.load(Artifacts.createPrior(), List.of());
   private Model ungatedModel = model;
   private RateInterval interval = new RateInterval(Double.NaN, 0, 1, 1);
+  private long roundTime = CalendarStream.START_TIME;
   private int approvedCount;
   private double probabilitySum;
   private double scoreSum;
@@ -67,8 +67,7 @@ final class CalendarRun {
   private double declinedProbabilitySum;
   private double declinedScoreSum;
 
-  private CalendarRun(CalendarStream stream, int roundsPerDay) {
-    this.roundsPerDay = roundsPerDay;
+  private CalendarRun(CalendarStream stream) {
     this.stream = stream;
     join = new OfflineJoin(stream, stream.getConfig());
     trainer = new TrainerDriver(stream.getConfig());
@@ -80,20 +79,21 @@ final class CalendarRun {
     return EnumSet.copyOf(Arrays.stream(names.split("[, ]", -1)).map(Effect::valueOf).toList());
   }
 
+  /** Plays one round a day, and three from {@code firstDetailedDay} on. */
   static List<Day> playDays(
-      Set<Effect> effects, long seed, int dayCount, int roundsPerDay, boolean declares) {
-    CalendarRun run = new CalendarRun(new CalendarStream(effects, seed, dayCount), roundsPerDay);
+      Set<Effect> effects, long seed, int dayCount, int firstDetailedDay, boolean declares) {
+    CalendarRun run = new CalendarRun(new CalendarStream(effects, seed, dayCount));
     run.trainer.setDeclarations(declares ? run.stream.getDeclarations() : Declarations.NONE);
     run.playRound(CalendarStream.START_TIME);
     List<Day> days = new ArrayList<>();
     for (int day = 0; day < dayCount; day++) {
       run.stream.findResolution(day).filter(_ -> declares).ifPresent(run.trainer::addResolution);
-      days.add(run.playDay(day));
+      days.add(run.playDay(day, day < firstDetailedDay ? 1 : 3));
     }
     return days;
   }
 
-  private Day playDay(int index) {
+  private Day playDay(int index, int roundsPerDay) {
     RateInterval estimate = interval;
     approvedCount = 0;
     probabilitySum = 0;
@@ -129,7 +129,8 @@ final class CalendarRun {
     IntStream.range(servedRecords.size(), stream.countPaymentsUntil(time))
         .forEach(this::scorePayment);
     // The true rate of a pilot's 60 payments a day is mostly sampling error.
-    stream.listUnscoredPayments(time - DAY / roundsPerDay, time).forEach(this::measurePayment);
+    stream.listUnscoredPayments(roundTime, time).forEach(this::measurePayment);
+    roundTime = time;
     JoinActivity activity = addLabelCounts(join.makeCut(time), time);
     CutSummary cut = join.getCut();
     long[] watermarks = new long[stream.getConfig().getFeedCount()];

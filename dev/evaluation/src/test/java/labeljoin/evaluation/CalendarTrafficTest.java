@@ -10,15 +10,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Honest traffic with a calendar, through the feed monitor, the learner and the gate. */
 class CalendarTrafficTest {
-  /** A run, and the range of its days that is judged. */
-  private record Case(String effects, long seed, int fromDay, int toDay, boolean declares) {
+  /** A run, the range of its days that is judged, and its first day with three rounds. */
+  private record Case(
+      String effects, long seed, int fromDay, int toDay, int firstDetailedDay, boolean declares) {
     Case(String effects, long seed, int fromDay, int toDay) {
-      this(effects, seed, fromDay, toDay, false);
+      this(effects, seed, fromDay, toDay, fromDay - 2, false);
     }
 
     /** Returns the same run with the true declarations. */
     Case withDeclarations() {
-      return new Case(effects, seed, fromDay, toDay, true);
+      return new Case(effects, seed, fromDay, toDay, firstDetailedDay, true);
     }
   }
 
@@ -33,7 +34,7 @@ class CalendarTrafficTest {
                             CalendarRun.parseEffects(run.effects()),
                             run.seed(),
                             run.toDay(),
-                            3,
+                            run.firstDetailedDay(),
                             run.declares())
                         .subList(run.fromDay(), run.toDay()))
             .toList();
@@ -117,7 +118,8 @@ class CalendarTrafficTest {
   void isCalibratedAfterTheMixHasChangedDuringAPilot() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
-        new Case("HISTORY HOLIDAY PILOT MERCHANT_LEAVES DECLINES FEATURE_ADDED", 716, 40, 45));
+        new Case(
+            "HISTORY HOLIDAY PILOT MERCHANT_LEAVES DECLINES FEATURE_ADDED", 716, 40, 45, 0, false));
   }
 
   @Test

@@ -154,7 +154,7 @@ final class ScenarioMatrix {
   static Run playScenario(Scenario scenario, boolean declares) {
     return new Run(
         scenario,
-        CalendarRun.playDays(scenario.effects(), scenario.seed(), DAY_COUNT, 1, declares));
+        CalendarRun.playDays(scenario.effects(), scenario.seed(), DAY_COUNT, DAY_COUNT, declares));
   }
 
   private static boolean drawEffect(
