@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry gets the first answer. */
 class RetryScenarioTest {
@@ -494,6 +495,18 @@ class RetryScenarioTest {
     cluster.getScorerIds().forEach(id -> simulator.getNetwork().blockCalls(joinerId, id));
 
     assertOldPaymentsAreScored();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "state-71c: a joiner that reaches no scorer gets its partitions back",
+      withExceptions = AssertionError.class)
+  void cutsAreJoinedWhileOneJoinerReachesNoScorer() {
+    String joinerId = scenario.findMachine("joiner").getId();
+    cluster.getScorerIds().forEach(id -> simulator.getNetwork().blockCalls(joinerId, id));
+    simulator.runForMillis(20_000);
+
+    assertThat(scenario.measureGaps(30_000).cutMillis()).isLessThan(5000);
   }
 
   /** Sends old payments for 50 s, each of which must be answered without a wait. */

@@ -184,6 +184,36 @@ class AuditorTest {
     assertThat(audit().getFailedChecks()).contains(Check.FEATURES_AS_SERVED);
   }
 
+  /** The label names the second attempt's time, so it is held if the first was logged first. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 0, true",
+    "false, 1, true",
+    "false, 2, false",
+    "true, 0, false",
+    "true, 1, true"
+  })
+  void theHeldCountMustFitAPossibleOrderOfAttempts(
+      boolean isFlushed, int heldCount, boolean isExpectedToPass) {
+    cluster =
+        new FakeCluster(PIPELINE, START) {
+          @Override
+          public long getHeldLabelCount() {
+            return heldCount;
+          }
+        };
+    score(createRequest("id", START - 1, 1, 0));
+    if (isFlushed) {
+      flush();
+    }
+    score(createRequest("id", START, 2, 1));
+    Label label = new Label("id", START, Label.Value.FRAUD, 0, null, START, false);
+    sendLabels(new LabelBatch("chargeback", 0, List.of(label), null));
+
+    assertThat(audit().getFailedChecks())
+        .containsExactlyElementsOf(isExpectedToPass ? List.of() : List.of(Check.NO_LOST_LABEL));
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void anExampleMustCarryAnAttemptUnlessItIsLate(boolean isLate, boolean isOmitted) {

@@ -143,9 +143,10 @@ class ColdBlocksTest {
 
   @Test
   void anExpiredRecordLeavesAnObjectThatHasLiveRows() {
+    fixture.makesLegacyCuts = true;
     uploadMixedFile(150);
-    // The record expires only now, and its deadline is 22.5 days.
-    advanceDays(20);
+    fixture.makesLegacyCuts = false;
+    advanceDays(10);
     assertThat(readColdText()).contains("kept-secret").doesNotContain("expired-secret");
   }
 

@@ -6,7 +6,9 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.Times;
@@ -21,6 +23,7 @@ import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.serving.ServingProtocol.PollReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * VersionHistory}, and loads them on demand into an {@link OldModelCache}.
  */
 public final class ModelCache implements ServedModels {
-  /** Added to the retry horizon, and subtracted from the time by which a version must be loaded. */
+  /** Subtracted from the time by which a version must be loaded. */
   private static final long CLOCK_SLACK_MILLIS = 250;
 
   private static final long REFRESH_TIMEOUT_MILLIS = 2000;
@@ -71,7 +74,7 @@ public final class ModelCache implements ServedModels {
   private ModelCache(NodeContext context, ClusterState state, Archive archive) {
     clusterClock = context.getClusterClock();
     clockSlack = clusterClock.toEventDuration(CLOCK_SLACK_MILLIS);
-    retryHorizon = ServedModels.getRetryHorizon(clusterClock) + clockSlack;
+    retryHorizon = ServedModels.getRetryHorizon(clusterClock);
     gossipLoop = context.createLoop(Loop.MODEL_GOSSIP);
     loaderLoop = context.createLoop(Loop.MODEL_LOADER);
     historyLoop = context.createLoop(Loop.MODEL_HISTORY);
@@ -185,7 +188,9 @@ public final class ModelCache implements ServedModels {
   @Override
   public @Nullable Version select(long eventTime) {
     gossip.markActive();
-    return eventTime < clusterClock.getEventTime() - retryHorizon ? null : loaded.select(eventTime);
+    return eventTime <= clusterClock.getEventTime() - retryHorizon
+        ? null
+        : loaded.select(eventTime);
   }
 
   @Override
@@ -197,6 +202,14 @@ public final class ModelCache implements ServedModels {
 
   @Override
   public CompletableFuture<Version> loadEffectiveVersion(long eventTime) {
+    CompletableFuture<?> confirmation = gossip.confirmSchedule(eventTime);
+    // The requests for one version share the future of its load.
+    return confirmation.state() == Future.State.SUCCESS
+        ? loadScheduledVersion(eventTime)
+        : confirmation.thenCompose(_ -> loadScheduledVersion(eventTime));
+  }
+
+  private CompletableFuture<Version> loadScheduledVersion(long eventTime) {
     ModelSchedule schedule = gossip.getSchedule();
     PublishedVersion scheduled = schedule.selectVersion(eventTime);
     if (scheduled != null) {
@@ -239,9 +252,27 @@ public final class ModelCache implements ServedModels {
     }
     CompletableFuture<Version> lookUp =
         pendingLookUps.computeIfAbsent(
-            number, _ -> reader.readVersion(number).thenCompose(oldModels::loadVersion));
+            number, _ -> lookUpVersion(number).thenCompose(oldModels::loadVersion));
     lookUp.whenComplete((_, _) -> pendingLookUps.remove(number, lookUp));
     return lookUp;
+  }
+
+  /** Without a controller, the scorers can still prove that a version is not yet published. */
+  private CompletableFuture<PublishedVersion> lookUpVersion(int number) {
+    return reader
+        .readVersion(number)
+        .exceptionallyCompose(
+            failure ->
+                ServiceException.unwrap(failure) instanceof ServiceException cause
+                        && cause.getCode() == ErrorCode.UNAVAILABLE
+                    ? collectFinalSchedule()
+                        .thenApply(
+                            schedule -> {
+                              throw number > schedule.getNewestNumber()
+                                  ? VersionReader.createUnpublishedFailure(number)
+                                  : cause;
+                            })
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private @Nullable PublishedVersion findKnownVersion(int number) {
@@ -255,7 +286,7 @@ public final class ModelCache implements ServedModels {
       return CompletableFuture.completedFuture(priorArtifact);
     }
     PublishedVersion known = findKnownVersion(version);
-    return (known != null ? CompletableFuture.completedFuture(known) : reader.readVersion(version))
+    return (known != null ? CompletableFuture.completedFuture(known) : lookUpVersion(version))
         .thenApply(PublishedVersion::files)
         .thenCompose(this::readArtifactFile);
   }
@@ -277,7 +308,7 @@ public final class ModelCache implements ServedModels {
   /** A version that is not effective yet may get another time, if only this scorer has it. */
   private CompletableFuture<ModelSchedule> collectFinalSchedule() {
     return refresh()
-        .thenComposeAsync(_ -> gossip.collectSchedule(), gossipLoop)
+        .thenComposeAsync(_ -> gossip.collectSchedule(PollReply::recovered), gossipLoop)
         .thenApply(
             schedule -> {
               if (schedule.getNewestEffectiveFrom() > clusterClock.getLatestPossibleTime()) {

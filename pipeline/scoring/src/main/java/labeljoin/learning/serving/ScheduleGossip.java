@@ -6,14 +6,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
+import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Lease;
 import labeljoin.core.runtime.NodeContext;
@@ -61,6 +65,11 @@ final class ScheduleGossip {
   private volatile @Nullable String lastInformedPeer;
   private volatile boolean active;
   private volatile boolean groupMerged;
+
+  /** The schedule has every version that is effective at this event time. */
+  private volatile long completeUntil = Times.NONE;
+
+  private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(true);
   private long nextPollMillis = Long.MIN_VALUE;
   private long roundCount;
 
@@ -95,6 +104,7 @@ final class ScheduleGossip {
             ServingProtocol.POLL,
             loop,
             (_, poll) -> CompletableFuture.completedFuture(answerPoll(poll)));
+    state.subscribe(StateKeys.NEWEST_CUT, loop, this::recordCut);
     pollPeers();
     loop.repeatMillis(POLL_PERIOD_MILLIS, this::pollIfDue);
   }
@@ -130,39 +140,67 @@ final class ScheduleGossip {
   /**
    * Returns a schedule that no version that has served is newer than. Scorers of two zones have
    * each such version, so this polls every scorer, and fails with {@code UNAVAILABLE} if two zones
-   * have one that does not answer or may have lost versions.
+   * have one that does not answer, or whose reply is not {@code conclusive}.
    */
-  CompletableFuture<ModelSchedule> collectSchedule() {
-    Set<String> uncertainZones = new TreeSet<>();
-    Set<String> silentIds = new TreeSet<>();
+  CompletableFuture<ModelSchedule> collectSchedule(Predicate<PollReply> conclusive) {
+    long startTime = context.getClusterClock().getEventTime();
+    List<NodeSpec> scorers =
+        state.getMembership().getMembers(Role.SCORER).stream().map(Member::spec).toList();
+    List<NodeSpec> uncertain = new ArrayList<>(scorers);
+    Set<String> silentIds = new TreeSet<>(scorers.stream().map(NodeSpec::id).toList());
+    CompletableFuture<ModelSchedule> result = new CompletableFuture<>();
     Poll poll = new Poll(schedule.getNewestNumber(), schedule.getNewestEffectiveFrom(), null);
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (Member scorer : state.getMembership().getMembers(Role.SCORER)) {
+    for (NodeSpec scorer : scorers) {
       calls.add(
-          sendPoll(scorer.spec().id(), poll)
-              .handleAsync(
-                  (reply, failure) -> {
-                    if (failure != null) {
-                      silentIds.add(scorer.spec().id());
-                    } else if (reply.schedule() != null) {
-                      merge(reply.schedule());
+          sendPoll(scorer.id(), poll)
+              .thenAcceptAsync(
+                  reply -> {
+                    Optional.ofNullable(reply.schedule()).ifPresent(this::merge);
+                    silentIds.remove(scorer.id());
+                    uncertain.removeIf(other -> other.equals(scorer) && conclusive.test(reply));
+                    if (silentIds.isEmpty()
+                        || uncertain.stream().map(NodeSpec::zone).distinct().count() <= 1) {
+                      completeUntil = Math.max(completeUntil, startTime);
+                      result.complete(schedule);
                     }
-                    return (failure != null || !reply.recovered())
-                        && uncertainZones.add(scorer.spec().zone());
                   },
                   loop));
     }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> {
-              if (!silentIds.isEmpty() && uncertainZones.size() > 1) {
-                throw ServiceException.unavailable(
-                    "this scorer may lack versions until a controller or the scorers "
+    loop.onComplete(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
+        _ -> {},
+        _ ->
+            result.completeExceptionally(
+                ServiceException.unavailable(
+                    "this scorer may lack model versions until a controller or the scorers "
                         + silentIds
-                        + " answer; retry on any scorer");
+                        + " answer; retry on any scorer")));
+    return result;
+  }
+
+  /**
+   * Completes once the schedule has every version that is effective at {@code eventTime}, which has
+   * passed. Freshness does not prove that, since a replica group may be cut off. Thread-safe.
+   */
+  CompletableFuture<?> confirmSchedule(long eventTime) {
+    if (eventTime <= completeUntil || eventTime < schedule.getNewestEffectiveFrom()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return loop.submit(
+            () -> {
+              if (confirmation.isDone()) {
+                confirmation = collectSchedule(_ -> true);
               }
-              return schedule;
-            });
+              return confirmation;
+            })
+        .thenCompose(pending -> pending);
+  }
+
+  /** The controller announces a version before any cut that is as late as its effective_from. */
+  private void recordCut(CutSummary cut) {
+    Optional.ofNullable(state.get(ServingProtocol.SCHEDULE)).ifPresent(this::merge);
+    completeUntil = cut.time();
   }
 
   /** Thread-safe. */

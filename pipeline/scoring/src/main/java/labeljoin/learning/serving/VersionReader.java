@@ -37,8 +37,7 @@ public final class VersionReader {
         .thenApply(
             versions -> {
               if (versions.isEmpty()) {
-                throw new ServiceException(
-                    ErrorCode.NOT_FOUND, "version " + number + " has not been published");
+                throw createUnpublishedFailure(number);
               }
               if (versions.getFirst().getNumber() != number
                   && versions.getFirst().manifest().parentVersion() < number) {
@@ -56,6 +55,11 @@ public final class VersionReader {
               }
               return versions.getFirst();
             });
+  }
+
+  static ServiceException createUnpublishedFailure(int number) {
+    return new ServiceException(
+        ErrorCode.NOT_FOUND, "version " + number + " has not been published");
   }
 
   public CompletableFuture<byte[]> readFile(long period, String hash) {
