@@ -17,7 +17,6 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a scorer answers about versions while it reaches no controller. */
 class StaleScheduleTest {
@@ -70,9 +69,6 @@ class StaleScheduleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rule-2: a version keeps its effective_from although no scorer has received it",
-      withExceptions = AssertionError.class)
   void anOldRequestGetsNoStaleVersionIfEveryScorerMissesAnAnnouncement() {
     Supplier<String> getLastVersionKey =
         () -> simulator.getMetadata().getEntries().lowerKey("training.versions/");
@@ -94,7 +90,8 @@ class StaleScheduleTest {
 
     ScoreReply retry = awaitReply(cluster.score(scorerId, payment, 5000)).resultNow();
 
-    assertThat(first.exceptionally(_ -> retry)).isCompletedWithValue(retry);
+    assertThat(first).isCompletedWithValue(retry);
+    scenario.assertAuditPasses();
   }
 
   @Test

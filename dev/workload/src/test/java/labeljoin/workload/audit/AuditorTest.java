@@ -210,8 +210,9 @@ class AuditorTest {
     Label label = new Label("id", START, Label.Value.FRAUD, 0, null, START, false);
     sendLabels(new LabelBatch("chargeback", 0, List.of(label), null));
 
-    assertThat(audit().getFailedChecks())
-        .containsExactlyElementsOf(isExpectedToPass ? List.of() : List.of(Check.NO_LOST_LABEL));
+    AuditReport report = audit();
+    assertThat(report.isPassed()).as(report.toString()).isEqualTo(isExpectedToPass);
+    assertThat(report.toString().contains("held_label_count is")).isEqualTo(!isExpectedToPass);
   }
 
   @ParameterizedTest

@@ -179,6 +179,11 @@ final class VersionLedger {
     term.publish(ServingProtocol.SCHEDULE, dropUnselectable(schedule.append(version)));
   }
 
+  /** Stops to deliver the announced version. A scorer that has it keeps it. */
+  void retractAnnouncement() {
+    term.publish(ServingProtocol.SCHEDULE, schedule);
+  }
+
   /** Commits that the announced {@code version} is final, and then shows it to readers. */
   CompletableFuture<?> expose(PublishedVersion version) {
     return unannounced

@@ -49,8 +49,8 @@ import org.jspecify.annotations.Nullable;
  * controller that lost its term meanwhile cannot write.
  *
  * <p>Readers see the manifest once scorers of two zones have stored the version, and that is
- * committed. If the term ends before, the next asks the scorers, and chooses a later time unless
- * one has it.
+ * committed. If the term ends before, or no scorer confirms the version, the controller asks all
+ * scorers, and chooses a later time unless one has it.
  */
 final class VersionPublisher {
   private static final long MIN_NOTICE_MILLIS = ModelSchedule.FRESHNESS_MILLIS + 100;
@@ -414,7 +414,10 @@ final class VersionPublisher {
     exposeWhenDelivered(publication, version, getMonotonicMillis() + MIN_NOTICE_MILLIS);
   }
 
-  /** The deadline is for scorers that receive announcements, but cannot be called or store them. */
+  /**
+   * The deadline is for scorers that cannot be called or cannot store the version. If none is known
+   * to have it then, they may have scored later payments without it.
+   */
   private void exposeWhenDelivered(
       Publication publication, PublishedVersion version, long deadlineMillis) {
     Map<String, Integer> countsByZone = new HashMap<>();
@@ -424,12 +427,18 @@ final class VersionPublisher {
         scorers.add(member.spec());
       }
     }
+    boolean overdue = getMonotonicMillis() >= deadlineMillis;
     pollScorers(
         scorers,
         version,
-        PollReply::stored,
+        reply -> overdue ? reply.schedule() != null : reply.stored(),
         (holdingZones, _) -> {
-          if (holdingZones.size() < 2 && getMonotonicMillis() < deadlineMillis) {
+          if (holdingZones.isEmpty() && overdue) {
+            ledger.retractAnnouncement();
+            keepOrPostpone(publication, version);
+            return;
+          }
+          if (holdingZones.size() < 2 && !overdue) {
             term.getLoop()
                 .scheduleMillis(
                     DELIVERY_POLL_MILLIS,
