@@ -40,5 +40,5 @@ A backtest needs the newest version for an old payment, so it says so with `mode
 - Up to 20 GB on each scorer at 12 million merchants, by calculation.
 - History that is imported into a running cluster gets the version of its time, mostly 0, and so no merchant features. With the newest version they were missing too, once it had been trained on later data.
 - A payment that 0.3.1 backfilled gets another score if it is sent again without `model_version`. Its examples keep the first record.
-- Scorers of two zones that hear of no new version cannot tell that from an outage of the trainer and the coordinators, in which promise 5 requires an answer. They use their last version, for old requests too.
+- Scorers of two zones that hear of no new version cannot tell that from an outage of the trainer and the coordinators, in which promise 5 requires an answer. They use their last version for current requests. [An old one gets 503](check-0.4-scores-and-labels.md#finds).
 - The join no longer slows a backfill, so a large one grows the log until the join has caught up.

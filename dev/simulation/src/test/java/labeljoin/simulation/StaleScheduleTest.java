@@ -84,13 +84,13 @@ class StaleScheduleTest {
     simulator.runForMillis(5000);
     ScoreRequest payment = createPayment();
     simulator.runForMillis(HORIZON_MILLIS + 10);
-    CompletableFuture<ScoreReply> first = awaitReply(cluster.score(scorerId, payment, 5000));
+    var call = scenario.clients.getHistory().beginScore(payment);
+    ScoreReply first = awaitReply(cluster.score(scorerId, payment, 5000)).resultNow();
+    call.acknowledge(first);
     simulator.getNetwork().heal();
     simulator.runForMillis(5000);
 
-    ScoreReply retry = awaitReply(cluster.score(scorerId, payment, 5000)).resultNow();
-
-    assertThat(first).isCompletedWithValue(retry);
+    assertThat(awaitReply(cluster.score(scorerId, payment, 5000))).isCompletedWithValue(first);
     scenario.assertAuditPasses();
   }
 
