@@ -12,6 +12,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>
+      <artifactId>labeljoin-aggregates</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.labeljoin</groupId>
+      <artifactId>labeljoin-join-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.labeljoin</groupId>
       <artifactId>labeljoin-core</artifactId>
     </dependency>
     <dependency>

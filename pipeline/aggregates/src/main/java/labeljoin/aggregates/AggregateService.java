@@ -93,6 +93,20 @@ public final class AggregateService extends BatchSender {
         || context.getClock().getMonotonicMillis() - startMillis > MAX_START_WAIT_MILLIS;
   }
 
+  /** Any two copies include one of the two that answer this empty batch. */
+  @Override
+  public CompletableFuture<Long> readAppliedCut() {
+    CompletableFuture<Long> minCut = CompletableFuture.completedFuture(Long.MAX_VALUE);
+    for (Slot slot : slots) {
+      minCut =
+          minCut.thenCombine(
+              loop.submit(() -> callCopies(slot.index(), new byte[0])).thenCompose(call -> call),
+              (cut, answers) ->
+                  Math.min(cut, answers.stream().mapToLong(Answers::appliedCut).min().orElse(0)));
+    }
+    return minCut;
+  }
+
   @Override
   int findSlotIndex(SeriesKey key) {
     int index = Arrays.binarySearch(slotEnds, key.getPosition());

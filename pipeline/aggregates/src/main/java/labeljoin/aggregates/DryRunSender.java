@@ -39,6 +39,11 @@ final class DryRunSender extends BatchSender {
   }
 
   @Override
+  public CompletableFuture<Long> readAppliedCut() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
+  @Override
   int findSlotIndex(SeriesKey key) {
     return 0;
   }

@@ -393,7 +393,10 @@ public final class BatchScorer {
     PredictionRecord request = unscored.getNextRecord();
     features.dropRetired(request, request.eventTime);
     scheduleEndOfIteration();
-    if (awaitingAggregates == null || service.rules.isOld(request.eventTime)) {
+    // An imported row has its own aggregates, if any, and is counted once its cut is applied.
+    if (awaitingAggregates == null
+        || request.decision == Decisions.SUPPRESSED
+        || service.rules.isOld(request.eventTime)) {
       unscored.addNextRecord(version, listener, row);
     } else {
       awaitingAggregates.addRequest(request, new Versioned(defer(request, listener, row), version));

@@ -94,6 +94,11 @@ public final class ScoringService {
     return log.isWritable() && models.isFresh() && (aggregates == null || aggregates.isReady());
   }
 
+  /** See {@link Aggregates#readAppliedCut}; 0 on a cluster without aggregates. */
+  public CompletableFuture<Long> readAggregateCut() {
+    return aggregates == null ? CompletableFuture.completedFuture(0L) : aggregates.readAppliedCut();
+  }
+
   /**
    * Makes every batch scorer refuse new requests, so that the node can stop once the others are
    * answered.

@@ -56,7 +56,7 @@ class ArchitectureTest {
     "server, core storage control scoring join.cluster learning.trainer learning.importer learning.declaration node api client",
     "client api,",
     "adminclient,",
-    "connectors, core client api",
+    "connectors, core client api aggregates.index join.store",
     "cli, core server connectors client api adminclient"
   })
   void usesOnlyTheModulesBelowIt(String packages, String dependencies) {

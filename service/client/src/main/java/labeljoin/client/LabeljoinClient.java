@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import labeljoin.api.v1.AggregateCut;
+import labeljoin.api.v1.AggregateCutRequest;
 import labeljoin.api.v1.AliasBatch;
 import labeljoin.api.v1.AliasReceipt;
 import labeljoin.api.v1.ClusterStatus;
@@ -266,6 +268,17 @@ public final class LabeljoinClient implements AutoCloseable {
         (stub, observer) -> stub.flush(FlushRequest.getDefaultInstance(), observer),
         STATUS_ATTEMPT_TIMEOUT,
         FLUSH_TIMEOUT);
+  }
+
+  /** Returns the newest cut that the aggregates reflect, or 0 if that is unknown. */
+  public CompletableFuture<Long> getAggregateCut() {
+    return calls
+        .<AggregateCut>callWithRetries(
+            (stub, observer) ->
+                stub.getAggregateCut(AggregateCutRequest.getDefaultInstance(), observer),
+            ATTEMPT_TIMEOUT,
+            CALL_TIMEOUT)
+        .thenApply(AggregateCut::getNumber);
   }
 
   /**

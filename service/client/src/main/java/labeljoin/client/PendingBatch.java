@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.api.v1.Decision;
@@ -209,6 +211,9 @@ final class PendingBatch {
     for (int row = 0; hasImported && row < requests.length; row++) {
       batch.addImported(requests[row].imported);
     }
+    if (hasImported) {
+      addAggregates(batch, requests);
+    }
     for (int index = 0; index < widest.bits.length; index++) {
       FeatureColumnWriter column =
           encodeColumn(requests, index, widest.schema.getFeatures().get(index));
@@ -217,6 +222,41 @@ final class PendingBatch {
       }
     }
     return batch.setRequestIds(requestIds.build()).setMerchantIds(merchantIds.build());
+  }
+
+  /** Values of one name and two types get two columns, which the scorer refuses. */
+  private static void addAggregates(PaymentBatch.Builder batch, ScoreRequest[] requests) {
+    Set<Map.Entry<String, FeatureKind>> columns = new LinkedHashSet<>();
+    for (ScoreRequest request : requests) {
+      request.aggregates.forEach((name, value) -> columns.add(Map.entry(name, getKind(value))));
+    }
+    for (Map.Entry<String, FeatureKind> entry : columns) {
+      FeatureColumnWriter column =
+          new FeatureColumnWriter(entry.getKey(), entry.getValue(), requests.length);
+      for (ScoreRequest request : requests) {
+        Number value = request.aggregates.get(entry.getKey());
+        if (value == null) {
+          column.addMissing();
+        } else if (value instanceof Float) {
+          column.addBits(Float.floatToRawIntBits(value.floatValue()));
+        } else {
+          column.addBits(
+              value instanceof Double
+                  ? Double.doubleToRawLongBits(value.doubleValue())
+                  : value.longValue());
+        }
+      }
+      batch.addImportedAggregates(column.build());
+    }
+  }
+
+  private static FeatureKind getKind(Number value) {
+    if (value instanceof Long) {
+      return FeatureKind.FEATURE_KIND_INT64;
+    }
+    return value instanceof Float
+        ? FeatureKind.FEATURE_KIND_FLOAT32
+        : FeatureKind.FEATURE_KIND_FLOAT64;
   }
 
   private static FeatureColumnWriter encodeColumn(

@@ -1,6 +1,7 @@
 package labeljoin.client;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import labeljoin.api.v1.FeatureKind;
 
 /**
@@ -29,6 +30,7 @@ public final class ScoreRequest {
   int attempt;
   int modelVersion = NO_VERSION;
   boolean imported;
+  Map<String, Number> aggregates = Map.of();
   boolean returnsDerivedFeatures;
   int stringByteCount;
 
@@ -70,6 +72,23 @@ public final class ScoreRequest {
   public ScoreRequest markImported() {
     imported = true;
     return this;
+  }
+
+  /**
+   * Marks the payment as history with these values of the cluster's aggregates, by name. Each is a
+   * Float, Double or Long, as its aggregate's type requires. Any value needs the scope admin, and a
+   * refusal of one fails the requests that are sent with it.
+   */
+  public ScoreRequest markImported(Map<String, Number> aggregates) {
+    aggregates.forEach(
+        (name, value) -> {
+          if (!(value instanceof Float || value instanceof Double || value instanceof Long)) {
+            throw new IllegalArgumentException(
+                "aggregate " + name + " must be a Float, Double or Long, but is " + value);
+          }
+        });
+    this.aggregates = Map.copyOf(aggregates);
+    return markImported();
   }
 
   public ScoreRequest setFloat32(int index, float value) {
@@ -129,7 +148,7 @@ public final class ScoreRequest {
 
   /** Returns an upper bound on the request's share of a batch. */
   int getMaxEncodedBytes() {
-    return 2 * MAX_ID_BYTES + 43 + bits.length * 11 + stringByteCount;
+    return 2 * MAX_ID_BYTES + 43 + (bits.length + aggregates.size()) * 11 + stringByteCount;
   }
 
   private static byte[] encodeUtf8(String field, String text) {

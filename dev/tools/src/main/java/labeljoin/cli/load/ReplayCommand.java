@@ -9,19 +9,26 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.PaymentOptions;
 import labeljoin.cli.UsageException;
+import labeljoin.cli.connector.TemporaryStores;
+import labeljoin.connectors.label.LabelSink;
+import labeljoin.connectors.payment.FileAggregates;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.SpreadsheetText;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableException;
 import labeljoin.connectors.table.TimeParser;
 import labeljoin.core.config.Times;
+import labeljoin.core.record.LabelValue;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.client.HttpCluster;
+import labeljoin.workload.client.ImportClient;
 import labeljoin.workload.replay.PastPayment;
 import labeljoin.workload.replay.RankingQuality;
 import labeljoin.workload.replay.Replay;
@@ -194,7 +201,10 @@ public final class ReplayCommand extends LoadCommand {
     describeReplay(table, settings, replay);
     Replay.Result result;
     try (BufferedWriter output = outputFile == null ? null : Files.newBufferedWriter(outputFile)) {
-      result = replay.run();
+      result =
+          cluster.getPipeline().aggregates().isEmpty()
+              ? replay.run()
+              : replayWithAggregates(cluster, payments, replay);
       if (output != null) {
         writeScores(output, payments, result.replies());
       }
@@ -225,6 +235,47 @@ public final class ReplayCommand extends LoadCommand {
         quality.rocAuc(),
         quality.averagePrecision());
     return result.audit().isPassed() ? 0 : 1;
+  }
+
+  private Replay.Result replayWithAggregates(
+      HttpCluster cluster, List<PastPayment> payments, Replay replay)
+      throws IOException, InterruptedException {
+    try (ImportClient client = new ImportClient(cluster);
+        TemporaryStores stores = new TemporaryStores()) {
+      progress.printMessage("Computing each row's aggregates");
+      FileAggregates aggregates =
+          new FileAggregates(
+              client.getClient(),
+              LabelSink.await(client.getClient().getDiscovery()),
+              stores::openStore);
+      long shift = replay.getTimeShift();
+      for (PastPayment payment : payments) {
+        aggregates.addRow(
+            toRow(payment.request(), shift),
+            payment.isFraud()
+                ? FileAggregates.createLabelEvent(
+                    payment.request().requestId(),
+                    payment.labelTime() + shift,
+                    LabelValue.FRAUD,
+                    0,
+                    payment.dateOnly())
+                : null);
+      }
+      aggregates.computeValues(cluster.flush());
+      Replay.Result result =
+          replay.run(
+              client, request -> Objects.requireNonNull(aggregates.findValues(toRow(request, 0))));
+      aggregates.waitUntilApplied(cluster.flush());
+      return result;
+    }
+  }
+
+  private static FileAggregates.Row toRow(ScoreRequest request, long timeShift) {
+    return new FileAggregates.Row(
+        request.requestId(),
+        request.eventTime() + timeShift,
+        request.merchantId(),
+        request.features()::get);
   }
 
   private void describeReplay(ReplayFile table, Replay.Settings settings, Replay replay) {

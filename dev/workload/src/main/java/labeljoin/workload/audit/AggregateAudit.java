@@ -158,6 +158,17 @@ final class AggregateAudit {
     ScoreRequest request = record.request();
     History.ScoreCall firstCall =
         calls.stream().min(Comparator.comparingLong(call -> call.sendTick)).orElseThrow();
+    Map<String, Number> imported = firstCall.importedAggregates;
+    if (imported != null) {
+      report.expect(
+          Check.AGGREGATES,
+          aggregates.stream()
+              .map(Pipeline.Aggregate::name)
+              .allMatch(
+                  name -> Objects.equals(imported.get(name), record.derivedFeatures().get(name))),
+          () -> "the request was imported with the aggregates " + imported + ", but has " + record);
+      return;
+    }
     boolean hasValues =
         aggregates.stream()
             .anyMatch(aggregate -> record.derivedFeatures().containsKey(aggregate.name()));

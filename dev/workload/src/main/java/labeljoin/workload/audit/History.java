@@ -2,6 +2,7 @@ package labeljoin.workload.audit;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,10 +61,18 @@ public final class History {
   public final class ScoreCall extends Call {
     final ScoreRequest request;
     final @Nullable Integer namedVersion;
+
+    /** The aggregates that an imported request carried. */
+    final @Nullable Map<String, Number> importedAggregates;
+
     volatile @Nullable ScoreReply reply;
     volatile long replyTime;
 
-    private ScoreCall(ScoreRequest request, @Nullable Integer namedVersion) {
+    private ScoreCall(
+        ScoreRequest request,
+        @Nullable Integer namedVersion,
+        @Nullable Map<String, Number> importedAggregates) {
+      this.importedAggregates = importedAggregates;
       this.request = request;
       this.namedVersion = namedVersion;
     }
@@ -105,7 +114,12 @@ public final class History {
   }
 
   public ScoreCall beginScore(ScoreRequest request, @Nullable Integer namedVersion) {
-    return append(scoreCalls, new ScoreCall(request, namedVersion));
+    return append(scoreCalls, new ScoreCall(request, namedVersion, null));
+  }
+
+  public ScoreCall beginImport(
+      ScoreRequest request, int namedVersion, Map<String, Number> aggregates) {
+    return append(scoreCalls, new ScoreCall(request, namedVersion, aggregates));
   }
 
   public LabelCall beginLabels(LabelBatch batch) {

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.client.ClientStatistics;
 import labeljoin.client.LabeljoinClient;
@@ -23,8 +24,14 @@ record GrpcScoreClient(LabeljoinClient client) implements ScoreClient {
 
   @Override
   public CompletableFuture<ScoreReply> score(ScoreRequest request) {
+    return score(request, _ -> {});
+  }
+
+  CompletableFuture<ScoreReply> score(
+      ScoreRequest request, Consumer<labeljoin.client.ScoreRequest> setOptions) {
     var payment =
         client.createRequest(request.requestId(), request.eventTime(), request.merchantId());
+    setOptions.accept(payment);
     payment.setAttempt(request.attempt());
     request
         .features()

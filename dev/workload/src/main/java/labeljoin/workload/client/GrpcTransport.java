@@ -121,7 +121,7 @@ final class GrpcTransport implements Transport {
   }
 
   @Override
-  public ScoreClient createBulkClient(int threadCount) {
+  public GrpcScoreClient createBulkClient(int threadCount) {
     return new GrpcScoreClient(
         connect(
             createBuilder()

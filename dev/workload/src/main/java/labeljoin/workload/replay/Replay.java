@@ -11,9 +11,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import labeljoin.adminclient.ClusterException;
@@ -29,6 +32,7 @@ import labeljoin.workload.audit.Auditor;
 import labeljoin.workload.audit.History;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.HttpCluster;
+import labeljoin.workload.client.ImportClient;
 import labeljoin.workload.client.SingleCallClient;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +70,10 @@ public final class Replay {
 
   /** The reply to each payment, in their order, and the audit of the replay. */
   public record Result(List<ScoreReply> replies, AuditReport audit) {}
+
+  private interface Scorer {
+    CompletableFuture<ScoreReply> score(ScoreRequest request, int modelVersion);
+  }
 
   private final HttpCluster cluster;
   private final Settings settings;
@@ -154,27 +162,40 @@ public final class Replay {
     return clock.toWallSeconds(interval) < TRAINING_TIMEOUT.toSeconds() / 2.0;
   }
 
+  /** Plays the payments without aggregates. */
   public Result run() throws InterruptedException {
     var clientSettings = SingleCallClient.Settings.forThroughput(2);
     try (SingleCallClient client =
         new SingleCallClient(cluster.getEndpoints(), clientSettings, history)) {
-      while (scoredCount < payments.size()) {
-        long nextTime = payments.get(scoredCount).getEventTime();
-        long batchStart = Math.floorDiv(nextTime, settings.batchMillis()) * settings.batchMillis();
-        if (sendLabels(batchStart - 1) && waitsForModels()) {
-          waitForModel();
-        }
-        modelVersion = Math.max(modelVersion, cluster.getStatus().modelVersion());
-        scoreBatch(client, batchStart + settings.batchMillis());
-        progress.accept(
-            String.format(
-                Locale.ROOT,
-                "%s | %,d of %,d rows | model %d",
-                Instant.ofEpochMilli(batchStart),
-                scoredCount,
-                payments.size(),
-                modelVersion));
+      return playPayments(client::score);
+    }
+  }
+
+  /** {@code findAggregates} returns the values of a request, whose time is shifted. */
+  public Result run(ImportClient client, Function<ScoreRequest, Map<String, Number>> findAggregates)
+      throws InterruptedException {
+    return playPayments(
+        (request, version) ->
+            client.importPayment(request, version, findAggregates.apply(request), history));
+  }
+
+  private Result playPayments(Scorer client) throws InterruptedException {
+    while (scoredCount < payments.size()) {
+      long nextTime = payments.get(scoredCount).getEventTime();
+      long batchStart = Math.floorDiv(nextTime, settings.batchMillis()) * settings.batchMillis();
+      if (sendLabels(batchStart - 1) && waitsForModels()) {
+        waitForModel();
       }
+      modelVersion = Math.max(modelVersion, cluster.getStatus().modelVersion());
+      scoreBatch(client, batchStart + settings.batchMillis());
+      progress.accept(
+          String.format(
+              Locale.ROOT,
+              "%s | %,d of %,d rows | model %d",
+              Instant.ofEpochMilli(batchStart),
+              scoredCount,
+              payments.size(),
+              modelVersion));
     }
     sendLabels(getEndTime());
     boolean hasOtherData = cluster.getInitialStatus().hasData();
@@ -211,7 +232,7 @@ public final class Replay {
     return shift;
   }
 
-  private void scoreBatch(SingleCallClient client, long endTime) throws InterruptedException {
+  private void scoreBatch(Scorer client, long endTime) throws InterruptedException {
     Semaphore permits = new Semaphore(MAX_OUTSTANDING_COUNT);
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     while (scoredCount < payments.size()

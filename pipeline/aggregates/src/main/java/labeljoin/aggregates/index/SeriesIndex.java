@@ -66,6 +66,15 @@ public final class SeriesIndex {
     return answer;
   }
 
+  /** Returns the values of the request whose row {@code request} has, by this index alone. */
+  public double[] computeValues(KeyRows request) {
+    SeriesTree tree = openTree(request.seriesIndex(), request.key());
+    Query query = new Query(tree.series, request.rows(), dedupeWindowMillis);
+    Answer answer = computeAnswer(tree, query);
+    cache.enforceLimits();
+    return Answer.mergeAnswers(query, answer, answer);
+  }
+
   /** Stores the row of a request that needs no answer. */
   public void countRequest(KeyRows request) {
     countRequest(openTree(request.seriesIndex(), request.key()), request);

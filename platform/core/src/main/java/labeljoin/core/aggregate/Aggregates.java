@@ -24,6 +24,9 @@ public interface Aggregates {
 
   Batch createBatch();
 
+  /** Returns a cut that every later value reflects, or 0 if two copies of a slot do not answer. */
+  CompletableFuture<Long> readAppliedCut();
+
   /**
    * Returns aggregates for warm-up. They run the same code on a store in memory, and call no copy.
    */

@@ -102,9 +102,10 @@ final class ImportPaymentsCommand extends ConnectorCommand {
   private static void sendPayments(PaymentImport paymentImport) throws IOException {
     long rowCount = paymentImport.getPayments().getRowCount();
     PaymentImport.Counts counts;
-    try {
+    try (TemporaryStores stores = new TemporaryStores()) {
       counts =
           paymentImport.run(
+              stores::openStore,
               sent -> printProgress(sent.paymentCount() + sent.expiredCount(), rowCount));
     } finally {
       System.err.println();

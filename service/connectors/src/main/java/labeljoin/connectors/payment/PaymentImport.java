@@ -4,6 +4,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,13 +12,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.Label;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.LabeljoinException;
 import labeljoin.client.ScoreRequest;
-import labeljoin.client.ScoreResult;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.label.LabelFile;
 import labeljoin.connectors.label.LabelSink;
@@ -28,8 +29,10 @@ import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TimeColumns;
 import labeljoin.core.ServiceException;
-import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.Schema;
+import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +71,8 @@ public final class PaymentImport {
   private final LabelFile.TimeRange range;
   private final PaymentTable payments;
   private final int[] featureIndexes;
+  private final Map<String, Integer> columnsByName = new HashMap<>();
+  private @Nullable FileAggregates aggregates;
   private Counts counts = new Counts(0, 0, 0);
 
   /** Checks every row of {@code table}, and sends nothing. */
@@ -109,7 +114,7 @@ public final class PaymentImport {
                 feature ->
                     new Schema.Feature(
                         feature.getName(),
-                        FeatureType.valueOf(feature.getKind().name().replace("FEATURE_KIND_", "")),
+                        FileAggregates.toFeatureType(feature.getKind()),
                         feature.getRetired()))
             .toList();
     payments = new PaymentTable(table, mapping, features, payment -> checkPayment(table, payment));
@@ -118,6 +123,9 @@ public final class PaymentImport {
             .map(Schema.Feature::name)
             .mapToInt(client.getSchema()::getIndex)
             .toArray();
+    payments
+        .getFeatures()
+        .forEach(feature -> columnsByName.put(feature.name(), columnsByName.size()));
   }
 
   public PaymentTable getPayments() {
@@ -128,8 +136,24 @@ public final class PaymentImport {
     return range;
   }
 
-  /** Returns once every row is durable. */
-  public Counts run(Consumer<Counts> onProgress) throws IOException {
+  /**
+   * Returns once every row is durable, and counts in the aggregates of later payments.
+   *
+   * @param openStore see {@link FileAggregates}; not called for a cluster without aggregates
+   */
+  public Counts run(Function<String, KeyValueStore> openStore, Consumer<Counts> onProgress)
+      throws IOException {
+    Discovery cluster = LabelSink.await(client.getDiscovery());
+    if (cluster.getAggregatesCount() > 0) {
+      FileAggregates file = new FileAggregates(client, cluster, openStore);
+      payments.readPayments(
+          CONCURRENCY,
+          chunk -> chunk,
+          chunk ->
+              chunk.forEach(payment -> file.addRow(toRow(payment), createLabelEvent(payment))));
+      file.computeValues(flushCut());
+      aggregates = file;
+    }
     payments.readPayments(
         CONCURRENCY,
         this::sendChunk,
@@ -137,7 +161,32 @@ public final class PaymentImport {
           counts = counts.add(sent);
           onProgress.accept(counts);
         });
+    if (aggregates != null) {
+      aggregates.waitUntilApplied(flushCut());
+    }
     return counts;
+  }
+
+  private FileAggregates.Row toRow(Payment payment) {
+    return new FileAggregates.Row(
+        payment.id(),
+        payment.eventTime(),
+        payment.merchantId(),
+        name -> {
+          Integer column = columnsByName.get(name);
+          return column == null ? null : payment.values()[column];
+        });
+  }
+
+  private @Nullable LabelEvent createLabelEvent(Payment payment) {
+    return payment.label() == null
+        ? null
+        : FileAggregates.createLabelEvent(
+            payment.id(),
+            payment.labelTime(),
+            LabelValue.valueOf(payment.label().name().replace("LABEL_VALUE_", "")),
+            sourceNames.indexOf(findSource(payment)),
+            payment.dateOnly());
   }
 
   private void checkPayment(Table table, Payment payment) {
@@ -175,10 +224,12 @@ public final class PaymentImport {
     List<Payment> live = chunk.stream().filter(payment -> payment.eventTime() >= minTime).toList();
     long labelCount = sendLabels(live);
     if (labelCount > 0) {
-      flushLabels();
+      // Labels and payments are in different streams, so a cut could otherwise take the payments
+      // first.
+      flushCut();
     }
-    List<CompletableFuture<ScoreResult>> replies =
-        live.stream().map(payment -> client.scoreWhenReady(createRequest(payment))).toList();
+    List<CompletableFuture<?>> replies =
+        live.stream().<CompletableFuture<?>>map(this::sendPayment).toList();
     long paymentCount = 0;
     for (int index = 0; index < live.size(); index++) {
       paymentCount += awaitReply(replies.get(index), live.get(index)) ? 1 : 0;
@@ -197,14 +248,20 @@ public final class PaymentImport {
         : Math.max(range.minTime(), cluster.getNowMs() - cluster.getRetentionMs());
   }
 
-  /**
-   * Labels and payments are in different streams, so a cut could otherwise take the payments first.
-   */
-  private void flushLabels() {
+  /** Of the rows of one prediction, only the one that the aggregates have counted is sent. */
+  private CompletableFuture<?> sendPayment(Payment payment) {
+    Map<String, Number> values =
+        aggregates == null ? Map.of() : aggregates.findValues(toRow(payment));
+    return values == null
+        ? CompletableFuture.completedFuture(null)
+        : client.scoreWhenReady(createRequest(payment).markImported(values));
+  }
+
+  /** Returns a joined cut with all that has been acknowledged. */
+  private long flushCut() {
     while (true) {
       try {
-        LabelSink.await(client.flush());
-        return;
+        return LabelSink.await(client.flush()).getNumber();
       } catch (LabeljoinException e) {
         if (e.getCode() != Status.Code.UNAVAILABLE
             && e.getCode() != Status.Code.DEADLINE_EXCEEDED) {
@@ -245,7 +302,7 @@ public final class PaymentImport {
   }
 
   /** Returns false for a payment that has expired since the import began, if those are skipped. */
-  private boolean awaitReply(CompletableFuture<ScoreResult> reply, Payment payment) {
+  private boolean awaitReply(CompletableFuture<?> reply, Payment payment) {
     try {
       reply.join();
       return true;
@@ -271,9 +328,7 @@ public final class PaymentImport {
 
   private ScoreRequest createRequest(Payment payment) {
     ScoreRequest request =
-        client
-            .createRequest(payment.id(), payment.eventTime(), payment.merchantId())
-            .markImported();
+        client.createRequest(payment.id(), payment.eventTime(), payment.merchantId());
     for (int column = 0; column < featureIndexes.length; column++) {
       int index = featureIndexes[column];
       switch (payment.values()[column]) {

@@ -35,9 +35,12 @@ public final class ReadService {
   /** A streamed result as of {@code cut}. */
   public record Snapshot<T>(long cut, Pages<T> pages) {}
 
-  /** Selects examples; a null {@code cut} is the newest joined one. */
+  /**
+   * Selects examples; a null {@code cut} is the newest joined one. A null {@code window} selects
+   * every prediction.
+   */
   public record ExampleFilter(
-      String window, @Nullable Long cut, long fromTime, long toTime, Shard shard) {}
+      @Nullable String window, @Nullable Long cut, long fromTime, long toTime, Shard shard) {}
 
   private final PipelineConfig config;
 
@@ -104,7 +107,9 @@ public final class ReadService {
 
   public CompletableFuture<Snapshot<ExampleColumns>> readExamples(
       ExampleFilter filter, boolean omitFeatures) {
-    int windowIndex = getWindowIndex(filter.window());
+    String window = filter.window();
+    int windowIndex =
+        window == null ? JoinReader.ExampleQuery.ALL_PREDICTIONS : getWindowIndex(window);
 
     return readCut(filter.cut())
         .thenApply(

@@ -128,6 +128,7 @@ public final class ClusterMessages {
             .setNowMs(api.services.context().getClusterClock().getEventTime())
             .setUsesWallClock(
                 api.getConfig().clockOrigin() == null && api.getConfig().clockSpeed() == 1)
+            .setDedupeWindowMs(api.getConfig().dedupeWindowMillis())
             .setRetentionMs(api.getConfig().retentionMillis())
             .setRetryHorizonMs(
                 ServedModels.getRetryHorizon(api.services.context().getClusterClock()))

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import labeljoin.api.v1.AggregateCut;
+import labeljoin.api.v1.AggregateCutRequest;
 import labeljoin.api.v1.AliasBatch;
 import labeljoin.api.v1.AliasReceipt;
 import labeljoin.api.v1.ClusterStatus;
@@ -88,6 +90,18 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   }
 
   @Override
+  public void getAggregateCut(AggregateCutRequest request, StreamObserver<AggregateCut> observer) {
+    sendReply(
+        observer,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.READ);
+          return AggregateCut.newBuilder()
+              .setNumber(Blocking.await(api.scoring.readAggregateCut()))
+              .build();
+        });
+  }
+
+  @Override
   public void getStatus(StatusRequest request, StreamObserver<ClusterStatus> observer) {
     sendReply(
         observer,
@@ -117,7 +131,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
 
   private static ReadService.ExampleFilter toFilter(ExamplesRequest request) {
     return new ReadService.ExampleFilter(
-        request.getWindow(),
+        request.getAllPredictions() ? null : request.getWindow(),
         request.hasCut() ? request.getCut() : null,
         request.hasFromTimeMs() ? request.getFromTimeMs() : Long.MIN_VALUE,
         request.hasToTimeMs() ? request.getToTimeMs() : Long.MAX_VALUE,

@@ -7,6 +7,7 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import labeljoin.api.v1.FeatureColumn;
@@ -38,6 +39,8 @@ final class PaymentBatchReader {
       PaymentBatch.MERCHANT_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int FEATURE =
       PaymentBatch.FEATURES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+  private static final int IMPORTED_AGGREGATE =
+      PaymentBatch.IMPORTED_AGGREGATES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int NAME = FeatureColumn.NAME_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int MISSING =
       FeatureColumn.MISSING_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
@@ -53,6 +56,7 @@ final class PaymentBatchReader {
     FeatureType type = FeatureType.FLOAT32;
     String field = "";
     boolean retired;
+    boolean isAggregate;
   }
 
   private final WireReader input = new WireReader();
@@ -73,6 +77,7 @@ final class PaymentBatchReader {
   private long batchId;
   private boolean waitsOnOverload;
   private boolean returnsDerivedFeatures;
+  private boolean hasAggregates;
 
   /** Starts a batch, and reads only what admission needs, so that a refusal costs little. */
   void readHeader(byte[] array, int offset, int length) {
@@ -82,11 +87,16 @@ final class PaymentBatchReader {
     batchId = 0;
     waitsOnOverload = false;
     returnsDerivedFeatures = false;
+    hasAggregates = false;
     while (input.hasField()) {
       int tag = input.readTag();
       switch (tag) {
         case BATCH_ID -> batchId = input.readVarint();
         case RETURN_DERIVED_FEATURES -> returnsDerivedFeatures = input.readVarint() != 0;
+        case IMPORTED_AGGREGATE -> {
+          hasAggregates = true;
+          input.skipField(tag);
+        }
         case WAIT_ON_OVERLOAD -> waitsOnOverload = input.readVarint() != 0;
         default -> input.skipField(tag);
       }
@@ -119,6 +129,10 @@ final class PaymentBatchReader {
 
   boolean returnsDerivedFeatures() {
     return returnsDerivedFeatures;
+  }
+
+  boolean hasAggregates() {
+    return hasAggregates;
   }
 
   int getRowCount() {
@@ -185,8 +199,8 @@ final class PaymentBatchReader {
   }
 
   private void readField(int tag, FeatureIndex schema) {
-    if (tag == FEATURE) {
-      readFeature(schema);
+    if (tag == FEATURE || tag == IMPORTED_AGGREGATE) {
+      readFeature(schema, tag == IMPORTED_AGGREGATE);
     } else if (tag == REQUEST_IDS || tag == MERCHANT_IDS) {
       (tag == REQUEST_IDS ? requestIds : merchantIds).readStrings(input);
     } else if (WireFormat.getTagFieldNumber(tag) == PaymentBatch.EVENT_TIMES_MS_FIELD_NUMBER) {
@@ -203,7 +217,7 @@ final class PaymentBatchReader {
   }
 
   /** The name decides which field holds the values, and may follow them. */
-  private void readFeature(FeatureIndex schema) {
+  private void readFeature(FeatureIndex schema, boolean isAggregate) {
     int outerEnd = input.enterDelimited();
     int start = input.position;
     int nameStart = 0;
@@ -217,7 +231,11 @@ final class PaymentBatchReader {
         input.skipField(tag);
       }
     }
-    int index = schema.getIndex(input.array, nameStart, nameLength);
+    int index =
+        isAggregate
+            ? getAggregateIndex(
+                schema, new String(input.array, nameStart, nameLength, StandardCharsets.UTF_8))
+            : schema.getIndex(input.array, nameStart, nameLength);
     if (seenIndexes.get(index)) {
       throw ServiceException.invalid(schema.getFieldName(index) + " occurs twice");
     }
@@ -225,6 +243,15 @@ final class PaymentBatchReader {
     input.position = start;
     readFeatureValues(addFeature(schema, index));
     input.end = outerEnd;
+  }
+
+  private static int getAggregateIndex(FeatureIndex schema, String name) {
+    int index = schema.findAggregate(name);
+    if (index < 0) {
+      throw ServiceException.invalid(
+          "imported_aggregates has the unknown aggregate " + RequestRules.quoteName(name));
+    }
+    return index;
   }
 
   private Feature addFeature(FeatureIndex schema, int index) {
@@ -235,6 +262,7 @@ final class PaymentBatchReader {
     Feature feature = features[featureCount++];
     feature.column.clear();
     feature.index = index;
+    feature.isAggregate = schema.getSchema().features().get(index).isAggregate();
     feature.retired = schema.isRetired(index);
     feature.type = schema.getType(index);
     feature.field = schema.getFieldName(index);
@@ -321,7 +349,10 @@ final class PaymentBatchReader {
   private void readValue(Feature feature, int row, PredictionRecord record) {
     BatchColumn column = feature.column;
     long bits = column.getValue(row);
-    if (feature.type == FeatureType.STRING) {
+    if (feature.isAggregate && record.decision != Decisions.SUPPRESSED) {
+      throw ServiceException.invalid(
+          "imported_aggregates has a value in a row that is not imported");
+    } else if (feature.type == FeatureType.STRING) {
       int length = column.getValidLength(feature.field, row, input);
       RequestRules.checkStringLength(feature.field, length);
       record.setString(feature.index, input.array, column.getStringStart(row), length);

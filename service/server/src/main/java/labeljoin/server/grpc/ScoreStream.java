@@ -165,6 +165,9 @@ final class ScoreStream implements GrpcCall {
         shedBatch(reader);
         return;
       }
+      if (reader.hasAggregates()) {
+        grant.check(Authorizer.ADMIN);
+      }
       features = batchScorer.refreshFeatures();
       reader.readColumns(features);
       if (reader.getRowCount() == 0) {

@@ -1,7 +1,5 @@
 package labeljoin.join.store.query;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +8,9 @@ import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.join.JoinReader.AggregateQuery;
-import labeljoin.core.join.Outcome;
 import labeljoin.core.record.FeatureType;
-import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.join.store.LabelResolver;
+import labeljoin.join.store.FraudSpan;
 import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
@@ -26,12 +22,6 @@ import org.jspecify.annotations.Nullable;
  * of it. They have the same version, so a copy ignores one that names a current row.
  */
 final class SeriesChanges {
-  /** Longer than any label's delay, since a fraud count ignores the windows. */
-  private static final long UNBOUNDED_WINDOW_MILLIS = Long.MAX_VALUE / 2;
-
-  /** The prediction's label is 1 for the requests in {@code [startTime, endTime)}. */
-  private record FraudSpan(long attributionTime, long startTime, long endTime) {}
-
   private final StoreState state;
   private final AggregateQuery query;
   private final List<Series> allSeries;
@@ -96,7 +86,7 @@ final class SeriesChanges {
   }
 
   private void addFrauds(ScannedRow row, Timeline timeline, long cut, boolean removed) {
-    List<FraudSpan> spans = computeSpans(row.eventTime, timeline.listLabelEvents(cut));
+    List<FraudSpan> spans = FraudSpan.computeSpans(row.eventTime, timeline.listLabelEvents(cut));
     if (spans.isEmpty()) {
       return;
     }
@@ -105,42 +95,9 @@ final class SeriesChanges {
     for (Series series : allSeries) {
       Rows rows = findRows(series);
       for (int index = 0; rows != null && index < spans.size(); index++) {
-        FraudSpan span = spans.get(index);
-        // The uses of an id differ in their event time, and their spans in their start.
-        long id = idHash + 31 * Long.rotateLeft(row.eventTime, 21) + span.startTime;
-        int added = rows.addRow(span.attributionTime, id, 0, query.cut(), removed);
-        rows.setValue(added, Series.FRAUD_START_TIME, span.startTime);
-        rows.setValue(added, Series.FRAUD_END_TIME, span.endTime);
-        rows.setValue(added, Series.FRAUD_ID_HASH, idHash);
-        rows.setValue(added, Series.FRAUD_EVENT_TIME, row.eventTime);
+        spans.get(index).addRow(rows, idHash, row.eventTime, query.cut(), removed);
       }
     }
-  }
-
-  /** Resolves the label by the events up to each of their times. */
-  private static List<FraudSpan> computeSpans(long eventTime, List<LabelEvent> unsorted) {
-    List<LabelEvent> events =
-        unsorted.stream().sorted(Comparator.comparingLong(LabelEvent::labelTime)).toList();
-    List<FraudSpan> spans = new ArrayList<>();
-    LabelResolver resolver = new LabelResolver();
-    for (int index = 0; index < events.size(); index++) {
-      resolver.addEvent(events.get(index));
-      long startTime = events.get(index).labelTime();
-      long endTime = index + 1 < events.size() ? events.get(index + 1).labelTime() : Long.MAX_VALUE;
-      Outcome outcome = resolver.getOutcome(eventTime, UNBOUNDED_WINDOW_MILLIS);
-      LabelEvent attribution =
-          outcome.label() == 1 ? resolver.getFraudAttribution(outcome.sourceIndex()) : null;
-      if (attribution == null || startTime == endTime) {
-        continue;
-      }
-      if (!spans.isEmpty()
-          && spans.getLast().endTime == startTime
-          && spans.getLast().attributionTime == attribution.labelTime()) {
-        startTime = spans.removeLast().startTime;
-      }
-      spans.add(new FraudSpan(attribution.labelTime(), startTime, endTime));
-    }
-    return spans;
   }
 
   private void decodeRecord(byte[] encoded) {
