@@ -12,6 +12,7 @@ import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.traffic.TrafficGenerator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +37,29 @@ class AggregateAuditTest {
     assertThat(auditValue(function, NOW, min - 0.01)).isFalse();
     assertThat(auditValue(function, NOW, max + 0.01)).isFalse();
     assertThat(auditValue(function, NOW + 2 * HOUR, min)).as("of an old request").isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 7, true", "7, 8, false", "7, , false", ", 7, false", ", , true"})
+  void expectsTheValuesThatAnImportedRequestCarried(
+      @Nullable Long sent, @Nullable Long logged, boolean expected) {
+    Pipeline pipeline =
+        TrafficGenerator.createPipeline(40, 1)
+            .withAggregates(
+                List.of(new Pipeline.Aggregate("value", "merchant_id", "count", null, HOUR)));
+    AuditReport report = new AuditReport();
+    History history = new History(() -> NOW);
+    ScoreRequest request = createRequest(6, 0);
+    history
+        .beginImport(request, 0, sent == null ? Map.of() : Map.of("value", sent))
+        .acknowledge(REPLY);
+    new AggregateAudit(pipeline, AuditOptions.createStrict(1), report)
+        .checkRecords(
+            history,
+            List.of(
+                new ServedRecord(
+                    request, REPLY, logged == null ? Map.of() : Map.of("value", logged))));
+    assertThat(report.isPassed()).isEqualTo(expected);
   }
 
   private static boolean auditValue(String function, long clockTime, double value) {

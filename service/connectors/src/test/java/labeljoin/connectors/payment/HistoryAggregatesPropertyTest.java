@@ -1,0 +1,217 @@
+package labeljoin.connectors.payment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import labeljoin.core.config.ConfigParser;
+import labeljoin.core.record.LabelValue;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import labeljoin.testkit.SimulatedDisk;
+import labeljoin.testkit.SimulatedStore;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares a file's values with a scan of all its payments. The times have many ties. */
+class HistoryAggregatesPropertyTest {
+  private static final int PAYMENT_COUNT = 2500;
+  private static final long WINDOW_MILLIS = 3000;
+  private static final long DEDUPE_WINDOW_MILLIS = 500;
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final Schema SCHEMA =
+      ConfigParser.parse(
+              """
+              features: [{name: amount, type: float64}, {name: card, type: int64}]
+              aggregates:
+                - {name: count, key: card, function: count, window: 3s}
+                - {name: short_count, key: card, function: count, window: 1s}
+                - {name: sum, key: card, function: sum, feature: amount, window: 3s}
+                - {name: mean, key: card, function: mean, feature: amount, window: 3s}
+                - {name: max, key: card, function: max, feature: amount, window: 3s}
+                - {name: ratio, key: card, function: ratio_to_mean, feature: amount, window: 3s}
+                - {name: merchants, key: card, function: distinct_count, feature: merchant_id, window: 3s}
+                - {name: frauds, key: card, function: fraud_count, window: 3s}
+              label_sources: [{name: issuer}]
+              """)
+          .initialSchema();
+
+  /** It is fraud in {@code [fraudTime, reversalTime)}. */
+  private record Payment(
+      String id,
+      long time,
+      String merchantId,
+      @Nullable Long card,
+      @Nullable Double amount,
+      long fraudTime,
+      long reversalTime) {}
+
+  /** One row of a payment, at {@code time}. */
+  private record Row(Payment payment, long time, @Nullable LabelValue label, long labelTime) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void equalsTheOracleInAnyOrderOfTheRows(long seed) {
+    Random random = new Random(seed);
+    List<Payment> payments = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
+    for (int index = 0; index < PAYMENT_COUNT; index++) {
+      Payment payment = createPayment(random, index);
+      payments.add(payment);
+      rows.add(
+          new Row(
+              payment,
+              payment.time,
+              payment.fraudTime == NEVER ? null : LabelValue.FRAUD,
+              payment.fraudTime));
+      if (payment.reversalTime != NEVER) {
+        rows.add(new Row(payment, payment.time, LabelValue.LEGIT, payment.reversalTime));
+      } else if (random.nextInt(10) == 0) {
+        rows.add(
+            new Row(payment, payment.time + random.nextInt(2) * DEDUPE_WINDOW_MILLIS, null, 0));
+      }
+    }
+    long otherTime = 10L * random.nextInt(-600, 600);
+    HistoryAggregates history = computeHistory(rows, otherTime, random);
+    HistoryAggregates reordered = computeHistory(rows, otherTime, random);
+
+    for (Row row : rows) {
+      Map<String, Number> actual = history.findValues(createRecord(row));
+      assertThat(reordered.findValues(createRecord(row))).isEqualTo(actual);
+      if (row.time != row.payment.time) {
+        assertThat(actual).as("a later row of %s", row.payment).isNull();
+        continue;
+      }
+      Map<String, Double> expected = computeExpected(payments, row.payment, otherTime);
+      assertThat(Objects.requireNonNull(actual).keySet())
+          .as("%s", row)
+          .isEqualTo(expected.keySet());
+      expected.forEach(
+          (name, value) ->
+              assertThat(Objects.requireNonNull(actual.get(name)).doubleValue())
+                  .as("%s of %s", name, row)
+                  .isCloseTo(value, within(1e-6)));
+    }
+  }
+
+  /** Card 0 is a large key, with so few merchants that a longer window has no more of them. */
+  private static Payment createPayment(Random random, int index) {
+    boolean isLarge = random.nextBoolean();
+    long time = 10L * random.nextInt(-500, 500);
+    long fraudTime = random.nextInt(5) == 0 ? time + 10L * random.nextInt(400) : NEVER;
+    return new Payment(
+        "p" + index,
+        time,
+        "m" + random.nextInt(isLarge ? 3 : 20),
+        random.nextInt(20) == 0 ? null : (Long) (isLarge ? 0L : random.nextLong(1, 100)),
+        random.nextInt(10) == 0 ? null : (Double) (1.0 + random.nextInt(1000)),
+        fraudTime,
+        fraudTime != NEVER && random.nextBoolean()
+            ? fraudTime + 10L * random.nextInt(1, 200)
+            : NEVER);
+  }
+
+  private static HistoryAggregates computeHistory(List<Row> rows, long otherTime, Random random) {
+    Collections.shuffle(rows, random);
+    HistoryAggregates history =
+        new HistoryAggregates(
+            SCHEMA,
+            DEDUPE_WINDOW_MILLIS,
+            new SimulatedStore(SimulatedDisk.createStandalone(), "sort"),
+            new SimulatedStore(SimulatedDisk.createStandalone(), "index"),
+            32 << 10);
+    for (Row row : rows) {
+      history.addPayment(
+          createRecord(row),
+          row.label == null
+              ? null
+              : FileAggregates.createLabelEvent(
+                  row.payment.id, row.labelTime, row.label, 0, false));
+    }
+    // An interrupted import has stored these. The last is another use of an id of the file.
+    rows.subList(0, 100).forEach(row -> history.addClusterPrediction(row.payment.id, row.time));
+    Payment reused =
+        rows.stream()
+            .map(Row::payment)
+            .max(Comparator.comparingLong(item -> Math.abs(item.time - otherTime)))
+            .orElseThrow();
+    history.addClusterPrediction(reused.id, otherTime);
+    history.computeValues();
+    return history;
+  }
+
+  private static Map<String, Double> computeExpected(
+      List<Payment> payments, Payment own, long otherTime) {
+    Map<String, Double> values = new HashMap<>();
+    if (own.card == null) {
+      return values;
+    }
+    List<Payment> others =
+        payments.stream()
+            .filter(item -> own.card.equals(item.card) && !item.id.equals(own.id))
+            .toList();
+    if (!isInWindow(otherTime, own, 1000)) {
+      values.put(
+          "short_count",
+          (double) others.stream().filter(item -> isInWindow(item.time, own, 1000)).count());
+    }
+    if (isInWindow(otherTime, own, WINDOW_MILLIS)) {
+      return values;
+    }
+    List<Payment> window =
+        others.stream().filter(item -> isInWindow(item.time, own, WINDOW_MILLIS)).toList();
+    DoubleSummaryStatistics amounts =
+        window.stream()
+            .map(Payment::amount)
+            .filter(Objects::nonNull)
+            .mapToDouble(amount -> amount)
+            .summaryStatistics();
+    values.put("count", (double) window.size());
+    values.put("sum", amounts.getSum());
+    values.put("merchants", (double) window.stream().map(Payment::merchantId).distinct().count());
+    values.put(
+        "frauds",
+        (double)
+            others.stream()
+                .filter(
+                    item ->
+                        isInWindow(item.fraudTime, own, WINDOW_MILLIS)
+                            && item.reversalTime > own.time)
+                .count());
+    if (amounts.getCount() > 0) {
+      values.put("mean", amounts.getAverage());
+      values.put("max", amounts.getMax());
+      if (own.amount != null) {
+        values.put("ratio", own.amount / amounts.getAverage());
+      }
+    }
+    return values;
+  }
+
+  private static boolean isInWindow(long time, Payment own, long windowMillis) {
+    return time > own.time - windowMillis && time <= own.time;
+  }
+
+  private static PredictionRecord createRecord(Row row) {
+    PredictionRecord record = new PredictionRecord(SCHEMA);
+    record.setRequestId(row.payment.id);
+    record.setMerchantId(row.payment.merchantId);
+    record.eventTime = row.time;
+    if (row.payment.amount != null) {
+      record.setFloat64(0, row.payment.amount);
+    }
+    if (row.payment.card != null) {
+      record.setBits(1, row.payment.card);
+    }
+    return record;
+  }
+}
