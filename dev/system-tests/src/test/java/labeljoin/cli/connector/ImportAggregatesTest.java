@@ -35,7 +35,8 @@ class ImportAggregatesTest {
         - {name: frauds_1d, key: card, function: fraud_count, window: 1d}
       label_sources: [{name: issuer}]
       """;
-  private static final Instant NOW = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
+  private static Instant startTime;
 
   private static TestCluster cluster;
   private static ApiCaller api;
@@ -43,6 +44,7 @@ class ImportAggregatesTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
+    startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     cluster = TestCluster.startWithTls(CONFIG);
     api = new ApiCaller(cluster.get());
     ApiCaller.waitUntil(
@@ -79,7 +81,7 @@ class ImportAggregatesTest {
                   "request_id",
                   "live",
                   "event_time",
-                  NOW.toString(),
+                  startTime.toString(),
                   "merchant_id",
                   "m",
                   "features",
@@ -119,7 +121,7 @@ class ImportAggregatesTest {
       client
           .score(
               client
-                  .createRequest("refused", NOW.toEpochMilli(), "m")
+                  .createRequest("refused", startTime.toEpochMilli(), "m")
                   .markImported(Map.of(name, value)))
           .join();
     }
@@ -154,6 +156,6 @@ class ImportAggregatesTest {
   }
 
   private static Instant getTime(int ageMinutes) {
-    return NOW.minus(Duration.ofMinutes(ageMinutes));
+    return startTime.minus(Duration.ofMinutes(ageMinutes));
   }
 }
