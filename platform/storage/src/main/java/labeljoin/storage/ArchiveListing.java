@@ -93,7 +93,10 @@ public final class ArchiveListing {
         .thenCompose(
             reply -> {
               if (reply.suspect()) {
-                failures.add("node " + nodeId + ": it may have lost files, and is not refilled");
+                failures.add(
+                    "node "
+                        + nodeId
+                        + ": it may have lost files or has rebooted, and is not refilled");
                 failedZones.add(zone);
               }
               reply.files().forEach(index::add);

@@ -16,7 +16,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Knows whether a coordinator may lack archive files whose write it acknowledged. The key of the
  * last such file is in the identity directory, where it exposes an empty or older data directory.
- * Not thread-safe, and its calls block on the disk.
+ * That directory may have gone back too, so the runtime store has the same position. A coordinator
+ * without it, as after a reboot, is unverified until every peer's files are copied, or until {@code
+ * nodes confirm}. Not thread-safe, and its calls block on the disk.
  */
 final class ArchiveLossTracker {
   private static final String PATH = "archive-position";
@@ -38,6 +40,7 @@ final class ArchiveLossTracker {
 
   private String lastKey = "";
   private boolean hasUnknownLoss;
+  private boolean isVerified;
   private long lossCount;
 
   ArchiveLossTracker(NodeContext context, ArchiveIndex index) {
@@ -58,7 +61,9 @@ final class ArchiveLossTracker {
 
   /** Compares the position with the index. Call it once the index is loaded. */
   void checkPosition() {
-    Position saved = file.getSaved();
+    Position current = context.getRuntimeStore().readValue(PATH, Position.class);
+    isVerified = current != null || context.isFirstStart();
+    Position saved = current == null ? file.getSaved() : current;
     if (context.isFirstStart()) {
       hasUnknownLoss = false;
     } else if (saved == null) {
@@ -72,7 +77,17 @@ final class ArchiveLossTracker {
     savePosition();
   }
 
-  boolean isSuspect() {
+  boolean mayLackFiles() {
+    return !isVerified || isSuspect();
+  }
+
+  /** Applies an operator's statement that the disk has not gone back. It ends no suspicion. */
+  void confirmDisk() {
+    isVerified = true;
+    savePosition();
+  }
+
+  private boolean isSuspect() {
     lostKeys.removeIf(key -> !lacksFile(key));
     return hasUnknownLoss || !lostKeys.isEmpty();
   }
@@ -111,6 +126,7 @@ final class ArchiveLossTracker {
   void recordRefill(String peerId, long startLossCount) {
     if (startLossCount == lossCount && pendingPeerIds.remove(peerId) && pendingPeerIds.isEmpty()) {
       hasUnknownLoss = false;
+      isVerified = true;
       lostKeys.clear();
       if (!lastKey.isEmpty() && lacksFile(lastKey)) {
         lastKey = "";
@@ -135,7 +151,11 @@ final class ArchiveLossTracker {
   private boolean savePosition() {
     Position saved = file.getSaved();
     long sequence = saved == null ? 0 : saved.sequence();
-    if (!new Position(sequence, lastKey, isSuspect()).equals(saved)) {
+    Position position = new Position(sequence, lastKey, isSuspect());
+    if (isVerified) {
+      context.getRuntimeStore().writeValue(PATH, position);
+    }
+    if (!position.equals(saved)) {
       try {
         file.save(new Position(sequence + 1, lastKey, isSuspect()));
       } catch (UncheckedIOException e) {

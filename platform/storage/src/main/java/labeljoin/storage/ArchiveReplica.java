@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Endpoint;
@@ -63,6 +64,7 @@ public final class ArchiveReplica {
           "cannot read {}; the other coordinators will supply it: {}", BOUNDS_FILE, e.getMessage());
     }
     loadAndServe();
+    state.subscribe(StateKeys.DISK_CONFIRMED, loop, _ -> losses.confirmDisk());
     new ArchiveSynchronizer(context, state, loop, index, this, losses).start();
   }
 
@@ -117,7 +119,7 @@ public final class ArchiveReplica {
                 new ArchiveProtocol.ListReply(
                     index.listFiles(
                         BitSet.valueOf(request.buckets()), request.afterKey(), maxListedCount),
-                    losses.isSuspect())));
+                    losses.mayLackFiles())));
     context
         .getMetrics()
         .addGauge("archive_files", "Files in this coordinator's archive.", index::getFileCount);

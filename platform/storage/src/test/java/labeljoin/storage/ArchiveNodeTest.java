@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
@@ -18,6 +19,7 @@ import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
 import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.SimulatedDisk;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -233,6 +235,8 @@ class ArchiveNodeTest {
     EMPTY_DISK,
     EMPTY_MACHINE,
     OLDER_DISK,
+    OLDER_DISK_AND_IDENTITY,
+    MACHINE_SNAPSHOT,
     DAMAGED_FILE
   }
 
@@ -243,6 +247,8 @@ class ArchiveNodeTest {
     putFile("1", 100);
     simulator.runForMillis(1000);
     Map<String, byte[]> snapshot = getDisk(0).takeSnapshot();
+    SimulatedMachine machine = simulator.getMachine(coordinatorIds.get(0));
+    SimulatedMachine.Snapshot machineSnapshot = machine.takeSnapshot();
     killCoordinator(2);
     putFile("2", 100);
     simulator.runForMillis(6000);
@@ -255,6 +261,11 @@ class ArchiveNodeTest {
         simulator.getMachine(coordinatorIds.get(0)).getIdentityDisk().wipe("");
       }
       case OLDER_DISK -> getDisk(0).restoreSnapshot(snapshot);
+      case OLDER_DISK_AND_IDENTITY -> {
+        getDisk(0).restoreSnapshot(snapshot);
+        machine.getIdentityDisk().restoreSnapshot(machineSnapshot.identityFiles());
+      }
+      case MACHINE_SNAPSHOT -> machine.restoreSnapshot(machineSnapshot);
       case DAMAGED_FILE -> getDisk(0).listPaths().forEach(getDisk(0)::flipBit);
     }
     startNode(coordinatorIds.get(2));
@@ -281,6 +292,11 @@ class ArchiveNodeTest {
     List.of("2", "1").forEach(name -> putFile(name, 100));
     simulator.await(archive.deleteBefore("models", "2"), TIMEOUT_MILLIS);
     coordinatorIds.forEach(id -> simulator.getMachine(id).losePower());
+    coordinatorIds.subList(0, 2).forEach(this::startNode);
+    simulator.runForMillis(100);
+    assertFails(this::listFiles, ErrorCode.UNAVAILABLE);
+    coordinatorIds.subList(0, 2).forEach(this::confirmDisk);
+    assertThat(listFiles()).hasSize(1);
     coordinatorIds.subList(0, 2).forEach(this::startNode);
     simulator.runForMillis(100);
     assertThat(listFiles()).hasSize(1);
@@ -332,6 +348,7 @@ class ArchiveNodeTest {
     startCopyWithoutThirdCoordinator();
     killCoordinator(1);
     startNode(coordinatorIds.get(2));
+    confirmDisk(coordinatorIds.get(2));
     simulator.runForMillis(10_000);
 
     assertFails(this::listFiles, ErrorCode.UNAVAILABLE);
@@ -342,9 +359,11 @@ class ArchiveNodeTest {
     for (String nodeId : coordinatorIds) {
       boolean isIntact = !nodeId.equals(coordinatorIds.get(2));
       ArchiveNode.resetPosition(simulator.getMachine(nodeId).start().getIdentityDisk(), isIntact);
-      simulator.getMachine(nodeId).kill();
+      simulator.getMachine(nodeId).losePower();
     }
     coordinatorIds.subList(0, 2).forEach(this::startNode);
+    // The agent of a marked copy does this.
+    coordinatorIds.subList(0, 2).forEach(this::confirmDisk);
     simulator.runForMillis(10_000);
   }
 
@@ -354,6 +373,11 @@ class ArchiveNodeTest {
     return simulator.await(
         loop.submit(() -> ArchiveListing.listFiles(caller, loop)).thenCompose(files -> files),
         TIMEOUT_MILLIS);
+  }
+
+  private void confirmDisk(String nodeId) {
+    statesByNode.get(nodeId).setValue(StateKeys.DISK_CONFIRMED, true);
+    simulator.runForMillis(100);
   }
 
   private void killCoordinator(int coordinatorIndex) {

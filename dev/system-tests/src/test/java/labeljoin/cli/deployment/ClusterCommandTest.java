@@ -83,6 +83,21 @@ class ClusterCommandTest {
   }
 
   @Test
+  void twoZonesRunAfterAStopWithoutConfirmation() throws Exception {
+    startCluster().assertSuccess();
+    LocalCluster cluster = openCluster();
+    new ApiCaller(cluster).score("kept", Launcher.ORIGIN, Map.of());
+    stopClusterAndAssertNoNodeRuns();
+
+    cluster.start("n1");
+    cluster.start("n2");
+
+    ApiCaller api = new ApiCaller(cluster);
+    api.flush();
+    assertThat(api.get("/v1/predictions/kept").get("records")).hasSize(1);
+  }
+
+  @Test
   void refusesToStartANodeWhosePortIsInUse() throws Exception {
     startCluster().assertSuccess();
     LocalCluster cluster = openCluster();

@@ -39,6 +39,9 @@ public final class RuntimeDirectory implements RuntimeStore {
   private static final String IDENTITY_LINK = "identity";
   private static final String OWNER_NAME = "owner";
 
+  /** The name of a value, and of its copy in the identity directory. */
+  private static final String STOP_ID_NAME = "stop-id";
+
   private final Path path;
 
   /** Unlike a channel, such a file is not closed by an interrupt of the writing thread. */
@@ -50,18 +53,21 @@ public final class RuntimeDirectory implements RuntimeStore {
 
   /**
    * Opens the store of the node in {@code identityDirectory}, without the values of any other
-   * {@code owner}. It also deletes the stores whose identity directory no longer exists. Without a
-   * usable tmpfs, the store lasts as long as the process.
+   * {@code owner}, or of another {@link #markStopped} call than the directory's last. It also
+   * deletes the stores whose identity directory no longer exists. Without a usable tmpfs, the store
+   * lasts as long as the process.
    */
   public static RuntimeStore open(Path identityDirectory, String owner) {
     try {
       Path path = findPath(identityDirectory);
       deleteOrphans(Objects.requireNonNull(path.getParent()));
       RuntimeDirectory directory = new RuntimeDirectory(path);
-      if (!owner.equals(directory.readValue(OWNER_NAME, String.class))) {
+      if (!owner.equals(directory.readValue(OWNER_NAME, String.class))
+          || !directory.hasSameStopId(identityDirectory)) {
         deleteDirectory(path);
         Files.createDirectory(path);
         Files.createSymbolicLink(path.resolve(IDENTITY_LINK), identityDirectory.toRealPath());
+        directory.writeValue(STOP_ID_NAME, readStopId(identityDirectory));
         directory.writeValue(OWNER_NAME, owner);
       }
       return directory;
@@ -71,6 +77,37 @@ public final class RuntimeDirectory implements RuntimeStore {
           e.toString());
       return RuntimeStore.createInMemory();
     }
+  }
+
+  /**
+   * Binds the store of a stopped node to the present contents of {@code identityDirectory}. Its
+   * next start keeps the values, unless an earlier copy has replaced that directory: that counts as
+   * a reboot, so a local cluster's whole directory can be restored.
+   */
+  public static void markStopped(Path identityDirectory) {
+    try {
+      RuntimeDirectory directory = new RuntimeDirectory(findPath(identityDirectory));
+      if (directory.hasSameStopId(identityDirectory)) {
+        String stopId = UUID.randomUUID().toString();
+        // An incomplete or lost file equals no value, so it needs no sync.
+        Files.writeString(identityDirectory.resolve(STOP_ID_NAME), stopId);
+        directory.writeValue(STOP_ID_NAME, stopId);
+        for (RandomAccessFile file : directory.filesByName.values()) {
+          file.close();
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot write {} of {}: {}", STOP_ID_NAME, identityDirectory, e.toString());
+    }
+  }
+
+  private boolean hasSameStopId(Path identityDirectory) throws IOException {
+    return readStopId(identityDirectory).equals(readValue(STOP_ID_NAME, String.class));
+  }
+
+  private static String readStopId(Path identityDirectory) throws IOException {
+    Path file = identityDirectory.resolve(STOP_ID_NAME);
+    return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
   }
 
   /** Deletes the store of a node that is not running, as a reboot does. */

@@ -52,6 +52,21 @@ class RuntimeDirectoryTest {
   }
 
   @Test
+  void aStopKeepsTheValuesUnlessTheIdentityDirectoryGoesBackToBeforeIt() throws IOException {
+    RuntimeDirectory.markStopped(identity);
+    byte[] earlierStopId = Files.readAllBytes(identity.resolve("stop-id"));
+    RuntimeDirectory.markStopped(identity);
+    assertThat(readValue(identity, "owner")).isNotNull();
+
+    Files.write(identity.resolve("stop-id"), earlierStopId);
+    RuntimeDirectory.markStopped(identity);
+
+    assertThat(readValue(identity, "owner")).isNull();
+    RuntimeDirectory.open(identity, "owner").writeValue("name", "later");
+    assertThat(readValue(identity, "owner")).isEqualTo("later");
+  }
+
+  @Test
   void aDeletedStoreStaysAbsentWhileItsProcessWrites() {
     RuntimeDirectory.delete(identity);
 

@@ -281,12 +281,12 @@ public final class LocalCluster {
     NodeProcesses.terminate(findProcess(nodeId).stream().toList(), STOP_GRACE);
   }
 
-  /** Stops every node, and deletes what they keep on tmpfs. */
+  /** Stops every node. Any two zones can start again without {@code nodes confirm}. */
   public void stop() throws InterruptedException {
     NodeProcesses.terminate(findProcesses().values(), STOP_GRACE);
     nodes
         .keySet()
-        .forEach(id -> RuntimeDirectory.delete(directory.getIdentityDirectory(id).path()));
+        .forEach(id -> RuntimeDirectory.markStopped(directory.getIdentityDirectory(id).path()));
   }
 
   /** Sends SIGSTOP or SIGCONT. */
