@@ -19,6 +19,7 @@ import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a store asks of the bucket, which answers in 30 to 37 ms. */
 class ColdBlocksTest {
@@ -151,6 +152,17 @@ class ColdBlocksTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "K3b: an object of release 0.3.0 is rewritten, and a copy from before the upgrade names it",
+      withExceptions = AssertionError.class)
+  void anObjectOfAnEarlierReleaseStaysWhileItHasALiveRow() {
+    uploadMixedFile(150);
+    ColdFile file = writeCheckpoint().coldFiles().getLast();
+    advanceDays(10);
+    assertThat(writeCheckpoint().coldFiles()).contains(file);
+  }
+
+  @Test
   void aCopyFromAfterTheUpgradeNamesNoObjectThatIsRewritten() {
     uploadMixedFile(50);
     advanceDays(2);
@@ -224,6 +236,23 @@ class ColdBlocksTest {
     assertThat(small.readExamples(0))
         .hasSize(keptCount)
         .allMatch(example -> example.outcome().label() == 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K28b: a payment that is scored again after its row was lost is a new prediction",
+      withExceptions = AssertionError.class)
+  void aLostPaymentThatIsScoredAgainCountsOnce() {
+    List<String> keys =
+        writeCheckpoint().coldFiles().stream().flatMap(ColdFile::streamKeys).toList();
+    keys.forEach(key -> bucket.replaceObject(StoreFixture.BUCKET.url() + "/" + key, null));
+    fixture.stores.getFirst().dropLostObjects(keys);
+    long afterCut = fixture.cut;
+    fixture.applyCut(List.of(fixture.createRecord("p1", ORIGIN + 1, 0, 1)));
+    assertThat(
+            Descriptions.sumActivity(
+                fixture.readAll(store -> store.readActivity(afterCut, fixture.cut))))
+        .doesNotContainKey("examples 0");
   }
 
   /**
