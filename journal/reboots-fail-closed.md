@@ -37,12 +37,12 @@ The wrong step was "the same bytes". A restart of a process keeps the machine's 
 
 300 simulator seeds passed, and 600 of the log's own fault test, both with snapshots of whole machines. On six processes, a scorer and a coordinator without their values on tmpfs waited beside an absent zone,
 scored meanwhile, and went on after `nodes confirm`; a reboot of all six needed no command. Under `strace`, a node synced its log 51 times and `log-position` 13 times in 6 s, the latter in the background.
-An independent tester's scripts for K2 and K16 pass. Its scripts for K3b, K25, K40 and operator-9 delete `metadata-position`, which nodes refuse since 0.3.1; `RollbackTest`,
+An independent tester's scripts for K2 and K16 pass. Its scripts for K3b, K25, K40 and operator-9 delete `metadata-position`, which nodes refuse since 0.3.1; `RollbackTest`, `RecoveredCopyTest`,
 `CopyRecoveryTest` and `BackupRestoreTest.aCopyOfTheDataDirectoriesIsRecoveredThroughABackup` replace them. That tester is a model.
 
 ## Left
 
 - A snapshot that includes the memory cannot be detected. Nor can a rollback to between two runs that used different values of `RUNTIME_DIRECTORY`, unless the identity directory or a peer exposes it.
-- The archive still trusts `archive-position`. After the restore of a whole coordinator, a backup could omit a file whose other holder has gone away since the coordinator's disk was verified.
+- The archive follows the same rule since the [independent check](check-0.4-disks.md), but still syncs `archive-position` for each file.
 - The simulator's metadata store only models the coordinators' rule. `ZooKeeperServiceTest` and `ForkedHistoryTest` run the real one.
 - The gain in latency was not measured again, and the systemd unit was not run under systemd.

@@ -153,7 +153,8 @@ class ColdBlocksTest {
 
   @Test
   @ExpectedToFail(
-      value = "K3b: an object of release 0.3.0 is rewritten, and a copy from before the upgrade names it",
+      value =
+          "K3b: an object of release 0.3.0 is rewritten, and a copy from before the upgrade names it",
       withExceptions = AssertionError.class)
   void anObjectOfAnEarlierReleaseStaysWhileItHasALiveRow() {
     uploadMixedFile(150);
