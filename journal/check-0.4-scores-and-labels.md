@@ -51,6 +51,12 @@ Still open:
 | An unknown version, after scorers restarted while the coordinators and a zone are down | 503, as for `GET /v1/models` |
 | state-71c | The join still stalls. `RetryScenarioTest.cutsAreJoinedWhileOneJoinerReachesNoScorer` is expected to fail |
 
+## Simulator
+
+After the fixes, 199 of the seeds 910000 to 910199 passed. **Seed 910196 fails, and its cause was not found:** with a hung disk on n3, after rollbacks of all three
+coordinators, no flush completes (`PROGRESS_UNDER_FAULT`). It passed before the fix of find 1 and failed with it, with or without that of find 2. That fix adds tasks, which changes each seed's schedule,
+and no flush uses its code; so an existing fault in the log or the controller is suspected, but not shown.
+
 ## Seed 700100
 
 At e37aa1e6 it failed with "held_label_count is 42, expected 43". The first explanation was two attempts whose order no example showed, and the auditor was changed to accept either order.
@@ -76,4 +82,4 @@ The auditor's change is right all the same, since rule 3 leaves that order open.
 
 | Script | Why it cannot run | Replacement |
 |---|---|---|
-| training-9, api-12 | They read the metric `labeljoin_logged_answers_available`, which was deleted with the look-up, and end in a set-up error | `RetryScenarioTest.acrossTheHorizonBeforeItsRecordIsJoined` and `beforeItsRecordIsJoinedWhileTheJoinIsSlow`. They discard no round, and accept no 503 |
+| training-9, api-12 | They read the metric `labeljoin_logged_answers_available`, which was deleted with the look-up, and end in a set-up error | `RetryScenarioTest.acrossTheHorizonBeforeItsRecordIsJoined` and `beforeItsRecordIsJoinedWhileTheJoinIsSlow`. They discard no round, and accept no 503. Copies of both scripts also pass with that reading made constant |
