@@ -35,7 +35,7 @@ It has forgotten rows that it acknowledged. The wrong guess was that a flush aft
 | Ask every scorer to finish its requests | One that is cut off never answers, so this needs a time bound too |
 | **A lease of 4 s from the batch to the durable record** | One rule for a restart, a peer's restart and a long partition. The log gives up after 3 s without progress, so it seldom refuses a request |
 
-The cost is that a copy answers 4 s after its start at the earliest, and only once a cut has been joined. `/readyz` waits for that, for up to 20 s.
+The cost is that a copy answers 4 s after its start at the earliest, and only once a cut has been joined. `/readyz` waits for that, and [for the peers' side of the gap](check-0.4-aggregates.md), for up to 20 s.
 
 ## What the tests detect
 
@@ -47,7 +47,7 @@ Each line was changed in turn, and the simulated tests were run.
 | Answer before the required cut | 1 of 16 |
 | Fetch nothing from peers | None at first, since cuts repaired the rows within the tolerance. 2 of 19 after adding a case without joiners |
 | Flush at once after a gap | None while the test restarted the node, since its log then waits 3 s too. 1 once it restarted only the role |
-| Ignore the lease | None: the log's own timeout came first in every attempt |
+| Ignore the lease | None at first: the log's own timeout came first. 1 after adding a pause before the append |
 
 ## Open
 

@@ -18,7 +18,7 @@ final class AggregateCluster {
   static final int SPEED = 360;
   static final long TIMEOUT_MILLIS = 60_000;
 
-  private static final String CONFIG_YAML =
+  static final String CONFIG_YAML =
       """
       clock: {origin: 2026-01-01T00:00:00Z, speed: 360}
       features: [{name: amount, type: float32}, {name: card, type: string, log_only: true}]
@@ -44,8 +44,12 @@ final class AggregateCluster {
   private final Schema schema;
 
   AggregateCluster(long seed, int nodeCount) {
+    this(seed, nodeCount, CONFIG_YAML);
+  }
+
+  AggregateCluster(long seed, int nodeCount, String configYaml) {
     simulator =
-        new Simulator(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(CONFIG_YAML)));
+        new Simulator(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(configYaml)));
     schema = simulator.getCluster().config().initialSchema();
     cluster = new SimulatedCluster(simulator);
     waitUntilReplicated();

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.testkit.SimulatedMachine;
@@ -16,6 +18,7 @@ import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.ScoreReply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +60,28 @@ class AggregateFaultTest {
     machines.forEach(machine -> fixture.cluster.start(machine.getId()));
 
     assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  /** A rolling restart stops the next node as soon as the last one is ready. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void noValueIsMissingIfANodeIsLostOnceARestartedOneIsReady(long seed) {
+    startCluster(seed, 3);
+    List<SimulatedMachine> machines = listMachines(_ -> true);
+    for (int index : new int[] {0, 1, 2, 0, 2, 1, 0}) {
+      SimulatedMachine machine = machines.get(index);
+      machine.kill();
+      simulator.runForMillis(2000 + simulator.getRandom().nextInt(2000));
+      fixture.cluster.start(machine.getId());
+      simulator.waitUntil("the node is ready", () -> isReady(machine), TIMEOUT_MILLIS);
+    }
+
+    assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  private boolean isReady(SimulatedMachine machine) {
+    return fixture.cluster.getScorerIds().contains(machine.getId())
+        && fixture.cluster.getScorer(machine.getId()).scoring().isReady();
   }
 
   /** Only a peer can give the copy those rows, and it answers for a large key by itself. */
@@ -110,6 +135,44 @@ class AggregateFaultTest {
 
     assertThat(fixture.readAggregates("slow").getFirst()).containsKey("card_count");
     assertThat(fixture.readAggregates("next").getFirst()).doesNotContainEntry("card_count", 0.0);
+  }
+
+  /**
+   * The pause precedes the append, so the log's own timeout does not refuse the request. A copy
+   * that has restarted meanwhile looks for its row only in the cuts of the lease's duration.
+   */
+  @ParameterizedTest
+  @CsvSource({"3000, false", "5000, true"})
+  void aRequestFailsIfItIsLoggedAfterTheLeaseOfItsAggregates(long pauseMillis, boolean fails) {
+    fixture = new AggregateCluster(5, 9);
+    simulator = fixture.simulator;
+    SimulatedMachine writer = listMachines(node -> node.hasRole(Role.SCORER)).getFirst();
+    long countBefore = countAggregateCalls();
+    CompletableFuture<ScoreReply> reply =
+        fixture.cluster.score(
+            writer.getId(),
+            createRequest("paused", simulator.getEventTime(), "m", "c", 1, 0),
+            TIMEOUT_MILLIS);
+    simulator.waitUntil(
+        "the copies are called", () -> countAggregateCalls() > countBefore, TIMEOUT_MILLIS);
+    writer.setPaused(true);
+    simulator.runForMillis(pauseMillis);
+    writer.setPaused(false);
+    simulator.waitUntil("the request is answered", reply::isDone, TIMEOUT_MILLIS);
+    fixture.applyCuts();
+
+    assertThat(fixture.readAggregates("paused")).hasSize(1);
+    assertThat(reply.isCompletedExceptionally()).isEqualTo(fails);
+    if (fails) {
+      assertThat(ServiceException.unwrap(reply.exceptionNow()))
+          .isInstanceOfSatisfying(
+              ServiceException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+  }
+
+  private long countAggregateCalls() {
+    return simulator.getNetwork().getRequestCounts().getOrDefault("aggregates.count", 0L);
   }
 
   static LongStream listSeeds() {

@@ -12,10 +12,11 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 14, one request at a time. */
 class AggregateRulesTest {
-  private final AggregateCluster fixture = new AggregateCluster(1, 3);
+  private AggregateCluster fixture = new AggregateCluster(1, 3);
   private int probeCount;
 
   @Test
@@ -126,12 +127,7 @@ class AggregateRulesTest {
     score("fraud", time - 100 * HOUR_MILLIS, "m", "c", 1, 0);
     sendLabel("issuer", new Label("fraud", time, Label.Value.FRAUD, 0));
 
-    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
-      machine.kill();
-      machine.getDisk().wipe("aggregates/");
-    }
-    fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
-    fixture.waitUntilReplicated();
+    rebuildCopies();
 
     assertThat(probe(getTime(), "m", "c"))
         .containsEntry("card_count", 1.0)
@@ -152,6 +148,118 @@ class AggregateRulesTest {
     fixture.simulator.runForMillis(90_000);
 
     assertThat(countStoredBytes()).isLessThan(emptyBytes + 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aggregates-2: a tree finds a row only by its time",
+      withExceptions = AssertionError.class)
+  void anAttemptWithAnotherTimeCountsOnceInALargeKey() {
+    long time = getTime();
+    scorePayments(300, time);
+    score("r0", time + 5, "m", "c", 1, 1);
+
+    assertThat(probe(time + 10, "m", "c")).containsEntry("card_count", 300.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aggregates-2: a tree finds a row only by its time",
+      withExceptions = AssertionError.class)
+  void anAttemptWithAnotherTimeDoesNotCountItselfInALargeKey() {
+    long time = getTime();
+    scorePayments(300, time);
+    score("r0", time + 5, "m", "c", 1, 1);
+    fixture.applyCuts();
+
+    assertThat(fixture.readAggregates("r0").getLast()).containsEntry("card_count", 299.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aggregates-2: a tree finds a row only by its time",
+      withExceptions = AssertionError.class)
+  void anAttemptWithAnotherTimeDoesNotCountItsOwnFraudAmongMany() {
+    long time = getTime();
+    scorePayments(100, time);
+    for (int index = 0; index < 100; index++) {
+      sendLabel("issuer", new Label("r" + index, time, Label.Value.FRAUD, 0));
+    }
+    fixture.applyCuts();
+    score("r0", time + 5, "m", "c", 1, 1);
+    fixture.applyCuts();
+
+    assertThat(fixture.readAggregates("r0").getLast()).containsEntry("card_frauds", 99.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aggregates-4: the annotations that have overflowed are not read",
+      withExceptions = AssertionError.class)
+  void aPredictionWithManyAttemptsCountsOnlyUnderItsLastKey() {
+    long time = getTime();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      score("changed", time, "m", "c" + attempt, 1, attempt);
+    }
+    fixture.applyCuts();
+
+    assertThat(probe(time, "n", "c98")).containsEntry("card_count", 0.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aggregates-4: the annotations that have overflowed are not read",
+      withExceptions = AssertionError.class)
+  void aFraudWithManyEventsDoesNotCountWhileItWasReversed() {
+    long time = getTime();
+    score("fraud", time, "m", "c", 1, 0);
+    sendLabel("issuer", new Label("fraud", time, Label.Value.FRAUD, 0));
+    for (int revision = 1; revision < 100; revision++) {
+      sendLabel("issuer", new Label("fraud", time + revision, Label.Value.LEGIT, revision));
+    }
+    sendLabel("issuer", new Label("fraud", time + 200, Label.Value.FRAUD, 100));
+    fixture.applyCuts();
+
+    assertThat(probe(time + 150, "m", "c")).containsEntry("card_frauds", 0.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aggregates-3: the join has deleted a prediction whose fraud is in a window",
+      withExceptions = AssertionError.class)
+  void aRebuiltCopyHasTheFraudOfAnExpiredPrediction() {
+    fixture =
+        new AggregateCluster(
+            1,
+            3,
+            AggregateCluster.CONFIG_YAML.replace(
+                "fraud_count, window: 4h", "fraud_count, window: 7d"));
+    long time = getTime();
+    score("expiring", time - 30 * 24 * HOUR_MILLIS + HOUR_MILLIS / 2, "m", "c", 1, 0);
+    sendLabel("issuer", new Label("expiring", time, Label.Value.FRAUD, 0));
+    for (String source : List.of("customer", "issuer")) {
+      sendLabels(new LabelBatch(source, 0, List.of(), time));
+    }
+    fixture.simulator.runForMillis(400_000);
+    rebuildCopies();
+
+    assertThat(probe(getTime(), "m", "c")).containsEntry("card_frauds", 1.0);
+  }
+
+  private void scorePayments(int count, long time) {
+    for (int index = 0; index < count; index++) {
+      score("r" + index, time, "m", "c", 1, 0);
+    }
+    fixture.applyCuts();
+  }
+
+  private void rebuildCopies() {
+    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
+      machine.kill();
+      machine.getDisk().wipe("aggregates/");
+    }
+    fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
+    fixture.waitUntilReplicated();
   }
 
   private long countStoredBytes() {
@@ -184,7 +292,10 @@ class AggregateRulesTest {
   }
 
   private void sendLabel(String source, Label label) {
-    LabelBatch batch = new LabelBatch(source, 0, List.of(label), null);
+    sendLabels(new LabelBatch(source, 0, List.of(label), null));
+  }
+
+  private void sendLabels(LabelBatch batch) {
     fixture.simulator.await(
         fixture.cluster.sendLabels(fixture.cluster.chooseScorer(), batch, 1000), TIMEOUT_MILLIS);
   }

@@ -74,8 +74,11 @@ public final class AggregateProtocol {
   /**
    * Asks a peer for the ids of the batches that it has received from {@code position} on, and for
    * the content of earlier ones.
+   *
+   * @param isInSync whether the asker is in sync with that incarnation of the peer
    */
-  record SyncRequest(int slotIndex, long incarnation, long position, long[] missingIds) {}
+  record SyncRequest(
+      int slotIndex, long incarnation, long position, long[] missingIds, boolean isInSync) {}
 
   /**
    * The reply to a {@link SyncRequest}.

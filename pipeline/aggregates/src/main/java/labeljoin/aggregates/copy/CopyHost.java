@@ -61,8 +61,11 @@ public final class CopyHost {
     loop = context.createLoop(Loop.AGGREGATES);
   }
 
-  /** {@code onInSync} is called on the host's loop whenever it finds all copies in sync. */
-  public void start(Runnable onInSync) {
+  /**
+   * {@code onReady} is called on the host's loop whenever all copies are {@link SlotCopy#isReady
+   * ready}.
+   */
+  public void start(Runnable onReady) {
     context
         .getMetrics()
         .addGauge(
@@ -83,7 +86,7 @@ public final class CopyHost {
           }
           serveEndpoints();
           state.subscribe(StateKeys.JOIN_PROGRESS, loop, _ -> followJoin());
-          loop.repeatMillis(REPORT_PERIOD_MILLIS, () -> reportState(onInSync));
+          loop.repeatMillis(REPORT_PERIOD_MILLIS, () -> reportState(onReady));
         });
   }
 
@@ -121,9 +124,9 @@ public final class CopyHost {
         .serve(
             AggregateProtocol.SYNC,
             loop,
-            (_, request) ->
+            (peerId, request) ->
                 CompletableFuture.completedFuture(
-                    getCopy(request.slotIndex()).answerPeer(request)));
+                    getCopy(request.slotIndex()).answerPeer(peerId, request)));
   }
 
   private SlotCopy getCopy(int slotIndex) {
@@ -144,7 +147,7 @@ public final class CopyHost {
     return progress == null ? 0 : progress.joinedCut();
   }
 
-  private void reportState(Runnable onInSync) {
+  private void reportState(Runnable onReady) {
     List<SlotCopy> copies = List.copyOf(copiesBySlotIndex.values());
     unsyncedCount = (int) copies.stream().filter(copy -> !copy.isInSync()).count();
     long appliedCut = copies.stream().mapToLong(SlotCopy::getAppliedCut).min().orElseThrow();
@@ -160,8 +163,8 @@ public final class CopyHost {
       health = current;
       state.reportHealth("aggregates", current);
     }
-    if (unsyncedCount == 0) {
-      onInSync.run();
+    if (copies.stream().allMatch(SlotCopy::isReady)) {
+      onReady.run();
     }
   }
 }

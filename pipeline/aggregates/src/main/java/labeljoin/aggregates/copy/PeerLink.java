@@ -44,6 +44,10 @@ final class PeerLink {
   private long position;
   private long gapCount;
   private long requiredCut = UNKNOWN_CUT;
+  private boolean hasLastCallFailed;
+
+  /** Whether the peer's last request said that it is in sync with this copy. */
+  private boolean isPeerInSync;
 
   PeerLink(NodeContext context, EventLoop loop, Cuts cuts, SlotCopy copy, String peerId) {
     this.context = context;
@@ -59,20 +63,41 @@ final class PeerLink {
     return appliedCut >= requiredCut && lease.isValid();
   }
 
+  /** Returns whether each side could answer without the third copy, or the peer is unreachable. */
+  boolean isStartComplete() {
+    return hasLastCallFailed || (isPeerInSync && isInSync(copy.getAppliedCut()));
+  }
+
+  void setPeerInSync(boolean isInSync) {
+    isPeerInSync = isInSync;
+  }
+
+  String getPeerId() {
+    return peerId;
+  }
+
   void sendRequest() {
     // Most listed batches were only on their way here.
     missingIds.removeIf(copy::containsBatch);
     Lease.Start start = lease.readStart();
     SyncRequest request =
         new SyncRequest(
-            copy.getSlot().index(), peerIncarnation, position, missingIds.toLongArray());
+            copy.getSlot().index(),
+            peerIncarnation,
+            position,
+            missingIds.toLongArray(),
+            isInSync(copy.getAppliedCut()));
     loop.onComplete(
         context.getNetwork().call(peerId, AggregateProtocol.SYNC, request, MAX_LAG_MILLIS, loop),
         reply -> handleReply(start, reply),
-        _ -> loop.scheduleMillis(PERIOD_MILLIS, this::sendRequest));
+        _ -> {
+          hasLastCallFailed = true;
+          loop.scheduleMillis(PERIOD_MILLIS, this::sendRequest);
+        });
   }
 
   private void handleReply(Lease.Start start, SyncReply reply) {
+    hasLastCallFailed = false;
     if (reply.hasGap()) {
       missingIds.clear();
       requiredCut = UNKNOWN_CUT;

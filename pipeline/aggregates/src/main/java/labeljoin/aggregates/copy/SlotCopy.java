@@ -107,6 +107,11 @@ final class SlotCopy {
     return links.stream().allMatch(link -> link.isInSync(getAppliedCut()));
   }
 
+  /** Returns whether this copy answers, and has no gap with a reachable peer on either side. */
+  boolean isReady() {
+    return isInSync() && links.stream().allMatch(PeerLink::isStartComplete);
+  }
+
   Answers answerBatch(Batch batch) {
     if (!isInSync()) {
       repairBatch(batch.id(), batch.requests());
@@ -128,9 +133,15 @@ final class SlotCopy {
     return history.containsBatch(id);
   }
 
-  SyncReply answerPeer(SyncRequest request) {
+  SyncReply answerPeer(String peerId, SyncRequest request) {
     history.dropOldBatches(context.getClock().getMonotonicMillis());
-    return history.createReply(request);
+    SyncReply reply = history.createReply(request);
+    for (PeerLink link : links) {
+      if (link.getPeerId().equals(peerId)) {
+        link.setPeerInSync(request.isInSync() && !reply.hasGap());
+      }
+    }
+    return reply;
   }
 
   void followCut(long joinedCut) {
