@@ -194,7 +194,12 @@ final class ForestFit {
     trees.addAll(Calibration.fitMerchantOffsets(training.columns(), observations));
     MissingValues corrected =
         new MissingValues(schema, PaymentSample.create(sample, rows, columns), intercept, trees);
-    trees.addAll(corrected.fitOffsets(/* includesUnseen= */ true));
+    for (TreeNode tree : corrected.fitOffsets(/* includesUnseen= */ true)) {
+      trees.add(tree);
+      training.addTree(tree);
+    }
+    double[] weights = rows.stream().mapToDouble(sample::getWeight).toArray();
+    trees.addAll(AbsenceEffects.fitTrees(schema, columns, weights, exposures, training));
     workCount += base.getWorkCount() + corrected.getWorkCount();
     return corrected.drawPayments();
   }

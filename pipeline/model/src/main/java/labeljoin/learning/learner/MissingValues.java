@@ -28,8 +28,8 @@ import labeljoin.learning.model.Input;
 final class MissingValues {
   private static final int DRAWN_ROW_COUNT = 4096;
 
-  /** This many of the newest rows show which features are missing together. */
-  private static final int NEWEST_ROW_COUNT = 256;
+  /** This many of the newest rows show which features are missing now. */
+  static final int NEWEST_ROW_COUNT = 256;
 
   /** A sparse schema has as many sets as features, and each costs a node for each member. */
   private static final int MAX_OBSERVED_GROUP_COUNT = 8;

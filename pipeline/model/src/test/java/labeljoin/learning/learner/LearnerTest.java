@@ -108,6 +108,21 @@ class LearnerTest {
   }
 
   @Test
+  void learnsFromMissingValues() {
+    driver.trainRound(
+        driver.createChanges(
+            5000,
+            record -> {
+              if (record.getBits(0) % 10 == 0) {
+                record.clearFeatures();
+              }
+              return record.isPresent(0) ? 0.01 : 0.4;
+            }));
+    assertThat(driver.computeMeanScore(PredictionRecord::clearFeatures))
+        .isCloseTo(0.4, within(0.08));
+  }
+
+  @Test
   void learnsAStringWithThousandsOfValues() {
     driver.trainRound(
         driver.createChanges(

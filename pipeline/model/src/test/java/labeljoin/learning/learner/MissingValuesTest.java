@@ -15,6 +15,8 @@ import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissingValuesTest {
   private static final int NUMBER = 0;
@@ -89,35 +91,52 @@ class MissingValuesTest {
         .isCloseTo(FRAUD_RATE / 2, within(0.006));
   }
 
-  /** Otherwise an outage of the feature would give every payment the rate of those few. */
+  private double drawGuestRisk(PredictionRecord record, int featureIndex) {
+    boolean guest = driver.random.nextInt(10) == 0;
+    if (guest) {
+      record.setMissing(featureIndex);
+    }
+    return guest ? 0.4 : 0.01;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {NUMBER, TEXT})
+  void stableAbsenceIsEvidenceExceptWhileTheNewestRowsShowAnOutage(int featureIndex) {
+    ToDoubleFunction<PredictionRecord> drawRisk = record -> drawGuestRisk(record, featureIndex);
+    Consumer<PredictionRecord> clear = record -> record.setMissing(featureIndex);
+    driver.trainRound(driver.createChanges(10_000, drawRisk));
+    assertThat(driver.computeMeanScore(clear)).isCloseTo(0.4, within(0.08));
+    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
+
+    driver.trainRound(
+        driver.createChanges(
+            100,
+            record -> {
+              clear.accept(record);
+              return drawRisk.applyAsDouble(record);
+            }));
+    assertThat(driver.computeMeanScore(clear) / 0.049).isBetween(0.8, 1.25);
+    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
+
+    driver.trainRound(driver.createChanges(1000, drawRisk));
+    assertThat(driver.computeMeanScore(clear)).isCloseTo(0.4, within(0.08));
+  }
+
   @Test
-  void absenceIsNoEvidenceUnlessAnotherFeatureStatesIt() {
+  void anAbsenceThatAnotherFeatureStatesKeepsTheMeanScoreBeforeRetraining() {
+    addFeatures(FeatureType.BOOL, 1);
     ToDoubleFunction<PredictionRecord> drawRisk =
         record -> {
-          boolean guest = driver.random.nextInt(10) == 0;
-          if (guest) {
-            record.setMissing(NUMBER);
-          }
-          if (record.getFeatureCount() > 2) {
-            record.setBits(2, guest ? 1 : 0);
-          }
-          return guest ? 0.4 : 0.01;
+          double risk = drawGuestRisk(record, NUMBER);
+          record.setBits(2, record.isPresent(NUMBER) ? 0 : 1);
+          return risk;
         };
+    Consumer<PredictionRecord> clear = record -> record.setMissing(NUMBER);
     driver.trainRound(driver.createChanges(10_000, drawRisk));
-    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
-    assertThat(driver.computeMeanScore(record -> record.setMissing(NUMBER)) / 0.049)
-        .isBetween(0.8, 1.25);
-
-    driver.learner = new Learner(LearnerDriver.CONFIG);
-    addFeatures(FeatureType.BOOL, 1);
-    driver.trainRound(driver.createChanges(10_000, drawRisk));
-    assertThat(
-            driver.computeMeanScore(
-                record -> {
-                  record.setMissing(NUMBER);
-                  record.setBits(2, 1);
-                }))
+    assertThat(driver.computeMeanScore(clear.andThen(record -> record.setBits(2, 1))))
         .isCloseTo(0.4, within(0.08));
+    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk).andThen(clear)) / 0.049)
+        .isBetween(0.8, 1.25);
   }
 
   @Test
