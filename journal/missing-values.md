@@ -17,7 +17,8 @@ A better side is no fix. Any fixed path is the score of one typical value, and t
 | **Score the sample with and without the feature, and add the offset that equalizes the means** | Chosen. It needs no label and no new kind of node, and includes correlations |
 
 Missing values now follow the larger side, and no pattern includes them. The base trees may still split on absence, which keeps old rows without a feature from diluting it. The offsets then undo that split, and
-the correction trees give its effect to other inputs. So absence is never evidence. The alternative, to keep it where labels prove it, had 2.98 when such a feature became null in all payments. A single request cannot tell the two apart.
+the correction trees give its effect to other inputs. Keeping it wherever labels prove it had 2.98 when such a feature became null in all payments, since a single request cannot tell the two apart.
+Never keeping it cost up to 71% of the average precision. So `AbsenceEffects` adds it back while the missing share is stable; [the check](check-0.4-learning.md) has both designs' numbers. The table below is without that stage.
 
 Offsets of correlated features count their covariance twice. So there are further ones for sets: each key's aggregates, all aggregates, the caller's features, the derived ones, and up to 8 that the newest rows lack together.
 

@@ -20,6 +20,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LearnerTest {
   private final LearnerDriver driver = new LearnerDriver();
@@ -186,6 +187,19 @@ class LearnerTest {
 
   @Test
   void aNewFeatureKeepsTheMeanScoreOfPaymentsWithAndWithoutIt() {
+    assertThat(addFeatureAndScoreItsRiskyValue(2)).isGreaterThan(0.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "learning-131: a split on an added feature is not yet significant with 6 frauds",
+      withExceptions = AssertionError.class)
+  void learnsANewFeatureFromItsFirst300Rows() {
+    assertThat(addFeatureAndScoreItsRiskyValue(1)).isGreaterThan(0.1);
+  }
+
+  /** Also checks the mean score, with and without the feature, after each round of 300 rows. */
+  private double addFeatureAndScoreItsRiskyValue(int roundCount) {
     driver.trainRound(driver.createChanges(40_000, _ -> 0.03));
     List<Schema.Feature> features = new ArrayList<>(driver.schema.features());
     features.add(new Schema.Feature("risky", FeatureType.BOOL, false));
@@ -193,7 +207,7 @@ class LearnerTest {
     driver.advanceTime(24 * LearnerDriver.HOUR);
     Consumer<PredictionRecord> setFeature =
         record -> record.setBits(2, driver.random.nextInt(10) == 0 ? 1 : 0);
-    for (int round = 0; round < 2; round++) {
+    for (int round = 0; round < roundCount; round++) {
       RoundResult result =
           driver.trainRound(
               driver.createChanges(
@@ -206,7 +220,7 @@ class LearnerTest {
       assertThat(driver.computeMeanScore(setFeature) / 0.03).isBetween(0.75, 1.25);
       assertThat(driver.computeMeanScore(_ -> {}) / 0.03).isBetween(0.75, 1.25);
     }
-    assertThat(driver.computeMeanScore(record -> record.setBits(2, 1))).isGreaterThan(0.1);
+    return driver.computeMeanScore(record -> record.setBits(2, 1));
   }
 
   private List<PredictionRecord> blockAttackAndListApprovedPayments() {

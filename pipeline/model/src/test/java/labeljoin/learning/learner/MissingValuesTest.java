@@ -17,6 +17,7 @@ import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissingValuesTest {
   private static final int NUMBER = 0;
@@ -120,6 +121,16 @@ class MissingValuesTest {
 
     driver.trainRound(driver.createChanges(1000, drawRisk));
     assertThat(driver.computeMeanScore(clear)).isCloseTo(0.4, within(0.08));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "learning-130: until the next fit, an outage scores like the usual absence",
+      withExceptions = AssertionError.class)
+  void anOutageOfAFeatureWithPredictiveAbsenceKeepsTheMeanScoreBeforeRetraining() {
+    driver.trainRound(driver.createChanges(10_000, record -> drawGuestRisk(record, NUMBER)));
+    assertThat(driver.computeMeanScore(record -> record.setMissing(NUMBER)) / 0.049)
+        .isBetween(0.8, 1.25);
   }
 
   @Test
