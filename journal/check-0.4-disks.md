@@ -57,11 +57,11 @@ Each was compared with its version before the change, except the set-up of the l
 | The replacements for K3b and K28b | Weaker: find 3 |
 | The audit's deadlines with other clients ([find 5 of the inputs](check-0.4-inputs.md)) | Right: another client's watermark says nothing of this client's labels. Only `bench` and `replay` on a cluster with data lose those deadlines. They keep those of flushes, and the simulator keeps all |
 
-`RollbackTest` is now three classes of two unchanged cases each: itself, `ForkedHistoryTest` and `RecoveredCopyTest`.
+`RollbackTest` is now three classes of two unchanged cases each: itself, `ForkedHistoryTest` and `RecoveredCopyTest`. On a loaded machine they passed in 173, 146 and 217 s.
 
 ## Bug scripts whose rule changed
 
-K3b, K25, K40 and operator-9 delete `metadata-position`, which a node refuses; the command for that is `recover-copy`. They were not run again.
+The scripts of K2, K16 and K67 pass after the fixes. K3b, K25, K40 and operator-9 delete `metadata-position`, which a node refuses; the command for that is `recover-copy`. They were not run again.
 
 | Scripts | Replacements |
 |---|---|
