@@ -56,7 +56,8 @@ The other design is the parent of the commit that adds `AbsenceEffects`.
 |---|---|
 | Every category renamed, seeds 101 to 103 | Served ratio 0.90 to 1.22; the ungated learner reached 1.31 once. The seed with 1.85 was not repeated |
 | Amounts in cents, the same seeds | 2.35 to 3.94 while it lasts, and 1.04 to 1.13 after the repair. Not fixed |
-| `--decline-rate 0.03` while the strongest feature is null | 0.010, and 0.043 after the repair. The threshold's sample had a week of earlier payments. It was changed afterwards to follow the newest day, which I did not measure |
+| `--decline-rate 0.03` while the strongest feature is null | 0.010 over 2.5 days in the first run. With the threshold that follows the newest day: 0.010, 0.027 and 0.030 by day, then 0.060 and 0.032 after the repair |
+| `feature_missing` on a cluster under a week old | It was absent on the outage's second day, and back on the third. By the manual's rule, such a cluster compares with the previous day, which had the outage too. Not fixed |
 | `feed_degraded` | It named a source of only `declined` labels after the model declined less. The count is right and nothing is held, but "scores are too low" does not apply to such a source. Not fixed |
 
 ## Changed tests
