@@ -1,5 +1,6 @@
 package labeljoin.simulation;
 
+import labeljoin.core.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -253,7 +254,14 @@ public final class Simulation {
     for (SimulatedMachine machine : List.copyOf(simulator.getMachines())) {
       if (machine.hasRebooted() && !machine.getSpec().zone().equals(failedZone)) {
         trace.accept("confirming the disks of " + machine.getId());
-        cluster.confirmDisk(machine.getId());
+        try {
+          cluster.confirmDisk(machine.getId());
+        } catch (ServiceException refusal) {
+          // An added node that has not joined yet is unknown, and nothing waits for its disks.
+          if (refusal.getCode() != ErrorCode.NOT_FOUND) {
+            throw refusal;
+          }
+        }
       }
     }
   }
