@@ -53,9 +53,9 @@ Still open:
 
 ## Simulator
 
-After the fixes, 199 of the seeds 910000 to 910199 passed. **Seed 910196 fails, and its cause was not found:** with a hung disk on n3, after rollbacks of all three
-coordinators, no flush completes (`PROGRESS_UNDER_FAULT`). It passed before the fix of find 1 and failed with it, with or without that of find 2. That fix adds tasks, which changes each seed's schedule,
-and no flush uses its code; so an existing fault in the log or the controller is suspected, but not shown.
+After the fixes, 199 of the seeds 910000 to 910199 passed. Seed 910196 failed at 18a5e288: with a hung disk on n3, no flush completed (`PROGRESS_UNDER_FAULT`). The first guess was a fault in the log or the controller.
+A trace showed that cuts went on, and that both tries of the flush went to n5, which had been removed. A real node exits then. The simulator discards it only once `nodes remove` has replied, and with n3's disk hung
+no try of that command replied within the simulator's 2 s. Whether it would have replied later was not checked, and the simulator is unchanged.
 
 ## Seed 700100
 
