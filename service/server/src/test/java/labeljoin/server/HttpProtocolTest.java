@@ -297,6 +297,13 @@ class HttpProtocolTest {
   }
 
   @Test
+  void refusesACoverageWhoseMerchantIdIsInvalid() {
+    String path = "/v1/admin/sources/issuer/coverage";
+    scorer.post(path, "{\"only\":[\"\\ud800\"]}").assertError(400, "lone surrogate");
+    scorer.post(path, "{\"except\":[\"\"]}").assertError(400, "1 to 128 bytes");
+  }
+
+  @Test
   void checksTheScopeOfEachCall() {
     Authorizer authorizer =
         new Authorizer(

@@ -3,7 +3,6 @@ package labeljoin.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows and sets the sources' calendars and coverage. A call may be sent again after a 503. */
 final class DeclarationRoutes {
-  private static final int MAX_MERCHANT_ID_BYTES = 128;
-
   /** The labels from before a fault must still be in the gate's counts. */
   private static final int MAX_FAULT_AGE_DAYS = 56;
 
@@ -120,14 +117,7 @@ final class DeclarationRoutes {
       throw ServiceException.invalid("only and except exclude each other");
     }
     List<String> merchantIds = body.values().stream().flatMap(List::stream).toList();
-    if (merchantIds.stream()
-        .anyMatch(
-            id ->
-                id.isEmpty()
-                    || id.getBytes(StandardCharsets.UTF_8).length > MAX_MERCHANT_ID_BYTES)) {
-      throw ServiceException.invalid(
-          "each merchant id in only or except must have 1 to " + MAX_MERCHANT_ID_BYTES + " bytes");
-    }
+    merchantIds.forEach(id -> RequestRules.checkId("each merchant id in only or except", id));
     return awaitDeclarations(
         admin
             .withDeadline(request.getDeadline())
