@@ -88,7 +88,9 @@ final class CalendarStream implements PaymentStream {
     /** The issuer's reports from {@link #CHANGE_DAY} on match no payment. */
     ISSUER_UNMATCHED,
     /** For three days from {@link #CHANGE_DAY}, the issuer reports a tenth of all payments. */
-    ISSUER_FLOODS
+    ISSUER_FLOODS,
+    /** From day 5, the logarithm of the fraud rate falls by 4% a day. */
+    GRADUAL_DROP
   }
 
   static final Set<Effect> FAULTS = EnumSet.range(Effect.ISSUER_LOSES_HALF, Effect.ISSUER_FLOODS);
@@ -265,6 +267,9 @@ final class CalendarStream implements PaymentStream {
     }
     if (eventTimes[sequence] >= toTime(LATER_CHANGE_DAY)) {
       probability *= hasEffect(Effect.LATER_SURGE) ? 2.5 : hasEffect(Effect.LATER_DROP) ? 0.4 : 1;
+    }
+    if (hasEffect(Effect.GRADUAL_DROP) && eventTimes[sequence] > toTime(5)) {
+      probability *= StrictMath.exp(-0.04 * (double) (eventTimes[sequence] - toTime(5)) / DAY);
     }
     if (hasEffect(Effect.RANDOM_WALK)) {
       probability *= walkFactors[(int) ((eventTimes[sequence] - toTime(-HISTORY_DAY_COUNT)) / DAY)];

@@ -176,4 +176,43 @@ class CalendarTrafficTest {
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
         new Case("HISTORY MERCHANT_JOINS", 1, 15, 17).withDeclarations());
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-1: during a finding, an anchor that lacks a strong feature sets the level",
+      withExceptions = AssertionError.class)
+  void isCalibratedWhileAHolidayPostponesAWeeklyFile() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
+        new Case("WORKING_DAYS WEEKLY_FILE HOLIDAY FEATURE_ADDED", 616, 25, 27));
+  }
+
+  @Test
+  void followsAFallWithinTenDaysWithAWeeklyFile() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.6, 1.6),
+        new Case("WEEKLY_FILE LATE_SOURCE FEATURE_ADDED DROP", 613, 34, 35));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K20: a new merchant with fast labels is scored too high at first",
+      withExceptions = AssertionError.class)
+  void isCalibratedAfterAMerchantWithOtherDelaysJoins() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
+        new Case("HISTORY MERCHANT_JOINS", 1, 15, 17));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-4: a gradual fall is taken for a fault of the quickest source",
+      withExceptions = AssertionError.class)
+  void theGateDoesNotWorsenAModelDuringAGradualFall() {
+    assertDays(
+        day ->
+            assertThat(Math.abs(day.ratio() - 1))
+                .isLessThan(Math.abs(day.ungatedRatio() - 1) + 0.05),
+        new Case("HISTORY GRADUAL_DROP", 9213, 19, 22, 22, false));
+  }
 }

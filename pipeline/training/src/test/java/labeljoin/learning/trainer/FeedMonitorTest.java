@@ -22,6 +22,7 @@ import labeljoin.learning.declaration.ReportCalendar;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedMonitorTest {
   private static final long BUCKET = JoinActivity.BUCKET_MILLIS;
@@ -356,6 +357,15 @@ class FeedMonitorTest {
             5000 * BUCKETS_PER_DAY, new long[1], new long[1], claimedLabels, history.toList()),
         0);
     assertThat(monitor.hasFlood()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K34: a holiday has the labels of an outage",
+      withExceptions = AssertionError.class)
+  void publishesThroughAHoliday() {
+    run(5 * BUCKETS_PER_DAY, NORMAL);
+    assertNeverHeld(BUCKETS_PER_DAY, new Rates(5000, 100, 5, 0));
   }
 
   @Test

@@ -1,0 +1,139 @@
+package labeljoin.learning.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import labeljoin.learning.declaration.Resolution;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs of the gate. {@link DeclaredCauseTest} has the statements that avoid most of them. */
+class GateLimitsTest {
+  private static final int CHANGE_DAY = 100;
+
+  /** Returns a driver whose only source has {@code factor} times its labels from the change on. */
+  private static GateDriver createWithOneSource(double factor) {
+    GateDriver driver = new GateDriver(1, 7500, 0, 1, 0);
+    driver.playRound(CHANGE_DAY, 1, 1);
+    driver.labelFactor = (_, eventDay, _) -> eventDay >= CHANGE_DAY ? factor : 1;
+    return driver;
+  }
+
+  private static GateDriver createWithThreeSources() {
+    GateDriver driver = new GateDriver(1, 7500);
+    driver.playRound(CHANGE_DAY, 1, 1);
+    return driver;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K9: false fraud labels on a small segment pass as an attack",
+      withExceptions = AssertionError.class)
+  void falseLabelsDoNotRaiseASegment() {
+    GateDriver driver = createWithOneSource(3);
+    driver.attackRate = 0.4;
+    driver.attackIsUncounted = true;
+    driver.playDays(5, 1, 50);
+    assertThat(driver.getSegmentScore()).isLessThan(2 * GateDriver.FRAUD_RATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K11: a real fall that the only source shows is suppressed",
+      withExceptions = AssertionError.class)
+  void followsAFallThatTheOnlySourceShows() {
+    GateDriver driver = createWithOneSource(0.4);
+    driver.playDays(20, 0.4, 1);
+    assertThat(driver.getServedLevel() / 0.4).isBetween(0.6, 1.6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K12: a fault that changes every source equally is followed",
+      withExceptions = AssertionError.class)
+  void labelsThatEverySourceLosesKeepTheLevel() {
+    GateDriver driver = new GateDriver(1, 7500);
+    driver.playRound(CHANGE_DAY, 1, 1);
+    driver.labelFactor = (_, eventDay, _) -> eventDay >= CHANGE_DAY ? 0.3 : 1;
+    driver.playDays(10, 0.3, 1);
+    assertThat(driver.getServedLevel()).isBetween(0.75, 1.25);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "admin-26: `models resume` takes the only source's slower labels for less fraud",
+      withExceptions = AssertionError.class)
+  void acceptingSlowerLabelsOfTheOnlySourceKeepsTheLevel() {
+    GateDriver driver = createWithOneSource(1);
+    driver.labelFactor =
+        (source, eventDay, labelDay) ->
+            source != GateDriver.ISSUER || eventDay < CHANGE_DAY
+                ? 1
+                : labelDay - eventDay <= 4 ? 0 : 2;
+    driver.playDays(5, 0.125, 1);
+    driver.acceptedCut = driver.day;
+
+    driver.playRound(1, 0.125, 1);
+
+    assertThat(driver.getServedLevel()).isGreaterThan(1.0 / 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K9: a declared fault stops publishing, but the skewed model still serves",
+      withExceptions = AssertionError.class)
+  void declaringAFaultUndoesTheRiseOfASegment() {
+    GateDriver driver = createWithOneSource(3);
+    driver.attackRate = 0.4;
+    driver.attackIsUncounted = true;
+    driver.playDays(2, 1, 50);
+    driver.resolveChange(Resolution.Cause.FAULT, "issuer", CHANGE_DAY);
+    driver.playDays(3, 1, 50);
+    assertThat(driver.getSegmentScore()).isLessThan(2 * GateDriver.FRAUD_RATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-2: during a finding, the nowcast's sampling error moves a calibrated model",
+      withExceptions = AssertionError.class)
+  void aRetractedFloodLeavesACalibratedModelUnchanged() {
+    GateDriver flooded = new GateDriver(8, 7500);
+    flooded.labelFactor =
+        (source, _, labelDay) -> source == GateDriver.ISSUER && labelDay == 80 ? 100 : 1;
+    flooded.playRound(CHANGE_DAY, 3, 1);
+    flooded.retractPastLabels(80, 81);
+    flooded.playDays(3, 1, 1);
+    assertThat(flooded.getServedLevel()).isCloseTo(1, within(0.01));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-2: the calibration raises all payments for a segment that is scored too low",
+      withExceptions = AssertionError.class)
+  void anUnderestimatedAttackDoesNotRaiseTheOtherPayments() {
+    GateDriver driver = createWithThreeSources();
+    driver.attackRate = 0.4;
+    driver.playDays(2, 1, 50);
+    driver.declinedMultiple = 2;
+    assertThat(driver.playDays(20, 1, 50)).extracting(Verdict::holdReason).containsOnlyNulls();
+    assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-3: a segment that one source has just begun to report is not in the anchor",
+      withExceptions = AssertionError.class)
+  void lostLabelsDoNotLowerANewSegmentThatOnlyTheirSourceReports() {
+    GateDriver driver = createWithThreeSources();
+    driver.issuerOwnsSegment = true;
+    driver.attackRate = 0.05;
+    driver.playDays(15, 1, 5);
+    driver.issuerLostShare = 0.8;
+    driver.labelFactor = (source, _, _) -> source == GateDriver.ISSUER ? 0.2 : 1;
+    driver.playDays(40, 1, 5);
+
+    driver.playRound(1, 1, 1);
+
+    assertThat(driver.getSegmentScore()).isCloseTo(0.05, within(0.01));
+  }
+}
