@@ -11,7 +11,7 @@ its counts as before, which omit the segments' fraud. The undeclared forms of th
 
 | Case | Change | Its old form today | Now |
 |---|---|---|---|
-| K20, a holiday postpones a weekly file | Declaration | **2.4, with the learner at 0.73 to 0.84.** Release 0.3.1 was a third too low | Expected failure, gate-1 |
+| K20, a holiday postpones a weekly file | Declaration | **2.4, with the learner at 0.73 to 0.84.** Release 0.3.1 was a third too low | Expected failure, gate-11 |
 | K20, a new merchant | Declaration | 1.75 | Expected failure |
 | K9, false labels on a segment | Declaration, and the bound on the score dropped | 0.34 for 0.01, also after `--fault` | Two expected failures |
 | K11, a fall in the only source | Declaration | 2.4 | Expected failure |
@@ -19,9 +19,9 @@ its counts as before, which omit the segments' fraud. The undeclared forms of th
 | admin-26, plain `models resume` | `--fault` instead | 0.13 | Expected failure |
 | K34, a holiday | Declaration | Nothing is published | Expected failure |
 | calendar-9, a fall with a weekly file | Declaration | Passes | Ordinary test |
-| Lost labels of a segment that one source reports | The segment became 115 days old, from 15 | 0.010 and 0.024 for 0.05, once the counts include the segment | Expected failure, gate-3 |
-| A blocked attack | The candidate's odds factor went from 50 to 66 | 1.104, with a bound of 1.1 | Expected failure, gate-2 |
-| A retracted flood | The bound went from 0.01 to 0.05 | 1.020 | Expected failure, gate-2 |
+| Lost labels of a segment that one source reports | The segment became 115 days old, from 15 | 0.010 and 0.024 for 0.05, once the counts include the segment | Expected failure, gate-13 |
+| A blocked attack | The candidate's odds factor went from 50 to 66 | 1.104, with a bound of 1.1 | Expected failure, gate-12 |
+| A retracted flood | The bound went from 0.01 to 0.05 | 1.020 | Expected failure, gate-12 |
 
 These changes are sound:
 
@@ -30,7 +30,7 @@ These changes are sound:
 - Four expected a level that their own labels contradict: two with a new source (0.86 of a true 0.85), the first anchor, and false labels on the safest payments.
 - Two differ only because the driver now counts the segments' labels, and pass with the old counts.
 
-`CalendarTrafficTest` now plays one round a day, not three, until two days before the judged ones. The three deleted cases of `TrafficMixTest` called deleted methods, and were not run.
+`CalendarTrafficTest` now plays one round a day, not three, until two days before the judged ones. calendar-10 alone keeps three: with one until day 38, a day has the learner's 0.74, and its bound is 0.75. The three deleted cases of `TrafficMixTest` called deleted methods, and were not run.
 `IndistinguishableCausesTest` calls no product code, so it is an argument and cannot detect a regression.
 
 ## Honest traffic that the matrix lacks
@@ -53,11 +53,11 @@ The error is the mean absolute logarithm of the daily ratio, without a cold star
 | Twice the fraud rate on weekends | 0.366 | 0.429 | A false `feed_changed` on 5 of 21 days. The first days had 1.9 and 2.0 for the learner's 1.6 and 1.3 |
 | A week with three times the volume and no more fraud | 0.174 | 0.171 | |
 | Three times the fraud for three days | **0.185** | 0.147 | The gate follows a day later, which the docs state |
-| Fraud falls by 4% a day | **0.306** | 0.267 | gate-4: a false `feed_changed` for 8 days, and 1.82 for the learner's 1.27 |
+| Fraud falls by 4% a day | **0.306** | 0.267 | gate-14: a false `feed_changed` for 8 days, and 1.82 for the learner's 1.27 |
 
 After two days of amounts in cents are repaired, seeds 42, 43 and the new 9301 have 0.95 to 1.11, so that fix holds. During those two days the ratio is 2.0 to 3.7.
 
-## gate-1, and two fixes that were not made
+## gate-11, and two fixes that were not made
 
 During a finding, `LevelGuard` takes the factor that brings the payments outside a risen segment back to the anchor's level. If the candidate has a strong feature that the anchor lacks,
 those payments are rightly lower. The gate multiplied their odds by 5, and let the risky tenth pass as an attack. The nowcast itself was within 11% on those days.
@@ -65,7 +65,7 @@ those payments are rightly lower. The gate multiplied their odds by 5, and let t
 | Option | Ratio on those days | Result |
 |---|---|---|
 | Delete that branch | 0.88 to 0.92 | `anAttackOnASegmentPassesAtOnceEvenDuringAHold` fails, at a level of 0.33 |
-| Skip it if `dependsOnNewFeatures`, as the segment checks do | 0.88 to 0.92 | NARROWRESULT It is one more special case, leaves a newly learned segment of an old feature as it is, and was not run on the matrix |
+| Skip it if `dependsOnNewFeatures`, as the segment checks do | 0.88 to 0.92 | The gate's 98 unit cases give their expected results. But it is one more special case, leaves a newly learned segment of an old feature as it is, and was not run on the matrix |
 
 ## On running clusters
 

@@ -179,7 +179,7 @@ class CalendarTrafficTest {
 
   @Test
   @ExpectedToFail(
-      value = "gate-1: during a finding, an anchor that lacks a strong feature sets the level",
+      value = "gate-11: during a finding, an anchor that lacks a strong feature sets the level",
       withExceptions = AssertionError.class)
   void isCalibratedWhileAHolidayPostponesAWeeklyFile() {
     assertDays(
@@ -206,7 +206,7 @@ class CalendarTrafficTest {
 
   @Test
   @ExpectedToFail(
-      value = "gate-4: a gradual fall is taken for a fault of the quickest source",
+      value = "gate-14: a gradual fall is taken for a fault of the quickest source",
       withExceptions = AssertionError.class)
   void theGateDoesNotWorsenAModelDuringAGradualFall() {
     assertDays(

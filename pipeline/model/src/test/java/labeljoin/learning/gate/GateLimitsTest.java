@@ -94,7 +94,7 @@ class GateLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "gate-2: during a finding, the nowcast's sampling error moves a calibrated model",
+      value = "gate-12: during a finding, the nowcast's sampling error moves a calibrated model",
       withExceptions = AssertionError.class)
   void aRetractedFloodLeavesACalibratedModelUnchanged() {
     GateDriver flooded = new GateDriver(8, 7500);
@@ -108,7 +108,7 @@ class GateLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "gate-2: the calibration raises all payments for a segment that is scored too low",
+      value = "gate-12: the calibration raises all payments for a segment that is scored too low",
       withExceptions = AssertionError.class)
   void anUnderestimatedAttackDoesNotRaiseTheOtherPayments() {
     GateDriver driver = createWithThreeSources();
@@ -121,7 +121,7 @@ class GateLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "gate-3: a segment that one source has just begun to report is not in the anchor",
+      value = "gate-13: a segment that one source has just begun to report is not in the anchor",
       withExceptions = AssertionError.class)
   void lostLabelsDoNotLowerANewSegmentThatOnlyTheirSourceReports() {
     GateDriver driver = createWithThreeSources();
