@@ -51,6 +51,33 @@ The last two rows also have the learner's other changes of release 0.4, and prec
 - **Linking models on approved payments alone** lowered the level to 0.72 once the features of a blocked attack were retired.
 - **Trusting every change of the exposure.** Amounts in cents tripled it without a further label, and after the repair the gate served 0.48 and 1.66. For a week after such a change, the bounds now span each day's exposure.
 
+## Wrong holds with one source
+
+`replay` of the handbook data from a cold start, with every label exactly 7 days late, was held for a month. The first guess, a real rise, was wrong: the data has 59 to 110 frauds a day, without a trend.
+Its rows from 2018-05-16 on were played through the learner and the gate in memory, with 21 features and one round a day. There were two causes, and each holds publishing by itself.
+
+| Variant, one run each | First false `feed_changed` | Nowcast then, against a true 0.0088 |
+|---|---:|---:|
+| Neither cause removed | Day 16 | 0.0037 |
+| A constant exposure | Day 30 | 0.0013 |
+| Links on the next day's payments | Day 30 | 0.0010 |
+| A rate for each delay (chosen) | Day 16 | 0.0035 |
+| Both of the last two | None in 40 days | 0.005 to 0.011 |
+
+- **Delays 6 and 7 shared one rate (fixed).** Each event day had 0 and 85 labels where 42 and 42 were expected, so free multipliers for each cell explained the labels better than the curve did.
+  Only the test by groups of delays rejected that fault. Once the earliest onset left one report day before it, the empty cell of delay 6 took the level to a seventh, and the fault passed that test too.
+  A bin's rate is now a prior with the weight of 30 labels. No other weight was tried, nor the removal of the bins. The matrix above was not run again.
+- **A new model is linked on rows that it was trained on (gate-1, open).** It scores their frauds higher than it will score new ones, and the last model has not seen the newest of them. The error compounds:
+  the exposure per payment fell from 0.0050 to 0.0016 in six links while the labels stayed. With a 7-day window, every sampled row already has its label. The sample of 2,048 rows has only about 18 frauds, which adds noise.
+  The prototype kept each new model aside for a round, and linked it on that round's new payments. It was not adopted: it had no saved state and no strata, and a short round has too few payments for a link.
+  It should probably link once for each event day, and needs the matrix.
+
+A blocked attack is the link's other defect **(gate-2, open)**. The link keeps the exposure constant when a model learns the attack, so the attack stays a rise of the level. Its declines then lower the exposure instead of the level.
+On a cluster with one source of fraud labels, the exposure fell from 0.0052 before the attack to 0.0022 while the attack was declined, and the honest labels per exposure stayed 2.9 times those of the first day.
+A week after the finding, that step became a change of reporting, and the nowcast fell from 0.021 to 0.0076 against a true 0.02. Publishing was held from day 15 to the end on day 39.
+The attack's end hardly moved the exposure (0.0024). The test driver shows the lasting warning with daily rounds and 108 days of history, though no hold, and none with three sources, which confirm the level.
+A fix must restate the level when a model explains a rise by a segment. Neither case was run with release 0.3.1.
+
 ## Open
 
 - The gate has more lines than the one that it replaces. The segment checks still need an anchor, and the partitions' monitors keep their own counts.

@@ -44,7 +44,7 @@ final class DelayCurve {
       double formerExposure,
       boolean declared) {}
 
-  /** Neighbouring delays share a rate. */
+  /** Neighbouring delays share a prior rate. */
   private static final int[] BIN_STARTS = {
     0, 1, 2, 3, 4, 5, 6, 8, 10, 13, 16, 20, 24, 28, 33, 39, 46, 53, 61, 75, 90, 105
   };
@@ -209,12 +209,12 @@ final class DelayCurve {
       int to =
           bin + 1 < BIN_STARTS.length ? Math.min(rates.length, BIN_STARTS[bin + 1]) : rates.length;
       double exposure = Arrays.stream(exposures, from, to).sum();
-      if (exposure > 0) {
-        Arrays.fill(
-            rates,
-            from,
-            to,
-            Math.max(MIN_BIN_COUNT, Arrays.stream(counts, from, to).sum()) / exposure);
+      double count = Math.max(MIN_BIN_COUNT, Arrays.stream(counts, from, to).sum());
+      for (int delay = from; delay < to && exposure > 0; delay++) {
+        // The bin's rate is a Gamma prior, so that enough labels can show a fixed delay within it.
+        rates[delay] =
+            (counts[delay] + Nowcast.MIN_FRAUD_COUNT)
+                / (exposures[delay] + Nowcast.MIN_FRAUD_COUNT * exposure / count);
       }
       double settled = Arrays.stream(settledExposures, from, to).sum();
       Arrays.fill(weights, from, to, settled / (Double.MIN_NORMAL + exposure));
