@@ -1,12 +1,12 @@
 package labeljoin.simulation;
 
-import labeljoin.core.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.runtime.ClusterClock;

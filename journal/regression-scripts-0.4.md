@@ -1,0 +1,12 @@
+# Earlier testers' scripts on 0.4
+
+Models wrote these scripts against release 0.3.0, outside this repository. At a4dddc63, 81 of the 91 for the API, histories, the join, training, users, reviews and known bugs passed, in one run each.
+The checks of [inputs](check-0.4-inputs.md) and [disks](check-0.4-disks.md) cover those for connectors, the log and operators.
+
+| Scripts | Result | Why | Covered by |
+|---|---|---|---|
+| K17, K31 | Show their bug | Both are [open](../docs/known-issues.md) | Their expected failures |
+| api-12, training-9 | Set-up error | They read `logged_answers_available`, which went with the look-up | `RetryScenarioTest.acrossTheHorizonBeforeItsRecordIsJoined` |
+| history-8 | Set-up error | It waits for an expiry that rule 13 now postpones, since it sends no current watermark | `PostponedExpiryTest`, for the new rule; its own case has no checked replacement |
+| training-8 | Set-up error | Its backfill expects the newest version, against rule 2. A copy that names `model_version` found gate-2 | `ExposureLinkTest`, expected to fail |
+| K19, K25, K40, K3b | Set-up error, as on 0.3.1 | K19 gets a 503. The others delete `metadata-position`, where `recover-copy` is now needed | `CopyRecoveryTest`, `RecoveredCopyTest` |
