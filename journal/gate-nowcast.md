@@ -80,6 +80,8 @@ A fix must restate the level when a model explains a rise by a segment. Neither 
 
 ## Open
 
+- calendar-10 passed with little margin until the fix of fixed delays in `DelayCurve`, and has 1.31 on three days since, against its bound of 1.25; release 0.3.1 had up to 1.7. That fix stays, since a fixed delay
+  is common and gave a false fault. The test is unchanged, and expected to fail again. The matrix has not been run since that fix.
 - The gate has more lines than the one that it replaces. The segment checks still need an anchor, and the partitions' monitors keep their own counts.
 - With declarations, 4 runs were off by over 1.6: two cold pilots with a large merchant and declines, a cold fall after a postponed weekly file, and a surge while customers lost half. None was analysed, so that those seeds stay unused.
 - The interval is meant to hold the true rate on 95% of the days, and held it on 86 to 88%.

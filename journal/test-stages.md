@@ -12,6 +12,6 @@
 | **JUnit's concurrent methods in the modules without wall time, and the process tests afterwards, alone** | Below |
 
 The first run took 17 minutes, while other work kept 20 to 50 threads busy: 7:33 for `bin/test unit`, 7:15 for `bin/test system`, 0:51 for the release archive and 1:11 for the scenarios of `checks`, which now run at once.
-`CalendarTrafficTest` (248 s) bounds the first stage.
+`CalendarTrafficTest` (248 s) bounds the first stage. With more tests, that stage later took 8:21 on an otherwise idle machine, which misses the goal of 5 minutes.
 
 The system tests now run on the packaged jars, as a release does. That broke one test, whose Java agent had relied on the test class path.
