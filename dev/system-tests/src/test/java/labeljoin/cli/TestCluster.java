@@ -21,6 +21,8 @@ public final class TestCluster implements AutoCloseable {
           "-XX:TieredStopAtLevel=1",
           "-Dio.netty.leakDetection.level=simple",
           "-Dio.netty.leakDetection.samplingInterval=8",
+          // No test asserts a speed, so a slow machine must not make an aggregate missing.
+          "-Dlabeljoin.aggregates.deadlineMillis=10000",
           "-Dlabeljoin.warmup=false");
 
   private final Path directory;

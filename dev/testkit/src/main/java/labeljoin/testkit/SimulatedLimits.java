@@ -59,7 +59,8 @@ final class SimulatedLimits {
               /* pieceBytes= */ 16 << 10,
               /* maxListedCount= */ 20,
               /* verificationBytes= */ 4 << 10,
-              /* scrubPauseMillis= */ 5000));
+              /* scrubPauseMillis= */ 5000),
+          new Limits.Aggregates(/* deadlineMillis= */ 200));
 
   private SimulatedLimits() {}
 }

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A scorer's access to the aggregates: it sends each batch to three copies, and awaits two. */
 public final class AggregateService extends BatchSender {
-  /** A late score is worth more than one without aggregates, unless every score is late. */
-  private static final long DEADLINE_MILLIS = 200;
-
   /** Applies while a slot's last batch got no two answers, so that scoring keeps its bound. */
   private static final long OUTAGE_DEADLINE_MILLIS = 10;
 
@@ -117,9 +114,10 @@ public final class AggregateService extends BatchSender {
   CompletableFuture<List<Answers>> callCopies(int slotIndex, byte[] requests) {
     QuorumCall call = new QuorumCall(slotIndex);
     var batch = new AggregateProtocol.Batch(slotIndex, nextBatchId++, requests);
+    long deadlineMillis = context.getLimits().aggregates().deadlineMillis();
     for (String nodeId : slots.get(slotIndex).nodeIds()) {
       loop.onComplete(
-          context.getNetwork().call(nodeId, AggregateProtocol.COUNT, batch, DEADLINE_MILLIS, loop),
+          context.getNetwork().call(nodeId, AggregateProtocol.COUNT, batch, deadlineMillis, loop),
           call::addAnswers,
           _ -> call.addFailure());
     }

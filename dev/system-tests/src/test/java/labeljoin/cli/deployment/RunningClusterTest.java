@@ -144,8 +144,13 @@ class RunningClusterTest {
     waitUntil(
         "both windows have closed",
         () -> api.get("/v1/predictions/later").get("examples").size() == 2);
-    assertThat(api.get("/v1/predictions/large").findValuesAsText("decision"))
-        .containsExactly("decline", "decline", "decline");
+    // A hedge logs a second record, whose aggregate can differ under this traffic.
+    JsonNode prediction = api.get("/v1/predictions/large");
+    assertThat(prediction.get("records"))
+        .extracting(record -> record.path("decision").asText())
+        .containsOnly("decline");
+    assertThat(prediction.get("examples").findValuesAsText("decision"))
+        .containsExactly("decline", "decline");
     Path file = directory.resolve("examples.parquet");
     runCommand("examples", "export", "--window=10m", "--output=" + file);
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");

@@ -2,7 +2,13 @@ package labeljoin.core.limits;
 
 /** The sizes and periods that a node's components are given, through their {@code NodeContext}. */
 public record Limits(
-    LogLimits log, Store store, Join join, Training training, Control control, Storage storage) {
+    LogLimits log,
+    Store store,
+    Join join,
+    Training training,
+    Control control,
+    Storage storage,
+    Aggregates aggregates) {
   /**
    * The limits of the store of one join partition.
    *
@@ -84,6 +90,14 @@ public record Limits(
   public record Storage(
       int pieceBytes, int maxListedCount, int verificationBytes, long scrubPauseMillis) {}
 
+  /**
+   * The limits of a scorer's calls to the copies of the aggregates.
+   *
+   * @param deadlineMillis the time after which a value is missing. By default a late score is worth
+   *     more than one without aggregates
+   */
+  public record Aggregates(long deadlineMillis) {}
+
   public static Limits createDefault(long heapBytes) {
     return new Limits(
         LogLimits.createDefault(heapBytes),
@@ -121,6 +135,7 @@ public record Limits(
             /* pieceBytes= */ 448 << 10,
             /* maxListedCount= */ 2000,
             /* verificationBytes= */ 128 << 10,
-            /* scrubPauseMillis= */ 30_000));
+            /* scrubPauseMillis= */ 30_000),
+        new Aggregates(Long.getLong("labeljoin.aggregates.deadlineMillis", 200)));
   }
 }
