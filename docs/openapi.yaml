@@ -472,12 +472,52 @@ paths:
   /v1/admin/models/import:
     post:
       operationId: importModel
-      summary: Publishes an XGBoost JSON or LightGBM text model as a version, and pins it. Scope admin.
+      summary: Publishes an XGBoost JSON or LightGBM text model as a version and pins it, or stages it. Scope model.
+      parameters:
+        - {name: stage, in: query, description: Stores the model as the candidate of this name instead., schema: {type: string}}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, description: The file that save_model wrote.}}}
       responses:
-        "200": {description: The pinned version., content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}}
+        "200":
+          description: The pinned version, or with stage the candidate.
+          content:
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Manifest"}, {$ref: "#/components/schemas/Candidate"}]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/candidates:
+    get:
+      operationId: listCandidates
+      summary: The staged models and the learner's newest, by name. Scope read.
+      responses:
+        "200":
+          description: The candidates.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [candidates]
+                properties:
+                  candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/candidates/{name}/promote:
+    post:
+      operationId: promoteCandidate
+      summary: Publishes a candidate as a version. A staged one is pinned, and learner ends any pin. Scope model.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The version., content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/candidates/{name}/delete:
+    post:
+      operationId: deleteCandidate
+      summary: Deletes a staged candidate. Scope model.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Done.
+          content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/models/{version}/pin:
     post:
@@ -779,6 +819,14 @@ components:
               min_delay_ms: {type: integer}
               rejected_count: {type: integer, description: "Messages that connectors had rejected by this cut, if any."}
         alias_watermark: {$ref: "#/components/schemas/Time", description: Absent before the first one.}
+    Candidate:
+      type: object
+      required: [name, sha256, cut, notes]
+      properties:
+        name: {type: string}
+        sha256: {type: string, description: The hash of its artifact.}
+        cut: {type: integer, format: int64, description: The last cut that it was trained on; 0 for an imported model.}
+        notes: {type: object, additionalProperties: {type: string}}
     Manifest:
       type: object
       required: [version, parent_version, cut, effective_from, sha256, completeness_threshold, windows, notes]

@@ -14,6 +14,8 @@ import labeljoin.api.v1.AggregateCut;
 import labeljoin.api.v1.AggregateCutRequest;
 import labeljoin.api.v1.AliasBatch;
 import labeljoin.api.v1.AliasReceipt;
+import labeljoin.api.v1.CandidatesReply;
+import labeljoin.api.v1.CandidatesRequest;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
@@ -304,6 +306,14 @@ public final class LabeljoinClient implements AutoCloseable {
   public CompletableFuture<ClusterStatus> getStatus() {
     return calls.callWithRetries(
         (stub, observer) -> stub.getStatus(StatusRequest.getDefaultInstance(), observer),
+        STATUS_ATTEMPT_TIMEOUT,
+        CALL_TIMEOUT);
+  }
+
+  /** Returns the models that can be promoted. */
+  public CompletableFuture<CandidatesReply> listCandidates() {
+    return calls.callWithRetries(
+        (stub, observer) -> stub.listCandidates(CandidatesRequest.getDefaultInstance(), observer),
         STATUS_ATTEMPT_TIMEOUT,
         CALL_TIMEOUT);
   }

@@ -67,7 +67,7 @@ class OpenApiTest {
     for (Map.Entry<String, JsonNode> path : document.get("paths").properties()) {
       Map.Entry<String, JsonNode> operation = path.getValue().properties().iterator().next();
       // These calls need a controller, which the commands' tests have.
-      if (path.getKey().startsWith("/v1/admin/")) {
+      if (path.getKey().startsWith("/v1/admin/") || path.getKey().equals("/v1/candidates")) {
         continue;
       }
       String uri = fillParameters(path.getKey(), operation.getValue());

@@ -18,19 +18,23 @@ import org.junit.jupiter.api.Test;
 
 class PinTest {
   /** It scores every payment 0.5. */
-  private static final ImportedModel CONSTANT_MODEL =
-      ImportedModel.compileFile(
-          """
+  static final ImportedModel CONSTANT_MODEL = createConstantModel(0);
+
+  static ImportedModel createConstantModel(int logOdds) {
+    return ImportedModel.compileFile(
+        """
           tree
           objective=binary sigmoid:1
           feature_names=amount
           Tree=0
           num_leaves=1
-          leaf_value=0
+          leaf_value=%d
           end of trees
           """
-              .getBytes(StandardCharsets.UTF_8),
-          new Schema(List.of(new Schema.Feature("amount", FeatureType.FLOAT32, false))));
+            .formatted(logOdds)
+            .getBytes(StandardCharsets.UTF_8),
+        new Schema(List.of(new Schema.Feature("amount", FeatureType.FLOAT32, false))));
+  }
 
   @Test
   void aPinSurvivesFailoversAndARestartWhileRoundsGoOn() {
@@ -125,7 +129,7 @@ class PinTest {
         .containsOnly(rollback.version());
   }
 
-  private static void assertTrainsWhileServing(TrainingFixture fixture, Manifest pinned) {
+  static void assertTrainsWhileServing(TrainingFixture fixture, Manifest pinned) {
     fixture.simulator.runForMillis(5000);
     long cut = fixture.cluster.flush().number();
     fixture.waitForProgress(

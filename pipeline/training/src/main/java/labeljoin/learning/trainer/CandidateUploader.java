@@ -1,14 +1,16 @@
 package labeljoin.learning.trainer;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.format.Sha256;
 import labeljoin.core.model.Manifest.WindowSummary;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.core.storage.Archive;
@@ -19,11 +21,13 @@ import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.trainer.TrainingProtocol.Candidate;
 import labeljoin.learning.trainer.TrainingProtocol.Publish;
+import labeljoin.learning.trainer.TrainingProtocol.StageLearner;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores candidates in the archive and has them published, one at a time, while the next round
- * runs. A waiting candidate is replaced by a newer one.
+ * runs. A waiting candidate is replaced by a newer one. During a pin it is only recorded as the
+ * learner's candidate.
  */
 final class CandidateUploader {
   /** The output of a round that passed the gates. */
@@ -39,10 +43,11 @@ final class CandidateUploader {
   private final Archive archive;
   private final TaskScope scope;
   private final long epoch;
-  private Set<String> archivedNames = new HashSet<>();
+  private final Map<String, Set<String>> archivedNamesByDirectory = new HashMap<>();
   private @Nullable Offer waiting;
   private boolean active;
   private long publishedRound;
+  private long stagedRound;
 
   CandidateUploader(
       NodeContext context, ClusterState state, Archive archive, TaskScope scope, long epoch) {
@@ -63,15 +68,39 @@ final class CandidateUploader {
   private void uploadNext() {
     Offer offer = waiting;
     waiting = null;
-    active = offer != null && offer.changedRound() > publishedRound;
+    boolean pinned = Objects.requireNonNull(state.get(TrainingProtocol.ASSIGNMENT)).pinned();
+    active = offer != null && offer.changedRound() > (pinned ? stagedRound : publishedRound);
     if (offer != null && active) {
       scope
           .getLoop()
-          .onComplete(storeFiles(offer), files -> publish(offer, files), _ -> uploadNext());
+          .onComplete(
+              pinned ? stageOffer(offer) : publishOffer(offer),
+              _ -> uploadNext(),
+              _ -> uploadNext());
     }
   }
 
-  private CompletableFuture<ModelFiles> storeFiles(Offer offer) {
+  private CompletableFuture<Void> stageOffer(Offer offer) {
+    return storeCandidate(offer, CandidateList.LEARNER_DIRECTORY)
+        .thenCompose(
+            candidate ->
+                callUntilReplaced(
+                    TrainingProtocol.STAGE_LEARNER, new StageLearner(epoch, candidate)))
+        .thenRun(() -> stagedRound = offer.changedRound());
+  }
+
+  private CompletableFuture<Void> publishOffer(Offer offer) {
+    return storeCandidate(offer, ModelFiles.ARCHIVE_DIRECTORY)
+        .thenCompose(
+            candidate ->
+                callUntilReplaced(
+                    TrainingProtocol.PUBLISH,
+                    new Publish(
+                        epoch, offer.changedRound(), offer.round().retiredFeatures(), candidate)))
+        .thenAccept(version -> publishedRound = version.publishedRound());
+  }
+
+  private CompletableFuture<Candidate> storeCandidate(Offer offer, String directory) {
     RoundResult.Candidate model = offer.model();
     ModelFiles files =
         new ModelFiles(
@@ -87,6 +116,7 @@ final class CandidateUploader {
             table ->
                 contentsByName.put(
                     ModelFiles.getArchiveName(files.period(), table.sha256()), table.bytes()));
+    Set<String> archivedNames = archivedNamesByDirectory.getOrDefault(directory, Set.of());
     return CompletableFuture.allOf(
             contentsByName.entrySet().stream()
                 .filter(file -> !archivedNames.contains(file.getKey()))
@@ -95,14 +125,19 @@ final class CandidateUploader {
                         scope.storeFile(
                             "store a model file",
                             archive,
-                            ModelFiles.ARCHIVE_DIRECTORY,
+                            directory,
                             file.getKey(),
                             file.getValue()))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ -> {
-              archivedNames = new HashSet<>(contentsByName.keySet());
-              return files;
+              archivedNamesByDirectory.put(directory, Set.copyOf(contentsByName.keySet()));
+              return new Candidate(
+                  offer.round().number(),
+                  offer.round().cut().number(),
+                  files,
+                  offer.windows(),
+                  offer.notes());
             });
   }
 
@@ -116,32 +151,11 @@ final class CandidateUploader {
         newest == null ? 0 : newest.files().period());
   }
 
-  private void publish(Offer offer, ModelFiles files) {
-    Candidate candidate =
-        new Candidate(
-            offer.round().number(),
-            offer.round().cut().number(),
-            files,
-            offer.windows(),
-            offer.notes());
-    scope
-        .getLoop()
-        .onComplete(
-            RetryPolicy.CALL.callWhile(
-                scope.getLoop(),
-                () ->
-                    scope.callControllerOnce(
-                        TrainingProtocol.PUBLISH,
-                        new Publish(
-                            epoch,
-                            offer.changedRound(),
-                            offer.round().retiredFeatures(),
-                            candidate)),
-                (_, _) -> waiting == null),
-            version -> {
-              publishedRound = version.publishedRound();
-              uploadNext();
-            },
-            _ -> uploadNext());
+  /** Repeats the call while it is unavailable and no newer offer waits. */
+  private <Q, R> CompletableFuture<R> callUntilReplaced(Endpoint<Q, R> endpoint, Q request) {
+    return RetryPolicy.CALL.callWhile(
+        scope.getLoop(),
+        () -> scope.callControllerOnce(endpoint, request),
+        (_, _) -> waiting == null);
   }
 }

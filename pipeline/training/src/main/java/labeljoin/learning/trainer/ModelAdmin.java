@@ -4,12 +4,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
@@ -20,6 +22,8 @@ import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.record.Policy;
+import labeljoin.core.record.Schema;
+import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
@@ -34,10 +38,17 @@ import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.learner.Learner;
 import labeljoin.learning.learner.RoundResult;
+import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.model.Input;
+import labeljoin.learning.model.RetiredFeatures;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.VersionReader;
+import labeljoin.learning.trainer.CandidateList.Entry;
+import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
+import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.learning.trainer.TrainingProtocol.Candidate;
+import labeljoin.learning.trainer.TrainingProtocol.EndPin;
 import labeljoin.learning.trainer.TrainingProtocol.NewestVersion;
 import labeljoin.learning.trainer.TrainingProtocol.Pause;
 import labeljoin.learning.trainer.TrainingProtocol.PublishChosen;
@@ -67,10 +78,15 @@ public final class ModelAdmin {
   private static final String ROLLBACK_NOTE = "rollback_of";
   private static final String PIN_NOTE = "pin_of";
 
+  /** The quality report names a model by a version's number, {@code served} or such a name. */
+  private static final Pattern STAGED_NAME =
+      Pattern.compile("(?!([0-9]+|served|learner)$)[A-Za-z0-9._-]{1,64}");
+
   private final TrainerServices services;
   private final EventLoop loop;
   private final TaskScope scope;
   private final VersionReader versions;
+  private final CandidateReader candidates;
   private final long deadline;
   private boolean reproducing;
 
@@ -80,6 +96,7 @@ public final class ModelAdmin {
     loop = context.createLoop(Loop.MODEL_ADMIN);
     scope = new TaskScope(context.getClock(), state, loop, loop, RETRY_TIMEOUT_MILLIS);
     versions = new VersionReader(state, archive, loop);
+    candidates = new CandidateReader(state, archive, loop);
     deadline = TimedCommand.NO_DEADLINE;
   }
 
@@ -88,6 +105,7 @@ public final class ModelAdmin {
     loop = other.loop;
     scope = other.scope;
     versions = other.versions;
+    candidates = other.candidates;
     this.deadline = deadline;
   }
 
@@ -202,21 +220,112 @@ public final class ModelAdmin {
 
   /** Publishes {@code model} unless the newest version has it, and pins it. */
   public CompletableFuture<Manifest> importModel(ImportedModel model) {
-    String hash = Sha256.computeHash(model.artifact());
+    Candidate candidate = describeImported(model, 0);
+    return runOnLoop(
+        () ->
+            setPinned(true).thenCompose(pin -> publishModel(candidate, model.artifact(), "", pin)));
+  }
+
+  /** Stores {@code model} as the candidate {@code name}, in place of any other of that name. */
+  public CompletableFuture<Summary> stageModel(String name, ImportedModel model) {
+    if (!STAGED_NAME.matcher(name).matches()) {
+      throw ServiceException.invalid(
+          "a staged candidate's name must have 1 to 64 letters, digits, dots, hyphens or underscores, and be neither a number, `served` nor `learner`, but is "
+              + RequestRules.quoteName(name));
+    }
+    return runOnLoop(() -> readCandidates().thenCompose(list -> stageModel(name, model, list)));
+  }
+
+  /** Repeats the change on the new list if another command has changed {@code list}. */
+  private CompletableFuture<Summary> stageModel(
+      String name, ImportedModel model, CandidateList list) {
+    Entry entry =
+        new Entry(name, list.chooseDirectory(name), describeImported(model, list.changeCount()));
+    Summary summary = CandidateReader.summarizeEntry(entry);
+    if (list.findEntry(name).map(CandidateReader::summarizeEntry).equals(Optional.of(summary))) {
+      return CompletableFuture.completedFuture(summary);
+    }
+    return storeArtifact(entry.directory(), entry.model().files(), model.artifact())
+        .thenCompose(_ -> sendCommand(TrainingProtocol.REPLACE_CANDIDATES, list.withEntry(entry)))
+        .exceptionallyCompose(failure -> readIfChanged(list, failure))
+        .thenCompose(newList -> stageModel(name, model, newList));
+  }
+
+  /** Another command's change makes the archive refuse the period that {@code list} gave. */
+  private CompletableFuture<CandidateList> readIfChanged(CandidateList list, Throwable failure) {
+    return readCandidates()
+        .thenCompose(
+            newList ->
+                newList.changeCount() == list.changeCount()
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(newList));
+  }
+
+  /** Deletes a staged candidate. Versions that were promoted from it stay. */
+  public CompletableFuture<?> deleteCandidate(String name) {
+    if (name.equals(CandidateReader.LEARNER)) {
+      throw ServiceException.invalid("candidate learner is not staged, so it cannot be deleted");
+    }
+    return runOnLoop(
+        () -> readCandidates().thenCompose(list -> deleteEntry(list.getEntry(name), list)));
+  }
+
+  private CompletableFuture<?> deleteEntry(Entry entry, CandidateList list) {
+    return list.entries().contains(entry)
+        ? sendCommand(TrainingProtocol.REPLACE_CANDIDATES, list.withoutEntry(entry.name()))
+            .thenCompose(newList -> deleteEntry(entry, newList))
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** Returns the candidates in the order of their names. */
+  public CompletableFuture<List<Summary>> listCandidates() {
+    return runOnLoop(this::readCandidates)
+        .thenApply(list -> list.entries().stream().map(CandidateReader::summarizeEntry).toList());
+  }
+
+  /** Fails with {@code NOT_FOUND} or {@code UNAVAILABLE}. */
+  public CompletableFuture<LoadedCandidate> loadCandidate(String name) {
+    return runOnLoop(() -> scope.retry("load the candidate", () -> candidates.loadCandidate(name)));
+  }
+
+  /**
+   * Publishes {@code candidate} unless the newest version has it. A staged one is pinned, and the
+   * learner's ends any pin. That is pinned during the command too, so that no round cancels it.
+   */
+  public CompletableFuture<Manifest> promote(LoadedCandidate candidate) {
+    Entry entry = candidate.entry;
+    requireNoRetiredFeature(candidate);
     return runOnLoop(
         () ->
             setPinned(true)
                 .thenCompose(
-                    reply -> {
-                      PublishedVersion newest = reply.version();
-                      if (newest == null) {
-                        return publishImported(new ModelFiles(0, hash, List.of()), model, reply);
-                      }
-                      ModelFiles files = new ModelFiles(newest.files().period(), hash, List.of());
-                      return newest.files().equals(files) && isEffectiveSoon(newest.manifest())
-                          ? CompletableFuture.completedFuture(newest.manifest())
-                          : publishImported(files, model, reply);
-                    }));
+                    pin ->
+                        publishModel(entry.model(), candidate.artifact, entry.directory(), pin)
+                            .thenCompose(
+                                manifest ->
+                                    entry.name().equals(CandidateReader.LEARNER)
+                                        ? scope
+                                            .callController(
+                                                TrainingProtocol.END_PIN,
+                                                new EndPin(pin.commandNumber()))
+                                            .thenApply(_ -> manifest)
+                                        : CompletableFuture.completedFuture(manifest))));
+  }
+
+  private void requireNoRetiredFeature(LoadedCandidate candidate) {
+    Schema schema = services.state().getSchema();
+    List<Input> inputs = Artifacts.listInputs(candidate.artifact);
+    for (int index : TrainingRound.listRetiredFeatures(schema)) {
+      if (RetiredFeatures.isRead(inputs, index)) {
+        throw TrainingProtocol.createConflict(
+            "candidate %s reads the retired feature %s"
+                .formatted(candidate.entry.name(), schema.features().get(index).name()));
+      }
+    }
+  }
+
+  private CompletableFuture<CandidateList> readCandidates() {
+    return scope.retry("read the candidates", candidates::readList);
   }
 
   /** Returns {@code policy} with the newest version's threshold, if it has a decline rate. */
@@ -280,29 +389,53 @@ public final class ModelAdmin {
             files,
             source.manifest().windows(),
             notes);
-    return CompletableFuture.allOf(
-            files.getHashes().stream()
-                .map(hash -> copyFile(hash, source.files().period(), files.period()))
-                .toArray(CompletableFuture<?>[]::new))
+    return copyFiles(
+            files.getHashes(),
+            ModelFiles.ARCHIVE_DIRECTORY,
+            source.files().period(),
+            files.period())
         .thenCompose(_ -> publishChosen(parent, candidate));
   }
 
   /** An imported model has no round, cut, examples or merchant tables. */
-  private CompletableFuture<Manifest> publishImported(
-      ModelFiles files, ImportedModel model, NewestVersion parent) {
+  private Candidate describeImported(ImportedModel model, long period) {
     List<WindowSummary> windows =
         Collections.nCopies(
             services.context().getCluster().config().windows().size(),
             new WindowSummary(Times.NONE, 0, 0, 0));
-    Candidate candidate = new Candidate(0, 0, files, windows, new TreeMap<>(model.notes()));
-    return scope
-        .storeFile(
-            "store the imported model",
-            services.archive(),
-            ModelFiles.ARCHIVE_DIRECTORY,
-            ModelFiles.getArchiveName(files.period(), files.artifactHash()),
-            model.artifact())
+    ModelFiles files = new ModelFiles(period, Sha256.computeHash(model.artifact()), List.of());
+    return new Candidate(0, 0, files, windows, new TreeMap<>(model.notes()));
+  }
+
+  /**
+   * Publishes {@code source}, whose tables are in {@code directory}, unless {@code parent} has it.
+   */
+  private CompletableFuture<Manifest> publishModel(
+      Candidate source, byte[] artifact, String directory, NewestVersion parent) {
+    PublishedVersion newest = parent.version();
+    ModelFiles files =
+        new ModelFiles(
+            newest == null ? 0 : newest.files().period(),
+            source.files().artifactHash(),
+            source.files().tableHashes());
+    if (newest != null && newest.files().equals(files) && isEffectiveSoon(newest.manifest())) {
+      return CompletableFuture.completedFuture(newest.manifest());
+    }
+    Candidate candidate =
+        new Candidate(source.round(), source.cut(), files, source.windows(), source.notes());
+    return storeArtifact(ModelFiles.ARCHIVE_DIRECTORY, files, artifact)
+        .thenCompose(
+            _ -> copyFiles(files.tableHashes(), directory, source.files().period(), files.period()))
         .thenCompose(_ -> publishChosen(parent, candidate));
+  }
+
+  private CompletableFuture<?> storeArtifact(String directory, ModelFiles files, byte[] artifact) {
+    return scope.storeFile(
+        "store the model",
+        services.archive(),
+        directory,
+        ModelFiles.getArchiveName(files.period(), files.artifactHash()),
+        artifact);
   }
 
   private CompletableFuture<Manifest> publishChosen(NewestVersion parent, Candidate candidate) {
@@ -313,20 +446,24 @@ public final class ModelAdmin {
         .thenApply(PublishedVersion::manifest);
   }
 
-  private CompletableFuture<?> copyFile(String hash, long fromPeriod, long toPeriod) {
-    return scope.retry(
-        "copy model file " + hash,
-        () ->
-            versions
-                .readFile(fromPeriod, hash)
+  /** Copies files from {@code directory} to that of the versions. */
+  private CompletableFuture<?> copyFiles(
+      List<String> hashes, String directory, long fromPeriod, long toPeriod) {
+    Archive archive = services.archive();
+    Function<String, CompletableFuture<?>> copyFile =
+        hash ->
+            archive
+                .get(directory, ModelFiles.getArchiveName(fromPeriod, hash))
                 .thenCompose(
                     content ->
-                        services
-                            .archive()
-                            .put(
-                                ModelFiles.ARCHIVE_DIRECTORY,
-                                ModelFiles.getArchiveName(toPeriod, hash),
-                                content)));
+                        archive.put(
+                            ModelFiles.ARCHIVE_DIRECTORY,
+                            ModelFiles.getArchiveName(toPeriod, hash),
+                            content));
+    return CompletableFuture.allOf(
+        hashes.stream()
+            .map(hash -> scope.retry("copy model file " + hash, () -> copyFile.apply(hash)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Reproduction> trainAgain(PublishedVersion version) {

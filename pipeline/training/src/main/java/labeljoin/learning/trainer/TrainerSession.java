@@ -38,9 +38,9 @@ import org.slf4j.LoggerFactory;
  *                         '-------------------------------------------------------------------------'
  * </pre>
  *
- * <p>A hold or a pin stops the offer alone, so that data goes on expiring. A flood of fraud labels
- * also defers the round, for at most 1/32 of the retention: a round reads net changes, so the
- * learner never sees a label that was both sent and corrected within it.
+ * <p>A hold stops the offer alone, so that data goes on expiring. A flood of fraud labels also
+ * defers the round, for at most 1/32 of the retention: a round reads net changes, so the learner
+ * never sees a label that was both sent and corrected within it.
  */
 final class TrainerSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(TrainerSession.class);
@@ -398,7 +398,6 @@ final class TrainerSession {
     RoundResult.Candidate model = verdict.candidate();
     if (model != null
         && holdReason == null
-        && !getAssignment().pinned()
         && !finished.round().intermediate()
         && !postponeOfferAfterOutage(finished)
         && isComplete(finished.round().cut())) {

@@ -23,6 +23,7 @@ import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.Resolution;
+import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.serving.ServingProtocol.VersionPage;
@@ -80,6 +81,7 @@ public final class TrainingCoordinator implements ControllerModule {
     private final ControllerTerm term;
     private final RoundLedger rounds;
     private final VersionLedger versions;
+    private final CandidateLedger candidates;
     private final VersionPublisher publisher;
     private final DeclineThresholds thresholds;
     private final FeatureRetirement retirement;
@@ -95,6 +97,7 @@ public final class TrainingCoordinator implements ControllerModule {
       this.term = term;
       rounds = new RoundLedger(term, archive, stored);
       versions = new VersionLedger(term, archive, stored);
+      candidates = new CandidateLedger(term, archive, stored);
       selector = new TrainerSelector(term.getContext(), term.getLoop());
       assignment =
           new StoredValue<>(term, stored, "assignment", Assignment.class, Assignment.INITIAL);
@@ -112,6 +115,7 @@ public final class TrainingCoordinator implements ControllerModule {
       publishState();
       serveTrainer();
       serveReaders();
+      candidates.serveRequests();
       TimedCommand.serveEndpoint(
           term,
           TrainingProtocol.PAUSE,
@@ -137,6 +141,7 @@ public final class TrainingCoordinator implements ControllerModule {
             return applyCommand(
                 current.withPinned(request.pinned()).withPinCommandNumber(pinCommandNumber));
           });
+      term.serve(TrainingProtocol.END_PIN, (_, request) -> endPin(request.commandNumber()));
       term.serve(TrainingProtocol.PUBLISH_CHOSEN, (_, request) -> publishChosen(request));
       term.serve(
           ServingProtocol.CONFIRM_STAGED,
@@ -195,6 +200,14 @@ public final class TrainingCoordinator implements ControllerModule {
       term.serve(TrainingProtocol.BEGIN_ROUND, (_, request) -> beginRound(request));
       term.serve(TrainingProtocol.PUBLISH, (_, request) -> publish(request));
       term.serve(
+          TrainingProtocol.STAGE_LEARNER,
+          (_, request) -> {
+            requireEpoch(request.epoch());
+            return candidates
+                .recordLearner(CandidateList.LEARNER_DIRECTORY, request.candidate())
+                .thenApply(_ -> Empty.INSTANCE);
+          });
+      term.serve(
           TrainingProtocol.COMMIT_CHECKPOINT,
           (_, request) -> {
             requireEpoch(request.epoch());
@@ -238,6 +251,7 @@ public final class TrainingCoordinator implements ControllerModule {
 
     private CompletableFuture<PublishedVersion> publish(Publish request) {
       requireEpoch(request.epoch());
+      runInBackground(candidates.recordLearner(ModelFiles.ARCHIVE_DIRECTORY, request.candidate()));
       PublishedVersion newest = versions.getSchedule().getNewest();
       if (newest != null && newest.publishedRound() >= request.changedRound()) {
         return CompletableFuture.completedFuture(newest);
@@ -275,6 +289,15 @@ public final class TrainingCoordinator implements ControllerModule {
                               && ServiceException.unwrap(failure) instanceof ServiceException cause
                           ? ServiceException.unavailable(cause.getMessage())
                           : failure));
+    }
+
+    private CompletableFuture<Empty> endPin(long commandNumber) {
+      Assignment current = assignment.getLatest();
+      CompletableFuture<?> commit =
+          current.pinCommandNumber() == commandNumber
+              ? applyCommand(current.withPinned(false).withPinCommandNumber(Assignment.NO_COMMAND))
+              : setAssignment(current);
+      return commit.thenApply(_ -> Empty.INSTANCE);
     }
 
     private boolean isLastPin(PublishChosen request) {
@@ -370,6 +393,7 @@ public final class TrainingCoordinator implements ControllerModule {
         nextExpiryTime = now + VersionLedger.getPeriodLength(term.getContext());
         long expiryTime = now - term.getContext().getCluster().config().retentionMillis();
         runInBackground(versions.expireBefore(expiryTime));
+        candidates.deleteUnusedFiles();
       }
       if (newest.number() > 0) {
         runInBackground(rounds.expireCheckpoints(now));

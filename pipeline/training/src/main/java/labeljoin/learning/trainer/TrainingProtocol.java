@@ -264,6 +264,12 @@ final class TrainingProtocol {
   record Publish(
       long epoch, long changedRound, List<Integer> retiredFeatures, Candidate candidate) {}
 
+  /** Records the learner's candidate during a pin. Its files are in the learner's directory. */
+  record StageLearner(long epoch, Candidate candidate) {}
+
+  /** Ends the pin of the command with {@code commandNumber}, unless a later command replaced it. */
+  record EndPin(long commandNumber) {}
+
   /** Asks from which score the model of {@code files} gives the decline rate of {@code policy}. */
   record ThresholdQuery(Policy policy, ModelFiles files) {}
 
@@ -331,6 +337,17 @@ final class TrainingProtocol {
 
   static final Endpoint<PublishChosen, PublishedVersion> PUBLISH_CHOSEN =
       define("publish-chosen", PublishChosen.class, PublishedVersion.class);
+
+  static final Endpoint<StageLearner, Empty> STAGE_LEARNER =
+      define("stage-learner", StageLearner.class, Empty.class);
+  static final Endpoint<Empty, CandidateList> READ_CANDIDATES =
+      define("read-candidates", Empty.class, CandidateList.class);
+
+  /** Replaces the staged entries if the change count is current. Replies with the list after it. */
+  static final Endpoint<CandidateList, CandidateList> REPLACE_CANDIDATES =
+      define("replace-candidates", CandidateList.class, CandidateList.class);
+
+  static final Endpoint<EndPin, Empty> END_PIN = define("end-pin", EndPin.class, Empty.class);
 
   /** Replies once no version is being committed. */
   static final Endpoint<Pause, NewestVersion> PAUSE =

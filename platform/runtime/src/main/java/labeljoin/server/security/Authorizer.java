@@ -21,6 +21,9 @@ public final class Authorizer {
   /** An alias directs the labels of every source, so no label scope includes it. */
   public static final String ALIAS = "alias";
 
+  /** For a training job: importing, promoting and deleting candidates. Includes {@link #READ}. */
+  public static final String MODEL = "model";
+
   /** Includes every other scope. */
   public static final String ADMIN = Tokens.ADMIN_SCOPE;
 
@@ -98,7 +101,10 @@ public final class Authorizer {
     }
 
     public boolean hasScope(String scope) {
-      return (scopes.contains(scope) || scopes.contains(ADMIN)) && !isRevoked();
+      return (scopes.contains(scope)
+              || scopes.contains(ADMIN)
+              || (scope.equals(READ) && scopes.contains(MODEL)))
+          && !isRevoked();
     }
 
     /**

@@ -1,11 +1,7 @@
 package labeljoin.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +18,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "models",
     description =
-        "Lists, imports, pins, rolls back and reproduces model versions, and pauses training.",
+        "Lists, imports, promotes, pins, rolls back and reproduces model versions, and pauses training.",
     subcommands = {
       ModelsCommand.ListVersions.class,
       ModelsCommand.ShowVersion.class,
-      ModelsCommand.Import.class,
+      CandidateCommands.Import.class,
+      CandidateCommands.ListCandidates.class,
+      CandidateCommands.Promote.class,
+      CandidateCommands.Delete.class,
       ModelsCommand.Pin.class,
       ModelsCommand.Unpin.class,
       ModelsCommand.RollBack.class,
@@ -35,14 +34,13 @@ import picocli.CommandLine.Parameters;
       ModelsCommand.Reproduce.class
     })
 public final class ModelsCommand {
-  private static final int SHORT_HASH_LENGTH = 12;
-  private static final int MAX_FILE_BYTES = 16 << 20;
-  private static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(2);
+  static final int SHORT_HASH_LENGTH = 12;
+  static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REPRODUCTION_TIMEOUT = Duration.ofHours(6);
 
   @Command(
       name = "list",
-      description = "Lists the newest versions, with the counts of the shortest window.")
+      description = "Lists the newest versions, with the highest counts of any window.")
   static final class ListVersions extends OperatorCommand {
     @Option(names = "--count", paramLabel = "N", description = "How many versions to list.")
     private int count = 20;
@@ -137,39 +135,8 @@ public final class ModelsCommand {
     }
   }
 
-  private static void printPin(PrintWriter output, JsonNode version) {
+  static void printPin(PrintWriter output, JsonNode version) {
     output.printf("Version %s is pinned until `labeljoin models unpin`.%n", version);
-  }
-
-  @Command(
-      name = "import",
-      description = "Publishes an XGBoost JSON or LightGBM text model as a version, and pins it.")
-  static final class Import extends OperatorCommand {
-    @Parameters(paramLabel = "FILE", description = "The file that save_model wrote.")
-    private Path file;
-
-    @Override
-    protected void runCommand(OperatorClient client, PrintWriter output) {
-      JsonNode manifest =
-          client.postBytes("/v1/admin/models/import", readFile(), PUBLICATION_TIMEOUT);
-      output.printf(
-          "Version %s serves the model of %s from %s.%n",
-          manifest.path("version"), file, manifest.path("effective_from").asText());
-      printPin(output, manifest.path("version"));
-    }
-
-    private byte[] readFile() {
-      try (InputStream input = Files.newInputStream(file)) {
-        byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
-        if (content.length > MAX_FILE_BYTES) {
-          throw new UsageException(file + " is larger than the limit of 16 MiB");
-        }
-        return content;
-      } catch (IOException e) {
-        throw new UsageException(
-            "cannot read " + file + ": " + (Files.exists(file) ? e.toString() : "no such file"));
-      }
-    }
   }
 
   @Command(name = "pin", description = "Keeps a version's model serving while training goes on.")

@@ -59,7 +59,7 @@ public final class TokensCommand {
         names = "--scope",
         required = true,
         paramLabel = "SCOPE",
-        description = "score, read, alias, admin or label:SOURCE. Repeat it for several.")
+        description = "score, read, alias, model, admin or label:SOURCE. Repeat it for several.")
     private List<String> scopes = new ArrayList<>();
 
     @Override

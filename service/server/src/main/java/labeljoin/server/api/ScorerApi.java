@@ -18,6 +18,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.learning.trainer.FeatureStatistics;
+import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.LabelThrottle;
@@ -46,6 +47,7 @@ public final class ScorerApi {
   public final ScoringService scoring;
   public final ReadService reads;
   public final StatusService status;
+  public final ModelAdmin modelAdmin;
 
   public final ConcurrencyLimit largeHistoryLimit;
 
@@ -69,6 +71,9 @@ public final class ScorerApi {
     labelThrottle = new LabelThrottle(context.getClock(), scoring::getLoggedCount);
     status = new StatusService(context, services.state(), services.cuts(), services.models());
     reads = new ReadService(context, services.state(), services.cuts(), services.join(), status);
+    modelAdmin =
+        new ModelAdmin(
+            context, services.state(), services.cuts(), services.join(), services.archive());
     streamLimit =
         new ConcurrencyLimit(
             "streamed reads",

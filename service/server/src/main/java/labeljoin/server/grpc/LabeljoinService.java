@@ -10,6 +10,8 @@ import labeljoin.api.v1.AggregateCut;
 import labeljoin.api.v1.AggregateCutRequest;
 import labeljoin.api.v1.AliasBatch;
 import labeljoin.api.v1.AliasReceipt;
+import labeljoin.api.v1.CandidatesReply;
+import labeljoin.api.v1.CandidatesRequest;
 import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
@@ -27,6 +29,7 @@ import labeljoin.api.v1.StatusRequest;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.Shard;
+import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
 import labeljoin.server.api.Blocking;
@@ -169,6 +172,25 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
               api.readFeatureStatistics(
                   request.hasFromTimeMs() ? request.getFromTimeMs() : null,
                   request.hasToTimeMs() ? request.getToTimeMs() : null));
+        });
+  }
+
+  @Override
+  public void listCandidates(CandidatesRequest request, StreamObserver<CandidatesReply> observer) {
+    sendReply(
+        observer,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.READ);
+          CandidatesReply.Builder reply = CandidatesReply.newBuilder();
+          for (Summary candidate : Blocking.await(api.modelAdmin.listCandidates())) {
+            reply
+                .addCandidatesBuilder()
+                .setName(candidate.name())
+                .setSha256(candidate.sha256())
+                .setCut(candidate.cut())
+                .putAllNotes(candidate.notes());
+          }
+          return reply.build();
         });
   }
 

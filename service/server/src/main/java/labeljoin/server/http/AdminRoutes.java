@@ -20,7 +20,6 @@ import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.learning.declaration.Resolution;
-import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
@@ -49,6 +48,7 @@ final class AdminRoutes {
   private final ClusterClock clock;
   private final AdminClient admin;
   private final ModelAdmin modelAdmin;
+  private final CandidateRoutes candidateRoutes;
   private final TokenRoutes tokenRoutes;
   private final ColdStorageRoutes coldStorageRoutes;
   private final BackupRoutes backupRoutes;
@@ -61,13 +61,8 @@ final class AdminRoutes {
     state = services.state();
     clock = services.context().getClusterClock();
     admin = new AdminClient(services.context(), services.state());
-    modelAdmin =
-        new ModelAdmin(
-            services.context(),
-            services.state(),
-            services.cuts(),
-            services.join(),
-            services.archive());
+    modelAdmin = api.modelAdmin;
+    candidateRoutes = new CandidateRoutes(api);
     tokenRoutes = new TokenRoutes(api, admin);
     coldStorageRoutes = new ColdStorageRoutes(api);
     declarationRoutes = new DeclarationRoutes(api, modelAdmin);
@@ -78,6 +73,7 @@ final class AdminRoutes {
   List<Route> getRoutes() {
     return Stream.of(
             createCommands(),
+            candidateRoutes.getRoutes(),
             tokenRoutes.getRoutes(),
             coldStorageRoutes.getRoutes(),
             declarationRoutes.getRoutes(),
@@ -138,7 +134,6 @@ final class AdminRoutes {
                         request.getFlag("accept_rejected"))),
         createRoute("training/pause", request -> awaitPauseState(getModelAdmin(request).pause())),
         createRoute("training/resume", request -> awaitPauseState(resumeTraining(request))),
-        createRoute("models/import", this::importModel),
         createRoute(
             "models/{version}/pin",
             request -> awaitManifest(getModelAdmin(request).pin(request.getPathVersion()))),
@@ -242,12 +237,6 @@ final class AdminRoutes {
           json.writeBooleanField("paused", result.paused());
           json.writeBooleanField("feeds_accepted", result.feedsAccepted());
         });
-  }
-
-  private Reply importModel(Request request) {
-    return awaitManifest(
-        getModelAdmin(request)
-            .importModel(ImportedModel.compileFile(request.body.toByteArray(), state.getSchema())));
   }
 
   private Reply awaitManifest(CompletableFuture<Manifest> command) {

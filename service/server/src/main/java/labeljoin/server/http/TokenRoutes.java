@@ -38,7 +38,12 @@ final class TokenRoutes {
     this.admin = admin;
     knownScopes =
         Stream.concat(
-                Stream.of(Authorizer.SCORE, Authorizer.READ, Authorizer.ALIAS, Authorizer.ADMIN),
+                Stream.of(
+                    Authorizer.SCORE,
+                    Authorizer.READ,
+                    Authorizer.ALIAS,
+                    Authorizer.MODEL,
+                    Authorizer.ADMIN),
                 api.getConfig().labelSources().stream()
                     .map(source -> Authorizer.getLabelScope(source.name())))
             .toList();

@@ -1,0 +1,97 @@
+package labeljoin.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import labeljoin.core.model.Manifest;
+import labeljoin.learning.importer.ImportedModel;
+import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
+import labeljoin.learning.trainer.CandidateReader.Summary;
+import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.server.api.Blocking;
+import labeljoin.server.api.ScorerApi;
+import labeljoin.server.http.json.ClusterWriter;
+import labeljoin.server.security.Authorizer;
+
+/** The calls that import models, and list, promote and delete candidates (rule 16). */
+final class CandidateRoutes {
+  private final ScorerApi api;
+  private final ClusterWriter clusterWriter;
+
+  CandidateRoutes(ScorerApi api) {
+    this.api = api;
+    clusterWriter = new ClusterWriter(api);
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        new Route(HttpMethod.GET, "/v1/candidates", Authorizer.READ, _ -> listCandidates()),
+        createCommand("models/import", this::importModel),
+        createCommand("candidates/{name}/promote", this::promoteCandidate),
+        createCommand("candidates/{name}/delete", this::deleteCandidate));
+  }
+
+  private static Route createCommand(String path, Function<Request, Reply> handler) {
+    return new Route(HttpMethod.POST, "/v1/admin/" + path, Authorizer.MODEL, handler);
+  }
+
+  private Reply listCandidates() {
+    List<Summary> candidates = Blocking.await(api.modelAdmin.listCandidates());
+    return Reply.createJson(
+        json -> {
+          json.writeArrayFieldStart("candidates");
+          for (Summary candidate : candidates) {
+            json.writeStartObject();
+            writeCandidate(json, candidate);
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private Reply importModel(Request request) {
+    ImportedModel model =
+        ImportedModel.compileFile(request.body.toByteArray(), api.services.state().getSchema());
+    String name = request.findString("stage");
+    if (name != null) {
+      Summary candidate = Blocking.await(getModelAdmin(request).stageModel(name, model));
+      return Reply.createJson(json -> writeCandidate(json, candidate));
+    }
+    return awaitManifest(getModelAdmin(request).importModel(model));
+  }
+
+  private Reply promoteCandidate(Request request) {
+    LoadedCandidate candidate =
+        Blocking.await(api.modelAdmin.loadCandidate(request.getPathString("name")));
+    return awaitManifest(getModelAdmin(request).promote(candidate));
+  }
+
+  private Reply deleteCandidate(Request request) {
+    Blocking.await(getModelAdmin(request).deleteCandidate(request.getPathString("name")));
+    return Reply.createJson(_ -> {});
+  }
+
+  private ModelAdmin getModelAdmin(Request request) {
+    return api.modelAdmin.withDeadline(request.getDeadline());
+  }
+
+  private Reply awaitManifest(CompletableFuture<Manifest> command) {
+    Manifest manifest = Blocking.await(command);
+    return Reply.createJson(json -> clusterWriter.writeManifest(json, manifest));
+  }
+
+  private static void writeCandidate(JsonGenerator json, Summary candidate) throws IOException {
+    json.writeStringField("name", candidate.name());
+    json.writeStringField("sha256", candidate.sha256());
+    json.writeNumberField("cut", candidate.cut());
+    json.writeObjectFieldStart("notes");
+    for (Map.Entry<String, String> note : candidate.notes().entrySet()) {
+      json.writeStringField(note.getKey(), note.getValue());
+    }
+    json.writeEndObject();
+  }
+}
