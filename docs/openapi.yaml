@@ -500,6 +500,14 @@ paths:
                 properties:
                   candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/candidates/{name}/stage:
+    post:
+      operationId: stageLearner
+      summary: Stages a copy of the candidate learner under this name. Scope model.
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The copy., content: {application/json: {schema: {$ref: "#/components/schemas/Candidate"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/candidates/{name}/promote:
     post:
       operationId: promoteCandidate

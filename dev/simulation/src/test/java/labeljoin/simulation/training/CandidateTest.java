@@ -46,7 +46,13 @@ class CandidateTest {
     TrainingFixture fixture = new TrainingFixture(2, 3);
     fixture.waitForVersions(2, TIMEOUT_MILLIS);
     Manifest pinned = fixture.runAdminCommand(admin -> admin.importModel(CONSTANT_MODEL));
-    long firstCut = listCandidates(fixture).getFirst().cut();
+    Summary copy =
+        fixture.runAdminCommand(
+            admin ->
+                admin
+                    .loadCandidate("learner")
+                    .thenCompose(learner -> admin.stageCopy("older", learner)));
+    long firstCut = copy.cut();
     fixture.simulator.getMachine(fixture.getProgress().trainerNodeId()).kill();
     assertTrainsWhileServing(fixture, pinned);
     assertThat(listCandidates(fixture).getFirst().cut()).isGreaterThan(firstCut);
@@ -58,6 +64,10 @@ class CandidateTest {
     fixture.assertReproducible(promoted.version());
     fixture.waitForVersions(2, TIMEOUT_MILLIS);
     assertThat(fixture.getProgress().pinned()).isFalse();
+
+    Manifest promotedCopy = promoteCandidate(fixture, "older");
+    assertThat(promotedCopy.sha256()).isEqualTo(copy.sha256());
+    assertTrainsWhileServing(fixture, promotedCopy);
     fixture.assertVersionRule();
   }
 

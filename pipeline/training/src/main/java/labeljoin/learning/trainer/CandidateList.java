@@ -3,6 +3,7 @@ package labeljoin.learning.trainer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
@@ -31,6 +32,18 @@ record CandidateList(long changeCount, List<Entry> entries) {
 
   /** A candidate whose files are in the archive's {@code directory}. */
   record Entry(String name, String directory, Candidate model) {}
+
+  /** The quality report names a model by a version's number, {@code served} or such a name. */
+  private static final Pattern STAGED_NAME =
+      Pattern.compile("(?!([0-9]+|served|learner)$)[A-Za-z0-9._-]{1,64}");
+
+  static void checkStagedName(String name) {
+    if (!STAGED_NAME.matcher(name).matches()) {
+      throw ServiceException.invalid(
+          "a staged candidate's name must have 1 to 64 letters, digits, dots, hyphens or underscores, and be neither a number, `served` nor `learner`, but is "
+              + RequestRules.quoteName(name));
+    }
+  }
 
   Optional<Entry> findEntry(String name) {
     return entries.stream().filter(entry -> entry.name().equals(name)).findFirst();

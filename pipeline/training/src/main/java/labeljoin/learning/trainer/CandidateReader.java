@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Model;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
@@ -45,6 +47,11 @@ public final class CandidateReader {
 
     public Summary getSummary() {
       return summarizeEntry(entry);
+    }
+
+    /** See {@link Manifest#computeTrainedUntil(PipelineConfig)}. */
+    public long computeTrainedUntil(PipelineConfig config) {
+      return Manifest.computeTrainedUntil(entry.model().windows(), config);
     }
 
     /** Returns a model for logged records. It has no merchant tables, so it derives no feature. */

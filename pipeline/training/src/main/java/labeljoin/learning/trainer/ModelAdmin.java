@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
@@ -23,7 +22,6 @@ import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
@@ -47,6 +45,7 @@ import labeljoin.learning.serving.VersionReader;
 import labeljoin.learning.trainer.CandidateList.Entry;
 import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
 import labeljoin.learning.trainer.CandidateReader.Summary;
+import labeljoin.learning.trainer.ModelCopier.Source;
 import labeljoin.learning.trainer.TrainingProtocol.Candidate;
 import labeljoin.learning.trainer.TrainingProtocol.EndPin;
 import labeljoin.learning.trainer.TrainingProtocol.NewestVersion;
@@ -78,15 +77,12 @@ public final class ModelAdmin {
   private static final String ROLLBACK_NOTE = "rollback_of";
   private static final String PIN_NOTE = "pin_of";
 
-  /** The quality report names a model by a version's number, {@code served} or such a name. */
-  private static final Pattern STAGED_NAME =
-      Pattern.compile("(?!([0-9]+|served|learner)$)[A-Za-z0-9._-]{1,64}");
-
   private final TrainerServices services;
   private final EventLoop loop;
   private final TaskScope scope;
   private final VersionReader versions;
   private final CandidateReader candidates;
+  private final ModelCopier files;
   private final long deadline;
   private boolean reproducing;
 
@@ -97,6 +93,7 @@ public final class ModelAdmin {
     scope = new TaskScope(context.getClock(), state, loop, loop, RETRY_TIMEOUT_MILLIS);
     versions = new VersionReader(state, archive, loop);
     candidates = new CandidateReader(state, archive, loop);
+    files = new ModelCopier(archive, scope);
     deadline = TimedCommand.NO_DEADLINE;
   }
 
@@ -105,6 +102,7 @@ public final class ModelAdmin {
     loop = other.loop;
     scope = other.scope;
     versions = other.versions;
+    files = other.files;
     candidates = other.candidates;
     this.deadline = deadline;
   }
@@ -220,35 +218,38 @@ public final class ModelAdmin {
 
   /** Publishes {@code model} unless the newest version has it, and pins it. */
   public CompletableFuture<Manifest> importModel(ImportedModel model) {
-    Candidate candidate = describeImported(model, 0);
-    return runOnLoop(
-        () ->
-            setPinned(true).thenCompose(pin -> publishModel(candidate, model.artifact(), "", pin)));
+    Source source = describeImported(model);
+    return runOnLoop(() -> setPinned(true).thenCompose(pin -> publishSource(source, pin)));
   }
 
   /** Stores {@code model} as the candidate {@code name}, in place of any other of that name. */
   public CompletableFuture<Summary> stageModel(String name, ImportedModel model) {
-    if (!STAGED_NAME.matcher(name).matches()) {
-      throw ServiceException.invalid(
-          "a staged candidate's name must have 1 to 64 letters, digits, dots, hyphens or underscores, and be neither a number, `served` nor `learner`, but is "
-              + RequestRules.quoteName(name));
-    }
-    return runOnLoop(() -> readCandidates().thenCompose(list -> stageModel(name, model, list)));
+    return stageSource(name, describeImported(model));
+  }
+
+  /** Stores a copy of {@code candidate}, so that later payments can judge the learner's model. */
+  public CompletableFuture<Summary> stageCopy(String name, LoadedCandidate candidate) {
+    return stageSource(name, describeCandidate(candidate));
+  }
+
+  private CompletableFuture<Summary> stageSource(String name, Source source) {
+    CandidateList.checkStagedName(name);
+    return runOnLoop(() -> readCandidates().thenCompose(list -> stageSource(name, source, list)));
   }
 
   /** Repeats the change on the new list if another command has changed {@code list}. */
-  private CompletableFuture<Summary> stageModel(
-      String name, ImportedModel model, CandidateList list) {
+  private CompletableFuture<Summary> stageSource(String name, Source source, CandidateList list) {
     Entry entry =
-        new Entry(name, list.chooseDirectory(name), describeImported(model, list.changeCount()));
+        new Entry(name, list.chooseDirectory(name), source.model().withPeriod(list.changeCount()));
     Summary summary = CandidateReader.summarizeEntry(entry);
     if (list.findEntry(name).map(CandidateReader::summarizeEntry).equals(Optional.of(summary))) {
       return CompletableFuture.completedFuture(summary);
     }
-    return storeArtifact(entry.directory(), entry.model().files(), model.artifact())
+    return files
+        .copyModel(source, entry.directory(), list.changeCount())
         .thenCompose(_ -> sendCommand(TrainingProtocol.REPLACE_CANDIDATES, list.withEntry(entry)))
         .exceptionallyCompose(failure -> readIfChanged(list, failure))
-        .thenCompose(newList -> stageModel(name, model, newList));
+        .thenCompose(newList -> stageSource(name, source, newList));
   }
 
   /** Another command's change makes the archive refuse the period that {@code list} gave. */
@@ -300,7 +301,7 @@ public final class ModelAdmin {
             setPinned(true)
                 .thenCompose(
                     pin ->
-                        publishModel(entry.model(), candidate.artifact, entry.directory(), pin)
+                        publishSource(describeCandidate(candidate), pin)
                             .thenCompose(
                                 manifest ->
                                     entry.name().equals(CandidateReader.LEARNER)
@@ -374,68 +375,51 @@ public final class ModelAdmin {
    */
   private CompletableFuture<Manifest> publishAgain(
       PublishedVersion source, NewestVersion parent, String noteName) {
-    ModelFiles files =
-        new ModelFiles(
-            Objects.requireNonNull(parent.version()).files().period(),
-            source.files().artifactHash(),
-            source.files().tableHashes());
     Map<String, String> notes = new TreeMap<>(source.manifest().notes());
     notes.keySet().removeAll(Set.of(ROLLBACK_NOTE, PIN_NOTE));
     notes.put(noteName, Integer.toString(source.getNumber()));
-    Candidate candidate =
+    Candidate model =
         new Candidate(
             source.sourceRound(),
             source.manifest().cut(),
-            files,
+            source.files(),
             source.manifest().windows(),
             notes);
-    return copyFiles(
-            files.getHashes(),
-            ModelFiles.ARCHIVE_DIRECTORY,
-            source.files().period(),
-            files.period())
-        .thenCompose(_ -> publishChosen(parent, candidate));
+    return copyAndPublish(new Source(model, ModelFiles.ARCHIVE_DIRECTORY, null), parent);
   }
 
   /** An imported model has no round, cut, examples or merchant tables. */
-  private Candidate describeImported(ImportedModel model, long period) {
+  private Source describeImported(ImportedModel model) {
     List<WindowSummary> windows =
         Collections.nCopies(
             services.context().getCluster().config().windows().size(),
             new WindowSummary(Times.NONE, 0, 0, 0));
-    ModelFiles files = new ModelFiles(period, Sha256.computeHash(model.artifact()), List.of());
-    return new Candidate(0, 0, files, windows, new TreeMap<>(model.notes()));
+    ModelFiles names = new ModelFiles(0, Sha256.computeHash(model.artifact()), List.of());
+    return new Source(
+        new Candidate(0, 0, names, windows, new TreeMap<>(model.notes())),
+        ModelFiles.ARCHIVE_DIRECTORY,
+        model.artifact());
   }
 
-  /**
-   * Publishes {@code source}, whose tables are in {@code directory}, unless {@code parent} has it.
-   */
-  private CompletableFuture<Manifest> publishModel(
-      Candidate source, byte[] artifact, String directory, NewestVersion parent) {
+  private static Source describeCandidate(LoadedCandidate candidate) {
+    return new Source(candidate.entry.model(), candidate.entry.directory(), candidate.artifact);
+  }
+
+  /** Publishes {@code source}, unless {@code parent} has its files. */
+  private CompletableFuture<Manifest> publishSource(Source source, NewestVersion parent) {
     PublishedVersion newest = parent.version();
-    ModelFiles files =
-        new ModelFiles(
-            newest == null ? 0 : newest.files().period(),
-            source.files().artifactHash(),
-            source.files().tableHashes());
-    if (newest != null && newest.files().equals(files) && isEffectiveSoon(newest.manifest())) {
-      return CompletableFuture.completedFuture(newest.manifest());
-    }
-    Candidate candidate =
-        new Candidate(source.round(), source.cut(), files, source.windows(), source.notes());
-    return storeArtifact(ModelFiles.ARCHIVE_DIRECTORY, files, artifact)
-        .thenCompose(
-            _ -> copyFiles(files.tableHashes(), directory, source.files().period(), files.period()))
-        .thenCompose(_ -> publishChosen(parent, candidate));
+    return newest != null
+            && newest.files().getHashes().equals(source.model().files().getHashes())
+            && isEffectiveSoon(newest.manifest())
+        ? CompletableFuture.completedFuture(newest.manifest())
+        : copyAndPublish(source, parent);
   }
 
-  private CompletableFuture<?> storeArtifact(String directory, ModelFiles files, byte[] artifact) {
-    return scope.storeFile(
-        "store the model",
-        services.archive(),
-        directory,
-        ModelFiles.getArchiveName(files.period(), files.artifactHash()),
-        artifact);
+  private CompletableFuture<Manifest> copyAndPublish(Source source, NewestVersion parent) {
+    long period = parent.version() == null ? 0 : parent.version().files().period();
+    return files
+        .copyModel(source, ModelFiles.ARCHIVE_DIRECTORY, period)
+        .thenCompose(_ -> publishChosen(parent, source.model().withPeriod(period)));
   }
 
   private CompletableFuture<Manifest> publishChosen(NewestVersion parent, Candidate candidate) {
@@ -444,26 +428,6 @@ public final class ModelAdmin {
             TrainingProtocol.PUBLISH_CHOSEN,
             new PublishChosen(parent.getNumber(), candidate, parent.commandNumber(), deadline))
         .thenApply(PublishedVersion::manifest);
-  }
-
-  /** Copies files from {@code directory} to that of the versions. */
-  private CompletableFuture<?> copyFiles(
-      List<String> hashes, String directory, long fromPeriod, long toPeriod) {
-    Archive archive = services.archive();
-    Function<String, CompletableFuture<?>> copyFile =
-        hash ->
-            archive
-                .get(directory, ModelFiles.getArchiveName(fromPeriod, hash))
-                .thenCompose(
-                    content ->
-                        archive.put(
-                            ModelFiles.ARCHIVE_DIRECTORY,
-                            ModelFiles.getArchiveName(toPeriod, hash),
-                            content));
-    return CompletableFuture.allOf(
-        hashes.stream()
-            .map(hash -> scope.retry("copy model file " + hash, () -> copyFile.apply(hash)))
-            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Reproduction> trainAgain(PublishedVersion version) {

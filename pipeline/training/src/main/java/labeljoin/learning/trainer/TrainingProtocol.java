@@ -252,7 +252,16 @@ final class TrainingProtocol {
       long cut,
       ModelFiles files,
       List<WindowSummary> windows,
-      Map<String, String> notes) {}
+      Map<String, String> notes) {
+    Candidate withPeriod(long period) {
+      return new Candidate(
+          round,
+          cut,
+          new ModelFiles(period, files.artifactHash(), files.tableHashes()),
+          windows,
+          notes);
+    }
+  }
 
   /**
    * Asks to publish a candidate.

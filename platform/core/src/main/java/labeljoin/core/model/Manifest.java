@@ -27,6 +27,10 @@ public record Manifest(
     PolicySchedule.@Nullable VersionThreshold threshold) {
   /** Returns the latest time that its examples cover, with their windows. */
   public long computeTrainedUntil(PipelineConfig config) {
+    return computeTrainedUntil(windows, config);
+  }
+
+  public static long computeTrainedUntil(List<WindowSummary> windows, PipelineConfig config) {
     return IntStream.range(0, windows.size())
         .filter(window -> windows.get(window).frontier() != Times.NONE)
         .mapToLong(

@@ -74,6 +74,21 @@ final class CandidateCommands {
     }
   }
 
+  @Command(
+      name = "stage",
+      description = "Stages a copy of the learner's newest model, which later payments can judge.")
+  static final class Stage extends OperatorCommand {
+    @Parameters(paramLabel = "NAME", description = "The copy's name.")
+    private String name;
+
+    @Override
+    protected void runCommand(OperatorClient client, PrintWriter output) {
+      JsonNode copy =
+          client.postJson(getPath(name, "stage"), Map.of(), ModelsCommand.PUBLICATION_TIMEOUT);
+      output.printf("Candidate %s has the learner's model of cut %s.%n", name, copy.path("cut"));
+    }
+  }
+
   @Command(name = "candidates", description = "Lists the staged models and the learner's newest.")
   static final class ListCandidates extends OperatorCommand {
     @Override

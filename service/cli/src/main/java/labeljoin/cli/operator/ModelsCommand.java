@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
       ModelsCommand.ListVersions.class,
       ModelsCommand.ShowVersion.class,
       CandidateCommands.Import.class,
+      CandidateCommands.Stage.class,
       CandidateCommands.ListCandidates.class,
       CandidateCommands.Promote.class,
       CandidateCommands.Delete.class,

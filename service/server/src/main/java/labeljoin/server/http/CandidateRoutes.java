@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import labeljoin.core.model.Manifest;
 import labeljoin.learning.importer.ImportedModel;
+import labeljoin.learning.trainer.CandidateReader;
 import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
 import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.learning.trainer.ModelAdmin;
@@ -31,6 +32,7 @@ final class CandidateRoutes {
     return List.of(
         new Route(HttpMethod.GET, "/v1/candidates", Authorizer.READ, _ -> listCandidates()),
         createCommand("models/import", this::importModel),
+        createCommand("candidates/{name}/stage", this::stageLearner),
         createCommand("candidates/{name}/promote", this::promoteCandidate),
         createCommand("candidates/{name}/delete", this::deleteCandidate));
   }
@@ -62,6 +64,13 @@ final class CandidateRoutes {
       return Reply.createJson(json -> writeCandidate(json, candidate));
     }
     return awaitManifest(getModelAdmin(request).importModel(model));
+  }
+
+  private Reply stageLearner(Request request) {
+    LoadedCandidate learner = Blocking.await(api.modelAdmin.loadCandidate(CandidateReader.LEARNER));
+    Summary copy =
+        Blocking.await(getModelAdmin(request).stageCopy(request.getPathString("name"), learner));
+    return Reply.createJson(json -> writeCandidate(json, copy));
   }
 
   private Reply promoteCandidate(Request request) {
