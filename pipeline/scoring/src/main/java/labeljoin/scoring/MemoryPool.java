@@ -64,6 +64,9 @@ public final class MemoryPool {
   /** Those of all other calls. */
   public final Account otherInput;
 
+  /** Those of gRPC's health checks, which need no token. A client's watch holds 4 KiB. */
+  public final Account publicInput = new Account(32 << 20);
+
   /** The gRPC replies that wait for their clients, except those of streamed reads. */
   public final Account unreadReplies;
 

@@ -9,12 +9,14 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.node.NodeServices;
@@ -26,6 +28,7 @@ import labeljoin.server.api.WarmUp;
 import labeljoin.server.grpc.GrpcApi;
 import labeljoin.server.http.HttpApi;
 import labeljoin.server.runtime.NettyThreads;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final NodeSpec self;
   private final ServerResources resources;
+  private @Nullable GrpcApi grpcApi;
 
   private ApiServer(NodeSpec self, ServerResources resources) {
     this.self = self;
@@ -81,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
     }
     server.bindHttp(
         HttpApi.createForScorer(api, batchScorers, resources, requestTimeout, server.workers));
-    server.closeActions.push(() -> drainScoring(api.scoring));
+    server.closeActions.push(() -> drainScoring(api.scoring, server.getGrpcApi()));
     if (warmsUp) {
       Thread.ofPlatform().name("warm-up-driver").daemon().start(() -> runWarmUp(api));
     }
@@ -141,6 +145,11 @@ public final class ApiServer implements AutoCloseable {
             requestTimeout,
             workers);
     closeActions.push(server::close);
+    grpcApi = server;
+  }
+
+  GrpcApi getGrpcApi() {
+    return Objects.requireNonNull(grpcApi, "only a scorer serves gRPC");
   }
 
   /** A failed warm-up costs latency at first, which is better than a scorer that is never ready. */
@@ -156,15 +165,20 @@ public final class ApiServer implements AutoCloseable {
     api.markWarm();
   }
 
-  private static void drainScoring(ScoringService scoring) {
+  private static void drainScoring(ScoringService scoring, GrpcApi grpc) {
+    grpc.beginShutdown();
+    waitUntilDrained(grpc::hasReadAllRequests);
     scoring.stopAdmitting();
-    long startNanos = System.nanoTime();
-    while (scoring.hasPendingRequests()
-        && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
-      LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
-    }
+    waitUntilDrained(() -> !scoring.hasPendingRequests());
     // The event loops still have the last replies to write.
     LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
+  }
+
+  private static void waitUntilDrained(BooleanSupplier isDrained) {
+    long startNanos = System.nanoTime();
+    while (!isDrained.getAsBoolean() && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
+    }
   }
 
   private static double getProcessCpuSeconds() {

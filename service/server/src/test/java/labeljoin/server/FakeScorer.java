@@ -97,7 +97,7 @@ final class FakeScorer implements AutoCloseable {
   final NodeServices services;
   final ServerResources resources;
   private final PrometheusRegistry registry = new PrometheusRegistry();
-  private final ApiServer server;
+  final ApiServer server;
 
   FakeScorer() {
     this(createSpec(), Authorizer.DISABLED, Duration.ofSeconds(30));

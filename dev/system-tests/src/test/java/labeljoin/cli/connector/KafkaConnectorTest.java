@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.api.v1.LabelBatch;
@@ -66,7 +68,7 @@ class KafkaConnectorTest {
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: grown, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: rejected, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: frozen}, {name: reference, partitions: 2}, {name: marked, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: transactional}, {name: refilled, partitions: 2}, {name: unread}, {name: grouped, partitions: 2}]
+      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: grown, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: rejected, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: frozen}, {name: reference, partitions: 2}, {name: marked, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: transactional}, {name: refilled, partitions: 2}, {name: unread}, {name: grouped, partitions: 2}, {name: oversized, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -115,6 +117,7 @@ class KafkaConnectorTest {
                     "epoch",
                     "grouped",
                     "marked",
+                    "oversized",
                     "reference",
                     "transactional")
                 .map(name -> new NewTopic(name, 2, (short) 1))
@@ -218,19 +221,8 @@ class KafkaConnectorTest {
     sendWatermarks("malformed", TIME);
     assertThat(countHeldLabels()).isEqualTo(heldBefore + 20);
 
-    List<ConsumerRecord<String, String>> rejected = new ArrayList<>();
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(
-            broker.getProperties(), new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition("malformed.rejected", 0)));
-      consumer.seekToBeginning(consumer.assignment());
-      waitUntil(
-          "the rejected messages arrive",
-          () -> {
-            consumer.poll(Duration.ofMillis(100)).forEach(rejected::add);
-            return rejected.size() >= malformed.size();
-          });
-    }
+    List<ConsumerRecord<String, String>> rejected =
+        readMessages("malformed.rejected", malformed.size());
     assertThat(rejected).extracting(ConsumerRecord::value).isEqualTo(malformed);
     assertThat(rejected)
         .extracting(
@@ -242,6 +234,32 @@ class KafkaConnectorTest {
             reason -> assertThat(reason).contains("not valid JSON"),
             reason -> assertThat(reason).startsWith("label must"),
             reason -> assertThat(reason).contains("label_time"));
+  }
+
+  @Test
+  void namesTheOriginOfAMessageThatTheRejectedTopicRefuses() throws Exception {
+    skipsRejected = true;
+    join(
+        admin
+            .createTopics(
+                List.of(
+                    new NewTopic("oversized.rejected", 1, (short) 1)
+                        .configs(Map.of("max.message.bytes", "2000"))))
+            .all());
+    String incompressible =
+        new Random(1).ints(2000).mapToObj(Integer::toHexString).collect(Collectors.joining());
+    producer.send(new ProducerRecord<>("oversized", 0, null, incompressible)).get();
+    startConnector("oversized", null);
+    sendWatermarks("oversized", TIME);
+
+    ConsumerRecord<String, String> reference = readMessages("oversized.rejected", 1).getFirst();
+    assertThat(reference.value()).isEmpty();
+    assertThat(reference.headers().lastHeader("labeljoin.origin").value())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("oversized/0/0");
+    waitUntil(
+        "the offsets are committed",
+        () -> readCommittedOffsets("oversized").equals(List.of(1L, 2L)));
   }
 
   @Test
@@ -834,6 +852,23 @@ class KafkaConnectorTest {
         .cause()
         .isInstanceOf(ConnectorException.class)
         .hasMessageContaining(cause);
+  }
+
+  private static List<ConsumerRecord<String, String>> readMessages(String topic, int count) {
+    List<ConsumerRecord<String, String>> messages = new ArrayList<>();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            broker.getProperties(), new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition(topic, 0)));
+      consumer.seekToBeginning(consumer.assignment());
+      waitUntil(
+          "the messages arrive",
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(messages::add);
+            return messages.size() >= count;
+          });
+    }
+    return messages;
   }
 
   private static List<Long> readCommittedOffsets(String groupId) {

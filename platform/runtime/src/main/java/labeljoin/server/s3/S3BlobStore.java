@@ -31,8 +31,9 @@ import software.amazon.awssdk.http.nio.netty.SdkEventLoopGroup;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.S3AsyncClientBuilder;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -149,11 +150,18 @@ public final class S3BlobStore implements BlobStore, AutoCloseable {
         0,
         s3 ->
             s3.deleteObject(
-                request ->
-                    request
-                        .bucket(bucketName)
-                        .key(keyPrefix + key)
-                        .overrideConfiguration(createTimeouts(0))));
+                    request ->
+                        request
+                            .bucket(bucketName)
+                            .key(keyPrefix + key)
+                            .overrideConfiguration(createTimeouts(0)))
+                .exceptionallyCompose(
+                    // Amazon S3 answers 204 for an absent key, and Google Cloud Storage 404.
+                    failure ->
+                        isAbsentKey(ServiceException.unwrap(failure))
+                            ? CompletableFuture.completedFuture(
+                                DeleteObjectResponse.builder().build())
+                            : CompletableFuture.failedFuture(failure)));
   }
 
   @Override
@@ -199,9 +207,16 @@ public final class S3BlobStore implements BlobStore, AutoCloseable {
                       ? "no response within " + timeoutMillis + " ms"
                       : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
               throw new ServiceException(
-                  cause instanceof NoSuchKeyException ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE,
+                  isAbsentKey(cause) ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE,
                   "cannot " + verb + " " + location.url() + "/" + key + ": " + reason);
             });
+  }
+
+  /** The SDK has a class for this code only in the operations for which Amazon S3 returns it. */
+  private static boolean isAbsentKey(Throwable failure) {
+    return failure instanceof S3Exception refusal
+        && refusal.awsErrorDetails() != null
+        && "NoSuchKey".equals(refusal.awsErrorDetails().errorCode());
   }
 
   private static long computeAttemptTimeoutMillis(int byteCount) {

@@ -15,6 +15,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import labeljoin.connectors.ConnectorException;
+import labeljoin.core.ServiceException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,14 +25,18 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The dead-letter topic. It gets each rejected message unchanged, with headers for its reason and
- * origin.
+ * origin. If it refuses a message, as for its size, it gets those headers alone.
  */
 final class RejectedMessages implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RejectedMessages.class);
@@ -39,6 +45,7 @@ final class RejectedMessages implements AutoCloseable {
   private static final long MAX_UNCONFIRMED_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
   private static final long CONFIRM_TIMEOUT_MILLIS = 1000;
+  private static final long RETRY_DELAY_MILLIS = 5000;
 
   private final String topic;
   private final Producer<byte[], byte[]> producer;
@@ -51,6 +58,8 @@ final class RejectedMessages implements AutoCloseable {
 
   /** The sends that last outlasted a wait. There is no further wait until they have completed. */
   private CompletableFuture<?> delayed = CompletableFuture.completedFuture(true);
+
+  private volatile String unavailabilityCause = "it does not answer, or is absent";
 
   RejectedMessages(String topic, Producer<byte[], byte[]> producer) {
     this.topic = topic;
@@ -70,6 +79,8 @@ final class RejectedMessages implements AutoCloseable {
     // A new partition can accept a second request before the first, which it then refuses for good
     // (KAFKA-15591).
     properties.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
+    // A broker limits the compressed size, by which the source topic may have taken a message.
+    properties.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "gzip");
     // The defaults fail a send after a broker outage of one or two minutes.
     properties.putIfAbsent(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     properties.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, (long) Integer.MAX_VALUE);
@@ -78,50 +89,81 @@ final class RejectedMessages implements AutoCloseable {
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
+  /** Hosted brokers refuse a message size above their own limit. */
   private static void createTopic(String topic, Admin admin, short replicationFactor)
-      throws InterruptedException, ExecutionException {
-    Map<String, String> settings =
-        Map.of(
-            TopicConfig.RETENTION_MS_CONFIG,
-            "-1",
-            TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-            Integer.toString(MAX_MESSAGE_BYTES));
-    try {
-      admin
-          .createTopics(
-              List.of(
-                  new NewTopic(topic, Optional.of(1), Optional.of(replicationFactor))
-                      .configs(settings)))
-          .all()
-          .get();
-    } catch (ExecutionException e) {
-      if (!(e.getCause() instanceof TopicExistsException)) {
-        throw e;
+      throws InterruptedException {
+    Map<String, String> settings = new HashMap<>();
+    settings.put(TopicConfig.RETENTION_MS_CONFIG, "-1");
+    settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MAX_MESSAGE_BYTES));
+    while (true) {
+      try {
+        admin
+            .createTopics(
+                List.of(
+                    new NewTopic(topic, Optional.of(1), Optional.of(replicationFactor))
+                        .configs(Map.copyOf(settings))))
+            .all()
+            .get();
+        return;
+      } catch (ExecutionException e) {
+        Throwable cause = e.getCause();
+        if (cause instanceof TopicExistsException) {
+          return;
+        }
+        if (!(cause instanceof PolicyViolationException
+                || cause instanceof InvalidConfigurationException)
+            || settings.remove(TopicConfig.MAX_MESSAGE_BYTES_CONFIG) == null) {
+          throw new ConnectorException(
+              "cannot create topic %s for the rejected messages: %s. Create it, or name an existing one with --rejected-topic"
+                  .formatted(topic, cause),
+              e);
+        }
       }
     }
   }
 
   void add(ConsumerRecord<byte[], byte[]> message, String reason) {
+    byte[] origin =
+        (message.topic() + "/" + message.partition() + "/" + message.offset())
+            .getBytes(StandardCharsets.UTF_8);
+    List<Header> ownHeaders =
+        List.of(
+            new RecordHeader("labeljoin.reason", reason.getBytes(StandardCharsets.UTF_8)),
+            new RecordHeader("labeljoin.origin", origin));
     ProducerRecord<byte[], byte[]> copy =
         new ProducerRecord<>(topic, null, message.key(), message.value(), message.headers());
-    copy.headers()
-        .add("labeljoin.reason", reason.getBytes(StandardCharsets.UTF_8))
-        .add(
-            "labeljoin.origin",
-            (message.topic() + "/" + message.partition() + "/" + message.offset())
-                .getBytes(StandardCharsets.UTF_8));
-    unconfirmed.add(
-        CompletableFuture.supplyAsync(() -> sendCopy(copy), sendExecutor)
-            .thenCompose(sent -> sent));
+    ownHeaders.forEach(copy.headers()::add);
+    // A compacted topic needs a key, and deletes a message without a value.
+    ProducerRecord<byte[], byte[]> reference =
+        new ProducerRecord<>(topic, null, origin, new byte[0], ownHeaders);
+    unconfirmed.add(sendUntilAccepted(copy, reference));
     unconfirmedBytes +=
         MESSAGE_OVERHEAD_BYTES + message.serializedKeySize() + message.serializedValueSize();
   }
 
-  private CompletableFuture<?> sendCopy(ProducerRecord<byte[], byte[]> copy) {
+  private CompletableFuture<Boolean> sendUntilAccepted(
+      ProducerRecord<byte[], byte[]> copy, ProducerRecord<byte[], byte[]> reference) {
+    return sendInBackground(copy)
+        .exceptionallyCompose(_ -> sendInBackground(reference))
+        .exceptionallyComposeAsync(
+            failure -> {
+              unavailabilityCause = ServiceException.unwrap(failure).toString();
+              return sendUntilAccepted(copy, reference);
+            },
+            CompletableFuture.delayedExecutor(
+                RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, sendExecutor));
+  }
+
+  private CompletableFuture<Boolean> sendInBackground(ProducerRecord<byte[], byte[]> message) {
+    return CompletableFuture.supplyAsync(() -> sendMessage(message), sendExecutor)
+        .thenCompose(sent -> sent);
+  }
+
+  private CompletableFuture<Boolean> sendMessage(ProducerRecord<byte[], byte[]> message) {
     CompletableFuture<Boolean> sent = new CompletableFuture<>();
     Future<?> _ =
         producer.send(
-            copy,
+            message,
             (_, failure) -> {
               if (failure == null) {
                 sent.complete(true);
@@ -147,8 +189,9 @@ final class RejectedMessages implements AutoCloseable {
       } catch (TimeoutException e) {
         delayed = delayed.isDone() ? all : delayed;
         LOG.warn(
-            "topic {} is unavailable or absent; no offset is committed until it has {} rejected messages",
+            "topic {} is unavailable ({}); no offset is committed until it has {} rejected messages",
             topic,
+            unavailabilityCause,
             unconfirmed.size());
         if (!isFull || isStopped.getAsBoolean()) {
           return false;

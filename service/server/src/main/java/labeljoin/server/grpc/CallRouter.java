@@ -2,11 +2,12 @@ package labeljoin.server.grpc;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import labeljoin.api.v1.LabeljoinGrpc;
-import labeljoin.core.ServiceException;
 import labeljoin.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class CallRouter {
   private static final AsciiString SCORE_PATH = getPath(LabeljoinGrpc.getScoreMethod());
   private static final AsciiString BATCHES_PATH = getPath(LabeljoinGrpc.getScoreBatchesMethod());
+  private static final String HEALTH_PATH_PREFIX = "/" + HealthGrpc.SERVICE_NAME + "/";
   private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
 
   private final Authorizer authorizer;
@@ -33,6 +35,16 @@ final class CallRouter {
 
   /** Gives {@code stream} its call, or closes it. */
   void startCall(GrpcStream stream, CallHeadersDecoder.CallHeaders headers) {
+    if (!isGrpcContentType(headers.contentType)) {
+      stream.refuseRequest(
+          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+          "this port serves gRPC, whose content type is application/grpc; the HTTP API has the port before it");
+      return;
+    }
+    if (!HttpMethod.POST.asciiName().contentEquals(headers.method)) {
+      stream.refuseRequest(HttpResponseStatus.METHOD_NOT_ALLOWED, "a gRPC call is a POST");
+      return;
+    }
     CharSequence encoding = headers.encoding;
     if (encoding != null
         && !HttpHeaderValues.GZIP.contentEquals(encoding)
@@ -43,25 +55,27 @@ final class CallRouter {
       return;
     }
     try {
-      CharSequence contentType = headers.contentType;
-      if (!HttpMethod.POST.asciiName().contentEquals(headers.method)
-          || contentType == null
-          || !AsciiString.of(contentType).startsWith(CONTENT_TYPE)) {
-        throw ServiceException.invalid(
-            "a gRPC call is a POST with the content type application/grpc");
-      }
-      Authorizer.Grant callGrant = authenticate(headers.authorization);
       CharSequence path = headers.path;
       if (SCORE_PATH.contentEquals(path)) {
-        scoring.startScore(stream, callGrant);
+        scoring.startScore(stream, authenticate(headers.authorization));
       } else if (BATCHES_PATH.contentEquals(path)) {
-        scoring.startBatches(stream, callGrant);
+        scoring.startBatches(stream, authenticate(headers.authorization));
+      } else if (String.valueOf(path).startsWith(HEALTH_PATH_PREFIX)) {
+        workerCalls.startPublicCall(stream, String.valueOf(path));
       } else {
-        workerCalls.startCall(stream, String.valueOf(path), callGrant);
+        workerCalls.startCall(stream, String.valueOf(path), authenticate(headers.authorization));
       }
     } catch (RuntimeException failure) {
       stream.close(GrpcErrors.toStatus(failure));
     }
+  }
+
+  /** A subtype or parameters may follow, but application/grpc-web is another protocol. */
+  private static boolean isGrpcContentType(@Nullable CharSequence type) {
+    int length = CONTENT_TYPE.length();
+    return type != null
+        && AsciiString.regionMatchesAscii(type, /* ignoreCase= */ true, 0, CONTENT_TYPE, 0, length)
+        && (type.length() == length || "+; ".indexOf(type.charAt(length)) >= 0);
   }
 
   private Authorizer.Grant authenticate(@Nullable CharSequence header) {

@@ -74,7 +74,7 @@ final class FrameWriter {
             : new byte[0]);
   }
 
-  private static byte[] encodeHeader(String name, String value) {
+  static byte[] encodeHeader(String name, String value) {
     return Bytes.concat(new byte[1], encodeString(name), encodeString(value));
   }
 
@@ -133,11 +133,15 @@ final class FrameWriter {
     beginFrame(Http2FrameTypes.PING, isAck ? Http2Flags.ACK : 0, 0, Long.BYTES).writeLong(data);
   }
 
-  /** Sends what is collected, and closes the connection. */
-  void goAway(int lastStreamId, Http2Error error) {
+  void writeGoAway(int lastStreamId, Http2Error error) {
     beginFrame(Http2FrameTypes.GO_AWAY, 0, 0, 2 * Integer.BYTES)
         .writeInt(lastStreamId)
         .writeInt((int) error.code());
+  }
+
+  /** Sends what is collected, and closes the connection. */
+  void goAway(int lastStreamId, Http2Error error) {
+    writeGoAway(lastStreamId, error);
     flush();
     channel.close();
   }

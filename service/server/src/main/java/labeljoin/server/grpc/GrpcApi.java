@@ -1,5 +1,6 @@
 package labeljoin.server.grpc;
 
+import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.bootstrap.ServerBootstrap;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -17,6 +19,8 @@ import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -42,6 +46,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   private final Duration messageTimeout;
   private final Function<BatchScorer, ScoringCalls> scoringFactory;
   private final Map<BatchScorer, ScoringCalls> scoringByTrafficClass = new ConcurrentHashMap<>();
+  private final HealthService health;
   private final WorkerCalls workerCalls;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
@@ -58,12 +63,21 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
     messageTimeout = requestTimeout.multipliedBy(3);
     scoringFactory =
         batchScorer -> new ScoringCalls(api, batchScorer, api.scoring.memory.scoringInput);
+    health =
+        new HealthService(
+            () -> {
+              authorizer.checkReady();
+              api.checkReady();
+            },
+            resources.clientThreads());
     workerCalls =
         new WorkerCalls(
             List.of(
                 new LabeljoinService(api, workers).bindService(),
-                ProtoReflectionServiceV1.newInstance().bindService()),
-            api.scoring.memory.otherInput,
+                health.bindService(),
+                ProtoReflectionServiceV1.newInstance().bindService(),
+                bindAlphaReflection()),
+            api.scoring.memory,
             workers);
   }
 
@@ -104,9 +118,35 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
     return server;
   }
 
+  /** Stops listening, and tells each client to start its further calls elsewhere. */
+  public void beginShutdown() {
+    health.close();
+    channels.close(ChannelMatchers.isServerChannel()).awaitUninterruptibly();
+    listConnections()
+        .forEach(connection -> connection.channel.eventLoop().execute(connection::beginShutdown));
+  }
+
+  /** Returns whether the calls that clients started before {@link #beginShutdown} have arrived. */
+  public boolean hasReadAllRequests() {
+    return listConnections().stream()
+        .allMatch(
+            connection ->
+                CompletableFuture.supplyAsync(
+                        connection::hasReadAllRequests, connection.channel.eventLoop())
+                    .join());
+  }
+
+  private List<GrpcConnection> listConnections() {
+    return channels.stream()
+        .map(channel -> channel.pipeline().get(GrpcConnection.class))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   /** Stops listening, and closes every connection. */
   @Override
   public void close() {
+    health.close();
     channels.close().awaitUninterruptibly();
   }
 
@@ -126,6 +166,11 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
                 new CallRouter(authorizer, scoring, workerCalls),
                 messageTimeout,
                 unreadReplies));
+  }
+
+  @SuppressWarnings("deprecation") // Many tools know only this version.
+  private static ServerServiceDefinition bindAlphaReflection() {
+    return io.grpc.protobuf.services.ProtoReflectionService.newInstance().bindService();
   }
 
   private static SslContext createTlsContext(TlsFiles files) {

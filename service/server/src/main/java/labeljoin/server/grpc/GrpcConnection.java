@@ -49,6 +49,9 @@ final class GrpcConnection extends ByteToMessageDecoder {
   /** One client that does not read must leave room for the replies of others. */
   private static final int REPLY_BUDGET_DIVISOR = 4;
 
+  /** The payload of the ping that follows the first GOAWAY of a shutdown. */
+  private static final long SHUTDOWN_PING = 1;
+
   private static final long PING_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long SILENCE_TIMEOUT_NANOS = PING_NANOS + TimeUnit.SECONDS.toNanos(20);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -71,6 +74,7 @@ final class GrpcConnection extends ByteToMessageDecoder {
   private long unreadReplyBytes;
   private int lastStreamId;
   private int sendRoundCount;
+  private boolean refusesStreams;
   private boolean hasPreface;
   private boolean hasBlockedStream;
   private boolean readSinceCheck;
@@ -155,6 +159,21 @@ final class GrpcConnection extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
       writer.goAway(lastStreamId, e.error());
     }
+  }
+
+  /**
+   * Tells the client to start its calls elsewhere, as in section 6.8 of RFC 9113. Those that it has
+   * sent before it acknowledges the ping are still served.
+   */
+  void beginShutdown() {
+    writer.writeGoAway(Integer.MAX_VALUE, Http2Error.NO_ERROR);
+    writer.writePing(SHUTDOWN_PING, false);
+  }
+
+  /** Returns whether, after {@link #beginShutdown}, no further single request can arrive. */
+  boolean hasReadAllRequests() {
+    return !channel.isActive()
+        || (refusesStreams && streams.values().stream().noneMatch(GrpcStream::awaitsOnlyRequest));
   }
 
   /** Notes that a stream has data that waits for a window or for the socket. */
@@ -281,7 +300,9 @@ final class GrpcConnection extends ByteToMessageDecoder {
         throw Http2Exception.connectionError(
             Http2Error.PROTOCOL_ERROR, "a client's stream id must be odd");
       }
-      if (streamId > lastStreamId && streams.size() >= MAX_STREAM_COUNT) {
+      if (streamId > lastStreamId && refusesStreams) {
+        writer.writeReset(streamId, Http2Error.REFUSED_STREAM);
+      } else if (streamId > lastStreamId && streams.size() >= MAX_STREAM_COUNT) {
         resetStream(streamId, Http2Error.REFUSED_STREAM);
       } else if (streamId > lastStreamId) {
         lastStreamId = streamId;
@@ -337,6 +358,14 @@ final class GrpcConnection extends ByteToMessageDecoder {
     @Override
     public void onPingRead(ChannelHandlerContext context, long data) {
       writer.writePing(data, true);
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext context, long data) {
+      if (data == SHUTDOWN_PING && !refusesStreams) {
+        refusesStreams = true;
+        writer.writeGoAway(lastStreamId, Http2Error.NO_ERROR);
+      }
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.io.IOException;
@@ -48,6 +49,7 @@ final class GrpcStream {
 
   private boolean sentSinceCheck = true;
   private long lastSendNanos;
+  private byte[] responseHeaders = FrameWriter.RESPONSE_HEADERS;
   private boolean headersSent;
   private @Nullable Status status;
   private boolean ended;
@@ -101,7 +103,7 @@ final class GrpcStream {
     }
     if (!headersSent) {
       headersSent = true;
-      connection.writer.writeHeaders(id, FrameWriter.RESPONSE_HEADERS, false);
+      connection.writer.writeHeaders(id, responseHeaders, false);
     }
     if (queuedBytes == 0 && framed.length <= getSendableBytes()) {
       writeData(framed, 0, framed.length);
@@ -133,6 +135,17 @@ final class GrpcStream {
       }
       finishIfSent();
     }
+  }
+
+  /** Ends a request that is no gRPC call, whose sender would take HTTP status 200 for success. */
+  void refuseRequest(HttpResponseStatus httpStatus, String reason) {
+    responseHeaders = FrameWriter.encodeHeader(":status", httpStatus.codeAsText().toString());
+    close(Status.INVALID_ARGUMENT.withDescription(reason));
+  }
+
+  /** Returns whether the call has one request, and a part of that has yet to arrive. */
+  boolean awaitsOnlyRequest() {
+    return call != null && call.hasOneRequest() && !inputEnded;
   }
 
   /** Discards all further requests, and ends the call with the status of {@code failure}. */
@@ -306,7 +319,7 @@ final class GrpcStream {
   private void writeTrailers(Status finalStatus) {
     byte[] trailers = FrameWriter.encodeTrailers(finalStatus);
     connection.writer.writeHeaders(
-        id, headersSent ? trailers : Bytes.concat(FrameWriter.RESPONSE_HEADERS, trailers), true);
+        id, headersSent ? trailers : Bytes.concat(responseHeaders, trailers), true);
     if (!inputEnded) {
       connection.writer.writeReset(id, Http2Error.NO_ERROR);
     }

@@ -1,6 +1,8 @@
 package labeljoin.server.grpc;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -15,7 +17,7 @@ import labeljoin.scoring.MemoryPool;
 import labeljoin.server.api.OutOfMemoryGuard;
 
 /**
- * Connects a stream to a grpc-java handler, whose listener runs on {@code executor}. A request is
+ * Connects a stream to a grpc-java handler, whose listener runs on {@code workers}. A request is
  * charged to the memory until the handler has taken it, which covers the time that it waits.
  */
 final class WorkerCall extends ServerCall<Message, Message> implements GrpcCall {
@@ -27,6 +29,7 @@ final class WorkerCall extends ServerCall<Message, Message> implements GrpcCall 
   private final GrpcStream stream;
   private final MethodDescriptor<Message, Message> method;
   private final MemoryPool.Account memory;
+  private final Context.CancellableContext context;
   private final Executor executor;
 
   /** The size of the replies that have not been sent, on their way to the event loop or on it. */
@@ -49,10 +52,12 @@ final class WorkerCall extends ServerCall<Message, Message> implements GrpcCall 
       GrpcStream stream,
       ServerMethodDefinition<Message, Message> definition,
       MemoryPool.Account memory,
-      Executor executor) {
+      Context.CancellableContext context,
+      Executor workers) {
     this.stream = stream;
     this.memory = memory;
-    this.executor = executor;
+    this.context = context;
+    executor = context.fixedContextExecutor(MoreExecutors.newSequentialExecutor(workers));
     method = definition.getMethodDescriptor();
     memory.acquire(CALL_BYTES);
     runOnWorker(() -> listener = definition.getServerCallHandler().startCall(this, new Metadata()));
@@ -120,6 +125,7 @@ final class WorkerCall extends ServerCall<Message, Message> implements GrpcCall 
     runOnWorker(
         () -> {
           releaseBytes(0);
+          context.close();
           if (cancelled) {
             listener.onCancel();
           } else {

@@ -1,6 +1,5 @@
 package labeljoin.server.grpc;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.grpc.InternalServer;
@@ -26,10 +25,10 @@ final class WorkerCalls extends Server {
 
   private final List<ServerServiceDefinition> services;
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByPath = new HashMap<>();
-  private final MemoryPool.Account memory;
+  private final MemoryPool memory;
   private final Executor workers;
 
-  WorkerCalls(List<ServerServiceDefinition> services, MemoryPool.Account memory, Executor workers) {
+  WorkerCalls(List<ServerServiceDefinition> services, MemoryPool memory, Executor workers) {
     this.services = services;
     this.memory = memory;
     this.workers = workers;
@@ -54,9 +53,19 @@ final class WorkerCalls extends Server {
   }
 
   /** Call it on the event loop of {@code stream}. */
+  void startCall(GrpcStream stream, String path, Authorizer.Grant grant) {
+    startCall(stream, path, Context.ROOT.withValue(GRANT, grant), memory.otherInput);
+  }
+
+  /** Starts a call that needs no token, and so may not take the memory of the others. */
+  void startPublicCall(GrpcStream stream, String path) {
+    startCall(stream, path, Context.ROOT, memory.publicInput);
+  }
+
   @SuppressWarnings(
       "unchecked") // Every method takes and returns protobuf messages of its own types.
-  void startCall(GrpcStream stream, String path, Authorizer.Grant grant) {
+  private void startCall(
+      GrpcStream stream, String path, Context context, MemoryPool.Account account) {
     var method = (ServerMethodDefinition<Message, Message>) methodsByPath.get(path);
     if (method == null) {
       stream.close(
@@ -64,15 +73,14 @@ final class WorkerCalls extends Server {
               "the method " + RequestRules.quoteName(path) + " is unknown"));
       return;
     }
-    Context context =
-        Context.ROOT.withValues(GRANT, grant, InternalServer.SERVER_CONTEXT_KEY, this);
     stream.setCall(
         new WorkerCall(
             stream,
             method,
-            memory,
-            context.fixedContextExecutor(MoreExecutors.newSequentialExecutor(workers))),
-        memory);
+            account,
+            context.withValue(InternalServer.SERVER_CONTEXT_KEY, this).withCancellation(),
+            workers),
+        account);
   }
 
   @Override
