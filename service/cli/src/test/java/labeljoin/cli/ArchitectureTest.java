@@ -33,7 +33,7 @@ class ArchitectureTest {
           .importPackages("labeljoin");
 
   private static final String MODEL =
-      "learning.model learning.learner learning.gate learning.importer learning.declaration";
+      "learning.model learning.learner learning.gate learning.importer learning.declaration learning.quality";
   private static final String RUNTIME = "server.runtime server.peer server.security server.s3";
 
   @ParameterizedTest(name = "{0}")
@@ -52,8 +52,9 @@ class ArchitectureTest {
     "learning.serving, core storage learning.model",
     "scoring, core",
     "learning.trainer, core learning.serving " + MODEL,
-    "node, core storage control aggregates log join.cluster learning.serving learning.trainer scoring",
-    "server, core storage control scoring join.cluster learning.trainer learning.importer learning.declaration node api client",
+    "learning.report, core learning.quality",
+    "node, core storage control aggregates log join.cluster learning.serving learning.trainer learning.report learning.quality scoring",
+    "server, core storage control scoring join.cluster learning.trainer learning.importer learning.declaration learning.report learning.quality node api client",
     "client api,",
     "adminclient,",
     "connectors, core client api aggregates.index join.store",

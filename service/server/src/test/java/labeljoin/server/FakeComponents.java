@@ -1,5 +1,6 @@
 package labeljoin.server;
 
+import labeljoin.core.join.SampledPrediction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -211,6 +212,11 @@ final class FakeComponents {
 
     @Override
     public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Pages<SampledPrediction> readSample(SampleQuery query) {
       throw new UnsupportedOperationException();
     }
 

@@ -1,5 +1,8 @@
 package labeljoin.join.store;
 
+import labeljoin.join.store.query.SampleCursor;
+import labeljoin.core.join.JoinReader.SampleQuery;
+import labeljoin.core.join.SampledPrediction;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -220,6 +223,12 @@ final class DiskPartitionStore implements PartitionStore {
   public Cursor<AliasConflict> readAliasConflicts(long cut) {
     checkCuts(0, cut);
     return state.aliases.readConflicts(cut);
+  }
+
+  @Override
+  public Cursor<SampledPrediction> readSample(SampleQuery query) {
+    checkCuts(0, query.cut());
+    return new SampleCursor(state, query);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package labeljoin.join.store;
 
+import labeljoin.core.join.SampledPrediction;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -210,6 +211,8 @@ public interface PartitionStore extends AutoCloseable {
   Cursor<LabelEvent> readHeldLabels(long cut);
 
   Cursor<AliasConflict> readAliasConflicts(long cut);
+
+  Cursor<SampledPrediction> readSample(JoinReader.SampleQuery query);
 
   Cursor<TrainingChange> readTrainingChanges(TrainingQuery query);
 

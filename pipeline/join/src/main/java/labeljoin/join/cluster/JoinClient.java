@@ -1,5 +1,6 @@
 package labeljoin.join.cluster;
 
+import labeljoin.core.join.SampledPrediction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -90,7 +91,7 @@ public final class JoinClient implements JoinReader {
             layout,
             null,
             clock.isConfirmed() ? subtractDelay(clock.getEventTime()) : Times.NONE,
-            Times.NONE);
+            Times.NONE, null);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
 
@@ -109,7 +110,7 @@ public final class JoinClient implements JoinReader {
             layout,
             filter,
             computeMinClockTime(),
-            computeMaxClockTime());
+            computeMaxClockTime(), null);
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
@@ -137,6 +138,11 @@ public final class JoinClient implements JoinReader {
   /** Returns the time that a read at {@code clockTime} must reflect, however far the join lags. */
   private long subtractDelay(long clockTime) {
     return clockTime - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
+  }
+
+  @Override
+  public Pages<SampledPrediction> readSample(SampleQuery query) {
+    return openScan(ScanType.SAMPLE, ScanQuery.ofSample(query), null);
   }
 
   @Override
@@ -170,7 +176,7 @@ public final class JoinClient implements JoinReader {
             null,
             null,
             Times.NONE,
-            Times.NONE),
+            Times.NONE, null),
         null);
   }
 
@@ -189,7 +195,7 @@ public final class JoinClient implements JoinReader {
             layout,
             null,
             Times.NONE,
-            Times.NONE),
+            Times.NONE, null),
         null);
   }
 

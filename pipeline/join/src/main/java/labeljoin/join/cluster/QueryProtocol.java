@@ -57,7 +57,8 @@ final class QueryProtocol {
     ACTIVITY,
     LABEL_EFFECTS,
     ALIAS_CONFLICTS,
-    AGGREGATE_CHANGES;
+    AGGREGATE_CHANGES,
+    SAMPLE;
 
     /** Returns whether API clients start such scans. */
     boolean isExport() {
@@ -65,7 +66,8 @@ final class QueryProtocol {
           || this == EXAMPLE_CHANGES
           || this == UNMATCHED_LABELS
           || this == HELD_LABELS
-          || this == ALIAS_CONFLICTS;
+          || this == ALIAS_CONFLICTS
+          || this == SAMPLE;
     }
   }
 
@@ -80,10 +82,16 @@ final class QueryProtocol {
       ExampleColumns.@Nullable Layout layout,
       @Nullable ChangeFilter changeFilter,
       long minClockTime,
-      long maxClockTime) {
+      long maxClockTime,
+      JoinReader.@Nullable SampleQuery sample) {
+    static ScanQuery ofSample(JoinReader.SampleQuery query) {
+      return new ScanQuery(
+          ScanKind.SAMPLE, 0, query.cut(), null, null, null, null, null, Times.NONE, Times.NONE, query);
+    }
+
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
       return new ScanQuery(
-          kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE);
+          kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE, null);
     }
   }
 

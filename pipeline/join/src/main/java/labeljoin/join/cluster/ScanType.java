@@ -1,5 +1,6 @@
 package labeljoin.join.cluster;
 
+import labeljoin.core.join.SampledPrediction;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -89,6 +90,11 @@ record ScanType<T>(
           ItemCodec::writeTrainingChange,
           ItemCodec::readTrainingChange);
 
+  static final ScanType<SampledPrediction> SAMPLE =
+      createForRows(
+          (store, query) -> store.readSample(Objects.requireNonNull(query.sample())),
+          SampledPrediction::encode,
+          SampledPrediction::decode);
   static final ScanType<JoinActivity> ACTIVITY =
       createForRows(
           (store, query) -> store.readActivity(query.afterCut(), query.cut()),
@@ -124,6 +130,7 @@ record ScanType<T>(
       case UNMATCHED_LABELS -> UNMATCHED_LABELS;
       case HELD_LABELS -> HELD_LABELS;
       case TRAINING_CHANGES -> TRAINING_CHANGES;
+      case SAMPLE -> SAMPLE;
       case ACTIVITY -> ACTIVITY;
       case LABEL_EFFECTS -> LABEL_EFFECTS;
       case AGGREGATE_CHANGES -> AGGREGATE_CHANGES;

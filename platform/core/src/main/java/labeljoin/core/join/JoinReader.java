@@ -58,6 +58,24 @@ public interface JoinReader {
   record TrainingQuery(long afterCut, long cut, long fromTime, long toTime, int sampleShift) {}
 
   /**
+   * Selects a sample of the predictions in the time range, whatever the frontiers. It has every one
+   * that has had a fraud label among about {@code maxScannedCount} rows, and about {@code
+   * sampleSize} others. A range within both limits is returned whole.
+   *
+   * @param windowMillis the length of the window {@code windowIndex}, whose labels are returned
+   * @param sourceLagsMillis by source index; see {@link SampledPrediction#labelChangeTimes}
+   */
+  record SampleQuery(
+      long cut,
+      long fromTime,
+      long toTime,
+      int windowIndex,
+      long windowMillis,
+      List<Long> sourceLagsMillis,
+      long maxScannedCount,
+      int sampleSize) {}
+
+  /**
    * Fails with {@code TOO_LARGE} above {@code maxBytes}, which is at most {@link
    * #MAX_HISTORY_BYTES}.
    */
@@ -68,6 +86,9 @@ public interface JoinReader {
   /** Returns each example or revision emitted in the cuts, in cut order. */
   Pages<ExampleColumns> readExampleChanges(
       long afterCut, long cut, ChangeFilter filter, boolean omitFeatures);
+
+  /** Returns the sample in no particular order. Two calls may return different samples. */
+  Pages<SampledPrediction> readSample(SampleQuery query);
 
   Pages<LabelEvent> readUnmatchedLabels(long cut);
 

@@ -1,5 +1,6 @@
 package labeljoin.node.role;
 
+import labeljoin.core.join.SampledPrediction;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import labeljoin.core.aggregate.KeyRows;
@@ -38,6 +39,11 @@ public final class SupervisedJoinReader implements JoinReader {
   public Pages<ExampleColumns> readExampleChanges(
       long afterCut, long cut, ChangeFilter filter, boolean omitFeatures) {
     return client.openPages(join -> join.readExampleChanges(afterCut, cut, filter, omitFeatures));
+  }
+
+  @Override
+  public Pages<SampledPrediction> readSample(SampleQuery query) {
+    return client.openPages(join -> join.readSample(query));
   }
 
   @Override

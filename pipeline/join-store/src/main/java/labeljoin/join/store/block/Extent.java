@@ -14,7 +14,7 @@ public record Extent(long minTime, long maxTime, long minCut, long maxCut) {
   }
 
   /** Returns the share of rows at or after {@code time}, if they are evenly spread. */
-  double estimateShareFrom(long time) {
+  public double estimateShareFrom(long time) {
     return time <= minTime
         ? 1
         : time > maxTime ? 0 : (maxTime - time + 1.0) / (maxTime - minTime + 1);

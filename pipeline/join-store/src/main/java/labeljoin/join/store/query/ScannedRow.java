@@ -80,15 +80,21 @@ final class ScannedRow {
    */
   byte[] readTrainingRecord(Timeline timeline, long cut) {
     byte[] record = readRecord(timeline.getSnapshot(cut));
+    return hasVaryingProbability(record, timeline, cut)
+        ? PredictionRecord.removeDecision(record)
+        : record;
+  }
+
+  /** Returns whether {@code record} has an {@code approve_probability} that another one lacks. */
+  boolean hasVaryingProbability(byte[] record, Timeline timeline, long cut) {
     float decision = PredictionRecord.readDecision(record);
     List<byte[]> attempts =
         Decisions.isPresent(decision) ? state.readAttemptRecords(timeline, 0, cut) : List.of();
-    boolean varies =
+    return
         !attempts.isEmpty()
             && Stream.concat(attempts.stream(), Stream.of(block.readRecord(rowIndex)))
                 .map(other -> Decisions.getApproveProbability(PredictionRecord.readDecision(other)))
                 .anyMatch(probability -> probability != Decisions.getApproveProbability(decision));
-    return varies ? PredictionRecord.removeDecision(record) : record;
   }
 
   boolean isIn(Shard shard) {

@@ -51,6 +51,11 @@ public final class BlockAnnotations {
     return flaggedRows.nextSetBit(fromIndex);
   }
 
+  /** Returns whether the row may have had a fraud label. */
+  public boolean isFlagged(int rowIndex) {
+    return flaggedRows.get(rowIndex);
+  }
+
   public boolean isAnnotatedAfter(int rowIndex, long cut) {
     return lastParts[rowIndex] != NO_PART && lastCuts[rowIndex] > cut;
   }

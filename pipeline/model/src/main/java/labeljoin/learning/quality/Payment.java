@@ -1,0 +1,81 @@
+package labeljoin.learning.quality;
+
+import labeljoin.core.record.Decisions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sampled payment.
+ *
+ * @param ageMillis how long its labels have had to arrive
+ * @param weight the inverse of its probability of being sampled
+ * @param decision packed by {@link Decisions}
+ * @param stopped whether it was labelled {@code declined}, or its chance of approval is unknown
+ * @param labelChangeAges the ascending ages at which its label became 1, then 0, and so on
+ * @param scores by model; needed only within the period
+ * @param delayScores by model, a score that is the same function of the features for every payment.
+ *     Needed only if {@code labelChangeAges} is not empty
+ * @param amount not negative
+ * @param segmentValue see {@link QualityReport.Segment}
+ */
+public record Payment(
+    long ageMillis,
+    double weight,
+    float decision,
+    boolean stopped,
+    long[] labelChangeAges,
+    float[] scores,
+    float[] delayScores,
+    double amount,
+    @Nullable Object segmentValue) {
+  private static final double MIN_PROBABILITY = 1e-7;
+
+  public Payment withWeight(double newWeight) {
+    return new Payment(
+        ageMillis,
+        newWeight,
+        decision,
+        stopped,
+        labelChangeAges,
+        scores,
+        delayScores,
+        amount,
+        segmentValue);
+  }
+
+  /** Returns whether its label counts, and has been 1. A declined one counts through others. */
+  boolean hasHadFraudLabel() {
+    return labelChangeAges.length > 0 && labelChangeAges[0] <= ageMillis && isObserved();
+  }
+
+  boolean isFraudAt(long age) {
+    int changeCount = 0;
+    while (changeCount < labelChangeAges.length && labelChangeAges[changeCount] <= age) {
+      changeCount++;
+    }
+    return changeCount % 2 == 1;
+  }
+
+  boolean isObserved() {
+    return !stopped && (!Decisions.isPresent(decision) || Decisions.isApproval(decision));
+  }
+
+  /** Returns whether a draw approved it, whatever the caller then did. */
+  boolean isExplored() {
+    return decision > 0 && decision < 1;
+  }
+
+  /** Implements rule 15. */
+  boolean isMeasured() {
+    return isObserved() || Decisions.isRandomDecline(decision);
+  }
+
+  /** Returns {@code score} within the range in which its logit is finite. */
+  static double clampScore(double score) {
+    return Math.clamp(score, MIN_PROBABILITY, 1 - MIN_PROBABILITY);
+  }
+
+  static double computeLogit(double score) {
+    double probability = clampScore(score);
+    return StrictMath.log(probability / (1 - probability));
+  }
+}

@@ -1,0 +1,207 @@
+package labeljoin.learning.quality;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import labeljoin.learning.quality.QualityReport.CalibrationBin;
+import labeljoin.learning.quality.QualityReport.Figures;
+import labeljoin.learning.quality.QualityReport.ModelFigures;
+import labeljoin.learning.quality.QualityReport.Segment;
+import labeljoin.learning.quality.QualityReport.ThresholdFigures;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates models' quality from immature labels with declines, as a pure function of a sample.
+ *
+ * <p>Each figure is a sum of {@code coefficient · label}, or a smooth function of such sums. So one
+ * substitute for the final label serves them all: a reported fraud's {@link DelayCorrection
+ * pseudo-label} over its chance of approval.
+ */
+public final class QualityEstimator {
+  /** The intervals hold if from 0 to 3 times as many labels are to come as the prior expects. */
+  private static final List<Double> PRIOR_SCALES = List.of(0.0, 3.0);
+
+  /** A lower share of labels that rest on the prior changes no interval visibly. */
+  static final double MIN_ASSUMED_SHARE = 0.002;
+
+  /**
+   * What to estimate.
+   *
+   * @param modelNames in the order of {@link Payment#scores}; not empty
+   */
+  public record Options(
+      List<String> modelNames, List<Double> declineRates, boolean hasSegments, boolean hasAmounts) {}
+
+  private final Options options;
+
+  /** The first gives the estimates, and the others widen their intervals. */
+  private final List<Cohort.Weights> scenarios = new ArrayList<>();
+
+  /** By model and decline rate. */
+  private final List<List<Float>> thresholds = new ArrayList<>();
+
+  private QualityEstimator(Options options) {
+    this.options = options;
+  }
+
+  public static QualityReport estimateQuality(QualitySample sample, Options options) {
+    return new QualityEstimator(options).createReport(sample);
+  }
+
+  /** Returns, for each delay, the share of the final fraud labels that are reported within it. */
+  public static double[] estimateReportedShares(QualitySample sample, long[] delaysMillis) {
+    DelayCorrection delays = new DelayCorrection(sample, new Segments(List.of()), 1);
+    return IntStream.range(0, delaysMillis.length)
+        .mapToDouble(index -> delays.estimateReportedShare(delaysMillis[index]))
+        .toArray();
+  }
+
+  private QualityReport createReport(QualitySample sample) {
+    List<Payment> period = sample.period();
+    Segments segments = new Segments(options.hasSegments() ? period : List.of());
+    DelayCorrection delays = new DelayCorrection(sample, segments, 1);
+    scenarios.add(Cohort.Weights.create(period, delays));
+    if (delays.isDue() && delays.getAssumedShare() >= MIN_ASSUMED_SHARE) {
+      PRIOR_SCALES.stream()
+          .map(scale -> Cohort.Weights.create(period, new DelayCorrection(sample, segments, scale)))
+          .filter(Cohort.Weights::hasLabels)
+          .forEach(scenarios::add);
+    }
+    List<Ranking> rankings = rankPayments(period);
+    for (Ranking ranking : rankings) {
+      thresholds.add(options.declineRates().stream().map(ranking::findThreshold).toList());
+    }
+    Figures total = estimateFigures(period, rankings, /* hasCalibration= */ true);
+    List<Segment> segmentFigures =
+        options.hasSegments() ? estimateSegments(period, segments) : null;
+    return new QualityReport(
+        total,
+        segmentFigures,
+        QualityNotes.listNotes(
+            period, scenarios.getFirst(), total, segmentFigures, segments.getOmittedCount()));
+  }
+
+  private List<Segment> estimateSegments(List<Payment> period, Segments segments) {
+    List<List<Payment>> members = new ArrayList<>();
+    segments.listValues().forEach(_ -> members.add(new ArrayList<>()));
+    for (Payment payment : period) {
+      int index = segments.findIndex(payment);
+      if (index != Segments.NONE) {
+        members.get(index).add(payment);
+      }
+    }
+    List<Segment> result = new ArrayList<>();
+    for (List<Payment> payments : members) {
+      result.add(
+          new Segment(
+              segments.listValues().get(result.size()),
+              estimateFigures(payments, rankPayments(payments), /* hasCalibration= */ false)));
+    }
+    return result;
+  }
+
+  private List<Ranking> rankPayments(List<Payment> payments) {
+    return IntStream.range(0, options.modelNames().size())
+        .mapToObj(modelIndex -> new Ranking(payments, modelIndex))
+        .toList();
+  }
+
+  private Figures estimateFigures(
+      List<Payment> payments, List<Ranking> rankings, boolean hasCalibration) {
+    List<Cohort> cohorts = scenarios.stream().map(weights -> new Cohort(payments, weights)).toList();
+    List<Payment> frauds =
+        payments.stream()
+            .filter(payment -> payment.isObserved() && payment.isFraudAt(payment.ageMillis()))
+            .toList();
+    double count = payments.stream().mapToDouble(Payment::weight).sum();
+    return new Figures(
+        Math.round(count),
+        payments.stream().filter(payment -> !payment.isMeasured()).mapToDouble(Payment::weight).sum()
+            / count,
+        frauds.size(),
+        (int) frauds.stream().filter(Payment::isExplored).count(),
+        cohorts.stream()
+            .filter(Cohort::canEstimate)
+            .map(cohort -> new ModelEvaluation(cohort, rankings.getFirst()).estimateFraudRate())
+            .reduce(Estimate::extendInterval)
+            .orElse(null),
+        cohorts.stream()
+            .map(cohort -> evaluateModels(cohort, rankings, hasCalibration))
+            .reduce((first, other) -> zipLists(first, other, QualityEstimator::extendModel))
+            .orElseThrow());
+  }
+
+  private List<ModelFigures> evaluateModels(
+      Cohort cohort, List<Ranking> rankings, boolean hasCalibration) {
+    boolean canEstimate = cohort.canEstimate();
+    List<ModelFigures> models = new ArrayList<>();
+    Linearization firstPrecision = null;
+    Linearization firstLoss = null;
+    for (int index = 0; index < rankings.size(); index++) {
+      ModelEvaluation evaluation = new ModelEvaluation(cohort, rankings.get(index));
+      Linearization precision = canEstimate ? evaluation.linearizeAveragePrecision() : null;
+      Linearization loss = canEstimate ? evaluation.linearizeLogLoss() : null;
+      models.add(
+          new ModelFigures(
+              options.modelNames().get(index),
+              evaluation.computeMeanScore(),
+              precision == null ? null : precision.toEstimate(cohort).clamp(0, 1),
+              loss == null ? null : loss.toEstimate(cohort).clamp(0, Double.MAX_VALUE),
+              canEstimate ? evaluation.estimateObservedOverExpected() : null,
+              precision == null || firstPrecision == null
+                  ? null
+                  : precision.subtract(firstPrecision).toEstimate(cohort).clamp(-1, 1),
+              loss == null || firstLoss == null ? null : firstLoss.subtract(loss).toEstimate(cohort),
+              evaluation.evaluateThresholds(
+                  options.declineRates(), thresholds.get(index), options.hasAmounts()),
+              canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of()));
+      if (index == 0) {
+        firstPrecision = precision;
+        firstLoss = loss;
+      }
+    }
+    return models;
+  }
+
+  private static ModelFigures extendModel(ModelFigures first, ModelFigures other) {
+    return new ModelFigures(
+        first.model(),
+        first.meanScore(),
+        extend(first.averagePrecision(), other.averagePrecision()),
+        extend(first.logLoss(), other.logLoss()),
+        extend(first.observedOverExpected(), other.observedOverExpected()),
+        extend(first.averagePrecisionGain(), other.averagePrecisionGain()),
+        extend(first.logLossGain(), other.logLossGain()),
+        zipLists(first.thresholds(), other.thresholds(), QualityEstimator::extendThreshold),
+        zipLists(first.calibration(), other.calibration(), QualityEstimator::extendBin));
+  }
+
+  private static ThresholdFigures extendThreshold(ThresholdFigures first, ThresholdFigures other) {
+    return new ThresholdFigures(
+        first.declineRate(),
+        first.threshold(),
+        first.declinedShare(),
+        extend(first.precision(), other.precision()),
+        extend(first.recall(), other.recall()),
+        extend(first.fraudAmount(), other.fraudAmount()));
+  }
+
+  private static CalibrationBin extendBin(CalibrationBin first, CalibrationBin other) {
+    return new CalibrationBin(
+        first.meanScore(),
+        first.paymentCount(),
+        first.fraudRate().extendInterval(other.fraudRate()));
+  }
+
+  private static @Nullable Estimate extend(@Nullable Estimate first, @Nullable Estimate other) {
+    return first == null ? null : first.extendInterval(Objects.requireNonNullElse(other, first));
+  }
+
+  private static <T> List<T> zipLists(List<T> first, List<T> other, BinaryOperator<T> combiner) {
+    return IntStream.range(0, first.size())
+        .mapToObj(index -> combiner.apply(first.get(index), other.get(index)))
+        .toList();
+  }
+}

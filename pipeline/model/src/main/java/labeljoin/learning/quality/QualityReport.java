@@ -1,0 +1,96 @@
+package labeljoin.learning.quality;
+
+import java.util.stream.Stream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quality of some models on a period's payments (rule 17). Estimates describe the measured
+ * payments. If one is null, a note says why.
+ *
+ * @param segments the largest first; null if none were requested
+ */
+public record QualityReport(Figures total, @Nullable List<Segment> segments, List<Note> notes) {
+  public QualityReport withFurtherNotes(List<Note> further) {
+    return new QualityReport(
+        total, segments, Stream.concat(notes.stream(), further.stream()).toList());
+  }
+
+  /**
+   * The figures of a set of payments.
+   *
+   * @param paymentCount an estimate if the period was sampled
+   * @param unmeasuredShare NaN if there is no payment
+   * @param reportedFraudCount the sampled fraud labels that the estimates rest on
+   * @param exploredFraudCount those of them whose {@code approve_probability} was below 1
+   */
+  public record Figures(
+      long paymentCount,
+      double unmeasuredShare,
+      int reportedFraudCount,
+      int exploredFraudCount,
+      @Nullable Estimate fraudRate,
+      List<ModelFigures> models) {}
+
+  /** {@code value} is a string, a number, a boolean, or null for a missing value. */
+  public record Segment(@Nullable Object value, Figures figures) {}
+
+  /**
+   * The figures of one model. A gain is its paired difference from the first model, and is positive
+   * if it is better. The first model has none.
+   *
+   * @param meanScore of all payments, unmeasured ones included; NaN if there is none
+   * @param calibration empty in a segment
+   */
+  public record ModelFigures(
+      String model,
+      double meanScore,
+      @Nullable Estimate averagePrecision,
+      @Nullable Estimate logLoss,
+      @Nullable Estimate observedOverExpected,
+      @Nullable Estimate averagePrecisionGain,
+      @Nullable Estimate logLossGain,
+      List<ThresholdFigures> thresholds,
+      List<CalibrationBin> calibration) {}
+
+  /**
+   * The effect of declining the scores from {@code threshold} on.
+   *
+   * @param threshold the score that comes closest to {@code declineRate} on the whole period, also
+   *     in a segment; NaN if the period has no payment
+   * @param declinedShare the share of these payments that reach it
+   */
+  public record ThresholdFigures(
+      double declineRate,
+      float threshold,
+      double declinedShare,
+      @Nullable Estimate precision,
+      @Nullable Estimate recall,
+      @Nullable Estimate fraudAmount) {}
+
+  /** The measured payments in one range of scores. */
+  public record CalibrationBin(double meanScore, long paymentCount, Estimate fraudRate) {}
+
+  /** Why estimates are null, or what limits them. */
+  public record Note(Code code, String message) {}
+
+  /** The kinds of {@link Note}. The API names them in lower case. */
+  public enum Code {
+    NO_PAYMENTS,
+    LABELS_NOT_DUE,
+    NO_FRAUD_REPORTED,
+    UNMEASURED_PAYMENTS,
+    UNMEASURED_THRESHOLD,
+    NO_EXPLORED_PAYMENTS,
+    FEW_EXPLORED_FRAUDS,
+    ASSUMED_DELAYS,
+    TIED_SCORES,
+    SMALL_SEGMENTS,
+    OMITTED_SEGMENTS,
+    SAMPLED,
+    LAGGING_SOURCE,
+    TRAINED_ON_PERIOD,
+    UNTRAINED_SCORES,
+    TRAINING_WARNING
+  }
+}

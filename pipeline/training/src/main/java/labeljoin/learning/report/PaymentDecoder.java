@@ -1,0 +1,143 @@
+package labeljoin.learning.report;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import labeljoin.core.ServiceException;
+import labeljoin.core.join.SampledPrediction;
+import labeljoin.core.record.DerivedFeatures;
+import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import labeljoin.core.request.RequestRules;
+import labeljoin.learning.quality.Payment;
+import labeljoin.learning.report.QualityQuery.Subject;
+import org.jspecify.annotations.Nullable;
+
+/** Scores sampled predictions, and keeps only what the estimator reads. Not thread-safe. */
+final class PaymentDecoder {
+  private static final int NO_FEATURE = -1;
+  private static final int MERCHANT_ID = -2;
+
+  /** Bounds the heap that distinct segment values take. */
+  private static final int MAX_SEGMENT_CHAR_COUNT = 16 << 20;
+
+  private static final float[] NO_SCORES = {};
+
+  private final List<Subject> subjects;
+  private final long labelTime;
+  private final PredictionRecord record;
+  private final int segmentIndex;
+  private final int amountIndex;
+  private final Map<String, String> segmentStrings = new HashMap<>();
+  private long segmentCharCount;
+  private boolean hasVersionZero;
+
+  /** Throws {@code INVALID_ARGUMENT} for a bad feature name. Ages end at {@code labelTime}. */
+  PaymentDecoder(Schema schema, QualityQuery query, long labelTime) {
+    subjects = query.subjects();
+    this.labelTime = labelTime;
+    record = new PredictionRecord(schema);
+    segmentIndex =
+        "merchant_id".equals(query.by()) ? MERCHANT_ID : findFeature(schema, "by", query.by());
+    amountIndex = findFeature(schema, "amount_feature", query.amountFeature());
+    if (amountIndex != NO_FEATURE
+        && List.of(FeatureType.STRING, FeatureType.BOOL).contains(record.getType(amountIndex))) {
+      throw ServiceException.invalid(
+          "amount_feature "
+              + RequestRules.quoteName(schema.features().get(amountIndex).name())
+              + " must be a float32, float64 or int64 feature");
+    }
+  }
+
+  /** Returns whether version 0 scored a payment of the period. */
+  boolean hasVersionZero() {
+    return hasVersionZero;
+  }
+
+  Payment decodePayment(SampledPrediction prediction, boolean inPeriod) {
+    record.decode(prediction.record());
+    long[] changeTimes = prediction.labelChangeTimes();
+    boolean flagged = changeTimes.length > 0;
+    float[] scores = inPeriod ? new float[subjects.size()] : NO_SCORES;
+    float[] delayScores = flagged ? new float[subjects.size()] : NO_SCORES;
+    for (int index = 0; index < subjects.size(); index++) {
+      Subject subject = subjects.get(index);
+      float score = flagged || (inPeriod && !subject.logged()) ? subject.model().score(record) : 0;
+      if (inPeriod) {
+        scores[index] = subject.logged() ? record.score : score;
+        hasVersionZero |= subject.logged() && record.modelVersion == 0;
+      }
+      if (flagged) {
+        delayScores[index] = score;
+      }
+    }
+    return new Payment(
+        labelTime - prediction.eventTime(),
+        prediction.weight(),
+        record.decision,
+        prediction.stopped(),
+        flagged
+            ? Arrays.stream(changeTimes).map(time -> time - prediction.eventTime()).toArray()
+            : changeTimes,
+        scores,
+        delayScores,
+        readAmount(),
+        inPeriod || flagged ? readSegmentValue() : null);
+  }
+
+  /** A missing or negative amount is 0, and one beyond the range of a float32 is its maximum. */
+  private double readAmount() {
+    return amountIndex == NO_FEATURE || !record.isPresent(amountIndex)
+        ? 0
+        : Math.clamp(record.getNumber(amountIndex), 0, Float.MAX_VALUE);
+  }
+
+  private @Nullable Object readSegmentValue() {
+    if (segmentIndex == MERCHANT_ID) {
+      return internString(record.getMerchantId());
+    }
+    if (segmentIndex == NO_FEATURE || !record.isPresent(segmentIndex)) {
+      return null;
+    }
+    return switch (record.getType(segmentIndex)) {
+      case STRING -> internString(record.getString(segmentIndex));
+      case BOOL -> Boolean.valueOf(record.getBits(segmentIndex) != 0);
+      case INT64 -> Long.valueOf(record.getBits(segmentIndex));
+      case FLOAT32 -> Float.valueOf((float) record.getNumber(segmentIndex));
+      case FLOAT64 -> Double.valueOf(record.getNumber(segmentIndex));
+    };
+  }
+
+  private String internString(String value) {
+    String known = segmentStrings.putIfAbsent(value, value);
+    if (known != null) {
+      return known;
+    }
+    segmentCharCount += value.length();
+    if (segmentCharCount > MAX_SEGMENT_CHAR_COUNT) {
+      throw ServiceException.invalid(
+          "by has over %d distinct values in the period; choose a feature with fewer"
+              .formatted(segmentStrings.size() - 1));
+    }
+    return value;
+  }
+
+  private static int findFeature(Schema schema, String field, @Nullable String name) {
+    if (name == null) {
+      return NO_FEATURE;
+    }
+    int index = schema.features().stream().map(Schema.Feature::name).toList().indexOf(name);
+    if (index < 0) {
+      throw ServiceException.invalid(
+          field
+              + " "
+              + RequestRules.quoteName(name)
+              + (DerivedFeatures.NAMES.contains(name)
+                  ? " depends on the model version; name a feature or an aggregate"
+                  : " is not a feature or an aggregate of this cluster"));
+    }
+    return index;
+  }
+}

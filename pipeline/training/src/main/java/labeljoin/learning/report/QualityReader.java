@@ -1,0 +1,236 @@
+package labeljoin.learning.report;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.DailyCount;
+import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.Pages;
+import labeljoin.core.join.SampledPrediction;
+import labeljoin.core.record.Decisions;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
+import labeljoin.learning.quality.Payment;
+import labeljoin.learning.quality.QualityEstimator;
+import labeljoin.learning.quality.QualityReport;
+import labeljoin.learning.quality.QualityReport.Code;
+import labeljoin.learning.quality.QualityReport.Note;
+import labeljoin.learning.quality.QualitySample;
+import labeljoin.learning.report.QualityQuery.Subject;
+
+/**
+ * Reads a sample of a joined cut for the {@link QualityEstimator}. Its reads and memory are bounded
+ * for any period.
+ *
+ * <p>Ages end at the {@link #getLabelTime label time}, the latest watermark of a source. The labels
+ * of a source whose watermark is earlier count as that much slower, for old payments as for new
+ * ones. So a source that lags or has paused widens the intervals, and does not lower the estimates.
+ */
+public final class QualityReader {
+  /** The joiners read the blocks of this many feature values, 8 million rows of 40 features. */
+  private static final long MAX_SCANNED_VALUE_COUNT = 576_000_000;
+
+  private static final long MAX_SAMPLED_VALUE_COUNT = 24_000_000;
+  private static final int MAX_SAMPLE_SIZE = 250_000;
+  private static final int MAX_FRAUD_COUNT = 20_000;
+
+  /** A row's other columns cost about as much as this many values. */
+  private static final int ROW_OVERHEAD = 32;
+
+  /** Of the earlier payments without a fraud label, only the ages are used. */
+  private static final int EARLIER_SAMPLE_SIZE = 10_000;
+
+  private final JoinReader join;
+  private final PipelineConfig config;
+  private final Schema schema;
+  private final CutSummary cut;
+  private final Executor executor;
+  private final int windowIndex;
+  private final long windowMillis;
+  private final long labelTime;
+  private final List<Long> sourceLagsMillis;
+
+  /** Creates a reader that decodes, scores and estimates on {@code executor}, for seconds. */
+  public QualityReader(
+      JoinReader join, PipelineConfig config, Schema schema, CutSummary cut, Executor executor) {
+    this.join = join;
+    this.config = config;
+    this.schema = schema;
+    this.cut = cut;
+    this.executor = executor;
+    windowIndex =
+        IntStream.range(0, config.windows().size())
+            .boxed()
+            .max(Comparator.comparingLong(index -> config.windows().get(index).lengthMillis()))
+            .orElseThrow();
+    windowMillis = config.windows().get(windowIndex).lengthMillis();
+    List<Long> watermarks =
+        IntStream.range(0, config.labelSources().size()).mapToObj(this::findWatermark).toList();
+    long latestTime = watermarks.stream().max(Long::compare).orElseThrow();
+    labelTime = latestTime;
+    sourceLagsMillis = watermarks.stream().map(watermark -> latestTime - watermark).toList();
+  }
+
+  /** Returns the time up to which the reports count labels. */
+  public long getLabelTime() {
+    return labelTime;
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code query} names an unsuitable feature. */
+  public CompletableFuture<QualityReport> readReport(QualityQuery query) {
+    PaymentDecoder decoder = new PaymentDecoder(schema, query, labelTime);
+    var options =
+        new QualityEstimator.Options(
+            query.subjects().stream().map(Subject::name).toList(),
+            query.declineRates(),
+            query.by() != null,
+            query.amountFeature() != null);
+    return readSample(query, decoder)
+        .thenApplyAsync(
+            sample ->
+                QualityEstimator.estimateQuality(sample, options)
+                    .withFurtherNotes(listNotes(query, sample, decoder)),
+            executor);
+  }
+
+  /** Returns, for each delay, the share of the final fraud labels that are reported within it. */
+  public CompletableFuture<double[]> readReportedShares(long[] delaysMillis) {
+    QualityQuery query = new QualityQuery(labelTime, labelTime, List.of(), List.of(), null, null);
+    return readSample(query, new PaymentDecoder(schema, query, labelTime))
+        .thenApplyAsync(
+            sample -> QualityEstimator.estimateReportedShares(sample, delaysMillis), executor);
+  }
+
+  /** A source that has sent no watermark is taken to be up to date. */
+  private long findWatermark(int sourceIndex) {
+    long watermark =
+        IntStream.range(0, config.labelSources().get(sourceIndex).partitionCount())
+            .mapToLong(partition -> cut.watermarks()[config.getFeedIndex(sourceIndex, partition)])
+            .min()
+            .orElseThrow();
+    return watermark == Times.NONE ? cut.time() : Math.min(watermark, cut.time());
+  }
+
+  private CompletableFuture<QualitySample> readSample(QualityQuery query, PaymentDecoder decoder) {
+    // Frauds that are older than the window show the late reversals too.
+    long maxAge = 2 * windowMillis + sourceLagsMillis.stream().max(Long::compare).orElseThrow();
+    long earliestTime = Math.min(query.fromTime(), labelTime - maxAge);
+    Scan period = new Scan(decoder, /* inPeriod= */ true);
+    Scan earlier = new Scan(decoder, /* inPeriod= */ false);
+    return period
+        .readRange(query.fromTime(), query.toTime())
+        .thenCompose(_ -> earlier.readRange(earliestTime, query.fromTime()))
+        .thenApplyAsync(
+            _ ->
+                new QualitySample(
+                    period.listPayments(),
+                    earlier.listPayments(),
+                    windowMillis,
+                    Math.max(period.lagMillis, earlier.lagMillis),
+                    config.delayPrior()),
+            executor);
+  }
+
+  private List<Note> listNotes(QualityQuery query, QualitySample sample, PaymentDecoder decoder) {
+    List<Note> notes = new ArrayList<>();
+    long firstTime =
+        labelTime - sample.period().stream().mapToLong(Payment::ageMillis).max().orElse(0);
+    for (Subject subject : query.subjects()) {
+      if (!sample.period().isEmpty() && subject.trainedUntil() > firstTime) {
+        notes.add(
+            new Note(
+                Code.TRAINED_ON_PERIOD,
+                "model %s was trained on payments up to %s, which flatters it; set from_time to that time"
+                    .formatted(subject.name(), Times.formatTime(subject.trainedUntil()))));
+      }
+    }
+    if (decoder.hasVersionZero()) {
+      notes.add(
+          new Note(
+              Code.UNTRAINED_SCORES,
+              "some served scores are the constant of version 0, as those of imported history"
+                  + " are; name a version or a candidate to rescore them"));
+    }
+    if (sample.lagMillis() >= DailyCount.DAY_MILLIS) {
+      notes.add(
+          new Note(
+              Code.LAGGING_SOURCE,
+              "the labels of source %s count only up to its watermark, %s"
+                  .formatted(
+                      config.labelSources().get(sourceLagsMillis.indexOf(sample.lagMillis())).name(),
+                      Times.formatTime(labelTime - sample.lagMillis()))));
+    }
+    return notes;
+  }
+
+  /** One time range's sample. The rare kinds of payment are thinned last. */
+  private final class Scan {
+    private final PaymentDecoder decoder;
+    private final boolean inPeriod;
+    private final int rowValueCount = schema.features().size() + ROW_OVERHEAD;
+    private final int sampleSize;
+    private final BoundedSample unflagged;
+    private final BoundedSample flagged = new BoundedSample(MAX_FRAUD_COUNT);
+    private final BoundedSample explored = new BoundedSample(MAX_FRAUD_COUNT / 4);
+    private long lagMillis;
+
+    Scan(PaymentDecoder decoder, boolean inPeriod) {
+      this.decoder = decoder;
+      this.inPeriod = inPeriod;
+      sampleSize =
+          inPeriod
+              ? (int) Math.min(MAX_SAMPLE_SIZE, MAX_SAMPLED_VALUE_COUNT / rowValueCount)
+              : EARLIER_SAMPLE_SIZE;
+      // The join only estimates how many rows a range has.
+      unflagged = new BoundedSample(sampleSize * 3 / 2);
+    }
+
+    CompletableFuture<?> readRange(long fromTime, long toTime) {
+      if (fromTime >= toTime) {
+        return CompletableFuture.completedFuture(null);
+      }
+      Pages<SampledPrediction> pages =
+          join.readSample(
+              new JoinReader.SampleQuery(
+                  cut.number(),
+                  fromTime,
+                  toTime,
+                  windowIndex,
+                  windowMillis,
+                  sourceLagsMillis,
+                  MAX_SCANNED_VALUE_COUNT / rowValueCount / (inPeriod ? 1 : 2),
+                  sampleSize));
+      return readPages(pages).whenComplete((_, _) -> pages.close());
+    }
+
+    List<Payment> listPayments() {
+      return Stream.of(unflagged, flagged, explored).flatMap(BoundedSample::streamPayments).toList();
+    }
+
+    private CompletableFuture<Void> readPages(Pages<SampledPrediction> pages) {
+      return pages
+          .readNext()
+          .thenComposeAsync(
+              page -> {
+                page.forEach(this::addPrediction);
+                return page.isEmpty() ? CompletableFuture.completedFuture(null) : readPages(pages);
+              },
+              executor);
+    }
+
+    private void addPrediction(SampledPrediction prediction) {
+      lagMillis = Math.max(lagMillis, prediction.lagMillis());
+      float decision = PredictionRecord.readDecision(prediction.record());
+      BoundedSample frauds = Decisions.getApproveProbability(decision) < 1 ? explored : flagged;
+      (prediction.labelChangeTimes().length == 0 ? unflagged : frauds)
+          .offerPayment(prediction.idHash(), () -> decoder.decodePayment(prediction, inPeriod));
+    }
+  }
+}
