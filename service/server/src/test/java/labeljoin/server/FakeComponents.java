@@ -1,6 +1,5 @@
 package labeljoin.server;
 
-import labeljoin.core.join.SampledPrediction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +27,7 @@ import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.Pages;
+import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.Manifest;

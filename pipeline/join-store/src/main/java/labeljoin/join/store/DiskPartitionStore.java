@@ -1,8 +1,5 @@
 package labeljoin.join.store;
 
-import labeljoin.join.store.query.SampleCursor;
-import labeljoin.core.join.JoinReader.SampleQuery;
-import labeljoin.core.join.SampledPrediction;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -19,8 +16,10 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
+import labeljoin.core.join.JoinReader.SampleQuery;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
@@ -32,6 +31,7 @@ import labeljoin.join.store.query.ExampleChangeCursor;
 import labeljoin.join.store.query.ExampleCursor;
 import labeljoin.join.store.query.LabelEffectCursor;
 import labeljoin.join.store.query.MiniblockExtents;
+import labeljoin.join.store.query.SampleCursor;
 import labeljoin.join.store.query.TrainingCursor;
 import labeljoin.join.store.query.UnclaimedLabelCursor;
 import labeljoin.join.store.state.CutApplier;

@@ -1,6 +1,5 @@
 package labeljoin.join.store;
 
-import labeljoin.core.join.SampledPrediction;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +20,7 @@ import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.TrainingProgress;

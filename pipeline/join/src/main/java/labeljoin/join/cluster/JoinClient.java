@@ -1,6 +1,5 @@
 package labeljoin.join.cluster;
 
-import labeljoin.core.join.SampledPrediction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -17,6 +16,7 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Pages;
+import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.record.IdHasher;
@@ -91,7 +91,8 @@ public final class JoinClient implements JoinReader {
             layout,
             null,
             clock.isConfirmed() ? subtractDelay(clock.getEventTime()) : Times.NONE,
-            Times.NONE, null);
+            Times.NONE,
+            null);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
 
@@ -110,7 +111,8 @@ public final class JoinClient implements JoinReader {
             layout,
             filter,
             computeMinClockTime(),
-            computeMaxClockTime(), null);
+            computeMaxClockTime(),
+            null);
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
@@ -176,7 +178,8 @@ public final class JoinClient implements JoinReader {
             null,
             null,
             Times.NONE,
-            Times.NONE, null),
+            Times.NONE,
+            null),
         null);
   }
 
@@ -195,7 +198,8 @@ public final class JoinClient implements JoinReader {
             layout,
             null,
             Times.NONE,
-            Times.NONE, null),
+            Times.NONE,
+            null),
         null);
   }
 

@@ -86,7 +86,17 @@ final class QueryProtocol {
       JoinReader.@Nullable SampleQuery sample) {
     static ScanQuery ofSample(JoinReader.SampleQuery query) {
       return new ScanQuery(
-          ScanKind.SAMPLE, 0, query.cut(), null, null, null, null, null, Times.NONE, Times.NONE, query);
+          ScanKind.SAMPLE,
+          0,
+          query.cut(),
+          null,
+          null,
+          null,
+          null,
+          null,
+          Times.NONE,
+          Times.NONE,
+          query);
     }
 
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {

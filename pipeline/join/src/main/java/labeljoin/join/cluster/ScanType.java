@@ -1,6 +1,5 @@
 package labeljoin.join.cluster;
 
-import labeljoin.core.join.SampledPrediction;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -15,6 +14,7 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;

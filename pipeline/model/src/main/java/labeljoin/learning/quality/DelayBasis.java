@@ -21,7 +21,8 @@ final class DelayBasis {
   static double[][] createRows(List<Payment> frauds, Segments segments) {
     int modelCount = frauds.getFirst().delayScores().length;
     int segmentCount = segments.listValues().size();
-    int segmentColumnCount = segmentCount < 2 ? 0 : Math.min(MAX_SEGMENT_COLUMN_COUNT, segmentCount);
+    int segmentColumnCount =
+        segmentCount < 2 ? 0 : Math.min(MAX_SEGMENT_COLUMN_COUNT, segmentCount);
     int denseCount = 1 + 3 * Math.max(1, modelCount);
     double[][] rows = new double[frauds.size()][denseCount + segmentColumnCount];
     double[] amounts = standardize(frauds, fraud -> StrictMath.log1p(fraud.amount()));

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,9 @@ final class DelayCorrection {
   /** A period that has a lower share of its final labels is not estimated. */
   static final double MIN_REPORTED_SHARE = 0.02;
 
-  /** The youngest payments are pooled with older ones until they have this share of their labels. */
+  /**
+   * The youngest payments are pooled with older ones until they have this share of their labels.
+   */
   private static final double MIN_STRATUM_SHARE = 0.15;
 
   private static final int MIN_REFERENCE_COUNT = 20;
@@ -71,7 +72,7 @@ final class DelayCorrection {
   /** The oldest first. */
   private final List<Fraud> frauds = new ArrayList<>();
 
-  private final Map<Payment, Fraud> fraudsByPayment = new IdentityHashMap<>();
+  private final IdentityHashMap<Payment, Fraud> fraudsByPayment = new IdentityHashMap<>();
 
   /** The first frauds, which have their pseudo-labels. */
   private List<Fraud> references = List.of();
@@ -151,7 +152,8 @@ final class DelayCorrection {
         return;
       }
       int fraudEnd = references.size();
-      while (fraudEnd < frauds.size() && frauds.get(fraudEnd).payment.ageMillis() >= ages[end - 1]) {
+      while (fraudEnd < frauds.size()
+          && frauds.get(fraudEnd).payment.ageMillis() >= ages[end - 1]) {
         fraudEnd++;
       }
       List<Fraud> stratum = frauds.subList(references.size(), fraudEnd);

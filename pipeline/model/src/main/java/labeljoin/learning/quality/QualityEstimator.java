@@ -32,7 +32,10 @@ public final class QualityEstimator {
    * @param modelNames in the order of {@link Payment#scores}; not empty
    */
   public record Options(
-      List<String> modelNames, List<Double> declineRates, boolean hasSegments, boolean hasAmounts) {}
+      List<String> modelNames,
+      List<Double> declineRates,
+      boolean hasSegments,
+      boolean hasAmounts) {}
 
   private final Options options;
 
@@ -110,7 +113,8 @@ public final class QualityEstimator {
 
   private Figures estimateFigures(
       List<Payment> payments, List<Ranking> rankings, boolean hasCalibration) {
-    List<Cohort> cohorts = scenarios.stream().map(weights -> new Cohort(payments, weights)).toList();
+    List<Cohort> cohorts =
+        scenarios.stream().map(weights -> new Cohort(payments, weights)).toList();
     List<Payment> frauds =
         payments.stream()
             .filter(payment -> payment.isObserved() && payment.isFraudAt(payment.ageMillis()))
@@ -118,7 +122,10 @@ public final class QualityEstimator {
     double count = payments.stream().mapToDouble(Payment::weight).sum();
     return new Figures(
         Math.round(count),
-        payments.stream().filter(payment -> !payment.isMeasured()).mapToDouble(Payment::weight).sum()
+        payments.stream()
+                .filter(payment -> !payment.isMeasured())
+                .mapToDouble(Payment::weight)
+                .sum()
             / count,
         frauds.size(),
         (int) frauds.stream().filter(Payment::isExplored).count(),
@@ -153,7 +160,9 @@ public final class QualityEstimator {
               precision == null || firstPrecision == null
                   ? null
                   : precision.subtract(firstPrecision).toEstimate(cohort).clamp(-1, 1),
-              loss == null || firstLoss == null ? null : firstLoss.subtract(loss).toEstimate(cohort),
+              loss == null || firstLoss == null
+                  ? null
+                  : firstLoss.subtract(loss).toEstimate(cohort),
               evaluation.evaluateThresholds(
                   options.declineRates(), thresholds.get(index), options.hasAmounts()),
               canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of()));

@@ -130,7 +130,8 @@ final class QualityNotes {
                 segment ->
                     segment.figures().models().stream()
                         .flatMap(model -> model.thresholds().stream())
-                        .anyMatch(figures -> figures.precision() == null || figures.recall() == null))
+                        .anyMatch(
+                            figures -> figures.precision() == null || figures.recall() == null))
             .count();
     if (incompleteCount > 0) {
       addNote(

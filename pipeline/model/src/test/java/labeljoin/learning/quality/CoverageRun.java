@@ -51,7 +51,8 @@ final class CoverageRun {
     SCENARIOS.parallelStream()
         .map(
             scenario ->
-                new CoverageRun(scenario, Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]))
+                new CoverageRun(
+                        scenario, Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]))
                     .formatRows(scenario.name()))
         .forEachOrdered(System.out::print);
   }
@@ -106,10 +107,13 @@ final class CoverageRun {
           fraudCount / truths.stream().mapToDouble(truth -> truth.scores()[model]).sum());
       for (ThresholdFigures threshold : estimates.thresholds()) {
         List<Truth> declined =
-            truths.stream().filter(truth -> truth.scores()[model] >= threshold.threshold()).toList();
+            truths.stream()
+                .filter(truth -> truth.scores()[model] >= threshold.threshold())
+                .toList();
         double caughtCount = declined.stream().filter(Truth::fraud).count();
         String rate = " at " + threshold.declineRate();
-        addEstimate(name + "precision" + rate, threshold.precision(), caughtCount / declined.size());
+        addEstimate(
+            name + "precision" + rate, threshold.precision(), caughtCount / declined.size());
         addEstimate(name + "recall" + rate, threshold.recall(), caughtCount / fraudCount);
         addEstimate(
             name + "fraud_amount" + rate,

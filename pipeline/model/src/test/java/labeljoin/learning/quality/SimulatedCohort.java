@@ -81,7 +81,8 @@ final class SimulatedCohort {
     for (int index = 0; index < scenario.dailyCount * (maxAge - minAge); index++) {
       double first = random.nextGaussian();
       double second = random.nextGaussian();
-      boolean fraudReported = random.nextDouble() < toProbability(-4.6 + 1.3 * first + 0.7 * second);
+      boolean fraudReported =
+          random.nextDouble() < toProbability(-4.6 + 1.3 * first + 0.7 * second);
       int weight = inPeriod ? scenario.sampleWeight : 50;
       if (!inPeriod && !fraudReported && index % weight != 0) {
         continue;

@@ -164,7 +164,10 @@ public final class QualityReader {
               Code.LAGGING_SOURCE,
               "the labels of source %s count only up to its watermark, %s"
                   .formatted(
-                      config.labelSources().get(sourceLagsMillis.indexOf(sample.lagMillis())).name(),
+                      config
+                          .labelSources()
+                          .get(sourceLagsMillis.indexOf(sample.lagMillis()))
+                          .name(),
                       Times.formatTime(labelTime - sample.lagMillis()))));
     }
     return notes;
@@ -211,7 +214,9 @@ public final class QualityReader {
     }
 
     List<Payment> listPayments() {
-      return Stream.of(unflagged, flagged, explored).flatMap(BoundedSample::streamPayments).toList();
+      return Stream.of(unflagged, flagged, explored)
+          .flatMap(BoundedSample::streamPayments)
+          .toList();
     }
 
     private CompletableFuture<Void> readPages(Pages<SampledPrediction> pages) {

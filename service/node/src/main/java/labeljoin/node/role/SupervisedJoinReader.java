@@ -1,6 +1,5 @@
 package labeljoin.node.role;
 
-import labeljoin.core.join.SampledPrediction;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import labeljoin.core.aggregate.KeyRows;
@@ -12,6 +11,7 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Pages;
+import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.NodeContext;

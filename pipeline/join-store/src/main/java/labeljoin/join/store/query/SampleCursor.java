@@ -122,7 +122,8 @@ public final class SampleCursor implements Cursor<SampledPrediction> {
             row.eventTime,
             flagged ? blockWeight : blockWeight * unflaggedWeight,
             record,
-            snapshot.outcomes()[query.windowIndex()].weight() == 0 || row.hasVaryingProbability(record, timeline, query.cut()),
+            snapshot.outcomes()[query.windowIndex()].weight() == 0
+                || row.hasVaryingProbability(record, timeline, query.cut()),
             flagged ? listLabelChangeTimes(row.eventTime, events) : NO_TIMES,
             events.stream()
                 .filter(event -> event.value() == LabelValue.FRAUD)

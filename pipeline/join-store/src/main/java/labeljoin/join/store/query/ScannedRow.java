@@ -90,11 +90,10 @@ final class ScannedRow {
     float decision = PredictionRecord.readDecision(record);
     List<byte[]> attempts =
         Decisions.isPresent(decision) ? state.readAttemptRecords(timeline, 0, cut) : List.of();
-    return
-        !attempts.isEmpty()
-            && Stream.concat(attempts.stream(), Stream.of(block.readRecord(rowIndex)))
-                .map(other -> Decisions.getApproveProbability(PredictionRecord.readDecision(other)))
-                .anyMatch(probability -> probability != Decisions.getApproveProbability(decision));
+    return !attempts.isEmpty()
+        && Stream.concat(attempts.stream(), Stream.of(block.readRecord(rowIndex)))
+            .map(other -> Decisions.getApproveProbability(PredictionRecord.readDecision(other)))
+            .anyMatch(probability -> probability != Decisions.getApproveProbability(decision));
   }
 
   boolean isIn(Shard shard) {
