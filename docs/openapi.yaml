@@ -84,6 +84,33 @@ paths:
                   labels: {type: array, items: {$ref: "#/components/schemas/LabelEvent"}}
                   examples: {type: array, items: {$ref: "#/components/schemas/Example"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/predictions/{request_id}/explanation:
+    get:
+      operationId: explainPrediction
+      summary: Explains the score of the newest prediction's highest attempt. Scope read.
+      parameters:
+        - {name: request_id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: pay-1}
+        - {name: attempt, in: query, description: Considers only the records of this attempt., schema: {type: integer, minimum: 0}, example: 0}
+        - {name: event_time, in: query, description: Considers only the records of this time., schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200":
+          description: base_logit and the contributions add up to the logit of score, within 1e-3.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [event_time, attempt, model_version, score, base_logit, contributions]
+                properties:
+                  event_time: {$ref: "#/components/schemas/Time"}
+                  attempt: {type: integer}
+                  model_version: {type: integer}
+                  score: {type: number}
+                  base_logit: {type: number}
+                  contributions:
+                    type: object
+                    description: Log-odds by the name of each feature that the version reads, in descending magnitude.
+                    additionalProperties: {type: number}
+        default: {$ref: "#/components/responses/Error"}
   /v1/examples:
     get:
       operationId: readExamples

@@ -22,6 +22,7 @@ import labeljoin.cli.operator.BackupCommand;
 import labeljoin.cli.operator.ClockCommand;
 import labeljoin.cli.operator.ColdStorageCommand;
 import labeljoin.cli.operator.DeclareDataLostCommand;
+import labeljoin.cli.operator.ExplainCommand;
 import labeljoin.cli.operator.FeaturesCommand;
 import labeljoin.cli.operator.ModelsCommand;
 import labeljoin.cli.operator.NodesCommand;
@@ -58,6 +59,7 @@ public final class Main {
           SourcesCommand.class,
           TokensCommand.class,
           ModelsCommand.class,
+          ExplainCommand.class,
           PolicyCommand.class,
           ClockCommand.class,
           ColdStorageCommand.class,

@@ -23,6 +23,8 @@ import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
+import labeljoin.api.v1.ExplanationReply;
+import labeljoin.api.v1.ExplanationRequest;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureStatisticsReply;
 import labeljoin.api.v1.FeatureStatisticsRequest;
@@ -308,6 +310,12 @@ public final class LabeljoinClient implements AutoCloseable {
         (stub, observer) -> stub.getStatus(StatusRequest.getDefaultInstance(), observer),
         STATUS_ATTEMPT_TIMEOUT,
         CALL_TIMEOUT);
+  }
+
+  /** Returns what each feature added to the log-odds of a logged score. */
+  public CompletableFuture<ExplanationReply> explainPrediction(ExplanationRequest request) {
+    return calls.callWithRetries(
+        (stub, observer) -> stub.explainPrediction(request, observer), CALL_TIMEOUT, FLUSH_TIMEOUT);
   }
 
   /** Returns the models that can be promoted. */

@@ -38,6 +38,7 @@ import labeljoin.core.record.BatchEntryReader;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.learning.model.Artifacts;
 import labeljoin.testkit.TestExamples;
 
 /**
@@ -347,7 +348,7 @@ final class FakeComponents {
 
     @Override
     public CompletableFuture<byte[]> readArtifact(int version) {
-      return loadVersion(version).thenApply(_ -> new byte[] {'m', (byte) ('0' + version)});
+      return loadVersion(version).thenApply(_ -> Artifacts.createPrior());
     }
 
     @Override

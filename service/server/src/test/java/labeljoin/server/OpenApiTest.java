@@ -95,6 +95,9 @@ class OpenApiTest {
     for (JsonNode reference : operation.path("parameters")) {
       JsonNode parameter = resolveReference(reference);
       String name = parameter.get("name").asText();
+      if (!parameter.has("example")) {
+        continue;
+      }
       String example = parameter.get("example").asText();
       if (parameter.get("in").asText().equals("path")) {
         uri = uri.replace("{" + name + "}", example);

@@ -3,7 +3,6 @@ package labeljoin.learning.importer;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -12,7 +11,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.record.FeatureType;
-import labeljoin.core.record.Schema;
 
 /**
  * Checks the assignment of a LightGBM file's category lists to its categorical features.
@@ -28,7 +26,7 @@ final class CategoryAssignment {
   private final List<String> names;
   private final NavigableSet<Integer> categoricalFeatures;
   private final List<List<JsonNode>> lists;
-  private final Map<String, FeatureType> typesByName = new HashMap<>();
+  private final Map<String, FeatureType> typesByName;
 
   /** By feature: its highest value, or {@link Integer#MAX_VALUE} if its values are no codes. */
   private final int[] maxCodes;
@@ -38,11 +36,11 @@ final class CategoryAssignment {
       List<String> ranges,
       NavigableSet<Integer> categoricalFeatures,
       List<List<JsonNode>> lists,
-      Schema schema) {
+      Map<String, FeatureType> typesByName) {
     this.names = names;
     this.categoricalFeatures = categoricalFeatures;
     this.lists = lists;
-    schema.features().forEach(feature -> typesByName.put(feature.name(), feature.type()));
+    this.typesByName = typesByName;
     maxCodes = ranges.stream().mapToInt(CategoryAssignment::parseMaxCode).toArray();
   }
 

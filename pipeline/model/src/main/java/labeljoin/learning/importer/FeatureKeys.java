@@ -2,14 +2,15 @@ package labeljoin.learning.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.DoublePredicate;
 import labeljoin.core.ServiceException;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.model.CategoryCodes;
 import labeljoin.learning.model.Input;
 import org.jspecify.annotations.Nullable;
 
@@ -21,30 +22,36 @@ final class FeatureKeys {
   private final Schema.Feature feature;
   private final boolean floating;
   private final boolean roundsToFloat32;
+  private final Input input;
 
-  /** Null if the trees see the value itself. */
-  private final @Nullable Map<Long, Integer> codesByKey;
-
-  FeatureKeys(
-      Schema.Feature feature, @Nullable List<JsonNode> categories, boolean roundsToFloat32) {
-    this.feature = feature;
+  /** {@code categories} is null if the trees see the value itself. */
+  FeatureKeys(ModelColumn column, @Nullable List<JsonNode> categories, boolean roundsToFloat32) {
     this.roundsToFloat32 = roundsToFloat32;
-    floating = feature.type() == FeatureType.FLOAT32 || feature.type() == FeatureType.FLOAT64;
+    feature = column.feature();
+    floating =
+        categories == null
+            && (feature.type() == FeatureType.FLOAT32 || feature.type() == FeatureType.FLOAT64);
     if (categories == null && feature.type() == FeatureType.STRING) {
       throw ServiceException.invalid(
           ("feature %s is a string, but the model has no category names for it; train on a pandas"
                   + " category column, with LightGBM or with XGBoost 3.1 or later")
               .formatted(feature.name()));
     }
-    codesByKey = categories == null ? null : indexCategories(categories);
+    input =
+        new Input(
+            column.kind(),
+            column.index(),
+            null,
+            true,
+            categories == null ? null : indexCategories(categories));
+  }
+
+  Input getInput() {
+    return input;
   }
 
   /** Returns what the trees see for {@code key}: NaN if it is missing or an unknown category. */
-  double getValue(long key) {
-    if (codesByKey != null) {
-      Integer code = codesByKey.get(key);
-      return code == null ? Double.NaN : code;
-    }
+  private double getValue(long key) {
     if (key == Input.MISSING) {
       return Double.NaN;
     }
@@ -62,16 +69,9 @@ final class FeatureKeys {
    */
   long[] findRangeStarts(SourceModel.Split split) {
     LongArrayList candidates = LongArrayList.of(Input.MISSING + 1);
-    if (codesByKey != null) {
-      for (long key : codesByKey.keySet()) {
-        candidates.add(key);
-        candidates.add(key == Long.MAX_VALUE ? key : key + 1);
-      }
-    } else {
-      for (double breakpoint : split.breakpoints()) {
-        candidates.add(findFirstKey(value -> value >= breakpoint));
-        candidates.add(findFirstKey(value -> value > breakpoint));
-      }
+    for (double breakpoint : split.breakpoints()) {
+      candidates.add(findFirstKey(value -> value >= breakpoint));
+      candidates.add(findFirstKey(value -> value > breakpoint));
     }
     candidates.sort(null);
     LongArrayList starts = LongArrayList.of(Input.MISSING);
@@ -100,8 +100,8 @@ final class FeatureKeys {
     return low;
   }
 
-  private Map<Long, Integer> indexCategories(List<JsonNode> categories) {
-    Map<Long, Integer> codes = new HashMap<>();
+  private CategoryCodes indexCategories(List<JsonNode> categories) {
+    Map<Long, Integer> codes = new TreeMap<>();
     for (JsonNode category : categories) {
       Integer other = codes.put(computeKey(category), codes.size());
       if (other != null) {
@@ -110,7 +110,9 @@ final class FeatureKeys {
                 .formatted(categories.get(other), category, feature.name()));
       }
     }
-    return codes;
+    return new CategoryCodes(
+        codes.keySet().stream().mapToLong(Long::longValue).toArray(),
+        codes.values().stream().mapToInt(Integer::intValue).toArray());
   }
 
   private long computeKey(JsonNode category) {

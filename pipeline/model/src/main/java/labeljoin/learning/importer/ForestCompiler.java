@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.importer.SourceModel.Leaf;
@@ -24,7 +23,12 @@ final class ForestCompiler {
   private static final int MAX_NODE_COUNT = 2_000_000;
 
   /** A node of the forest. {@code child} is an index in {@link #reversedNodes}. */
-  private record ForestNode(int inputIndex, long lowKey, long highKey, int child, float value) {}
+  private record ForestNode(
+      int inputIndex, long lowKey, long highKey, int child, float value, float weight) {
+    ForestNode withoutWeight() {
+      return new ForestNode(inputIndex, lowKey, highKey, child, value, 0);
+    }
+  }
 
   private record Binding(int inputIndex, FeatureKeys keys) {}
 
@@ -45,23 +49,20 @@ final class ForestCompiler {
   private void bindFeatures(SourceModel model, Schema schema) {
     NavigableSet<Integer> usedFeatures = new TreeSet<>();
     model.trees().forEach(tree -> collectFeatures(tree, usedFeatures));
+    Map<String, ModelColumn> columns = ModelColumn.indexColumns(schema, model.featureNames());
     List<String> absentNames = new ArrayList<>();
     for (int feature : usedFeatures) {
       String name = model.featureNames().get(feature);
-      int index = schema.features().stream().map(Schema.Feature::name).toList().indexOf(name);
-      if (index < 0
-          || schema.features().get(index).retired()
-          || schema.features().get(index).retiring()) {
-        absentNames.add(index < 0 ? name : name + " (retired)");
+      ModelColumn column = columns.get(name);
+      if (column == null || column.feature().retired() || column.feature().retiring()) {
+        absentNames.add(column == null ? name : name + " (retired)");
         continue;
       }
       FeatureKeys keys =
           new FeatureKeys(
-              schema.features().get(index),
-              model.categoriesByFeature().get(feature),
-              model.roundsToFloat32());
+              column, model.categoriesByFeature().get(feature), model.roundsToFloat32());
       bindingsByFeature.put(feature, new Binding(inputs.size(), keys));
-      inputs.add(new Input(Input.Kind.IMPORTED_FEATURE, index, null));
+      inputs.add(keys.getInput());
     }
     if (!absentNames.isEmpty()) {
       throw ServiceException.invalid(
@@ -85,7 +86,11 @@ final class ForestCompiler {
     List<ForestNode> nodes = reversedNodes.reversed();
     int lastIndex = nodes.size() - 1;
     float[] values = new float[nodes.size()];
-    IntStream.range(0, values.length).forEach(index -> values[index] = nodes.get(index).value());
+    float[] weights = new float[nodes.size()];
+    for (int index = 0; index < nodes.size(); index++) {
+      values[index] = nodes.get(index).value();
+      weights[index] = nodes.get(index).weight();
+    }
     return new Forest(
         model.intercept(),
         inputs,
@@ -96,23 +101,25 @@ final class ForestCompiler {
         nodes.stream()
             .mapToInt(node -> node.inputIndex() == Forest.LEAF ? 0 : lastIndex - node.child())
             .toArray(),
-        values);
+        values,
+        weights);
   }
 
   /** Adds the descendants of {@code node}, and returns the node for its parents to add. */
   private ForestNode compileNode(Node node) {
     return switch (node) {
-      case Leaf leaf -> new ForestNode(Forest.LEAF, 0, 0, 0, (float) leaf.value());
+      case Leaf leaf ->
+          new ForestNode(Forest.LEAF, 0, 0, 0, (float) leaf.value(), (float) leaf.weight());
       case Split split -> {
         Binding binding = Objects.requireNonNull(bindingsByFeature.get(split.feature()));
         List<ForestNode> sides = List.of(compileNode(split.left()), compileNode(split.right()));
         long[] starts = binding.keys().findRangeStarts(split);
-        yield compileRanges(
-            binding.inputIndex(),
-            starts,
-            0,
-            starts.length,
-            split.goesLeft().test(Double.NaN) ? sides : sides.reversed());
+        sides = split.goesLeft().test(Double.NaN) ? sides : sides.reversed();
+        // A side that no key reaches still counts in an explanation.
+        yield starts.length == 1
+            ? addTest(
+                binding.inputIndex(), Input.MISSING, Long.MAX_VALUE, sides.get(0), sides.get(1))
+            : compileRanges(binding.inputIndex(), starts, 0, starts.length, sides);
       }
     };
   }
@@ -120,8 +127,8 @@ final class ForestCompiler {
   /** Decides among the ranges from {@code from} to before {@code to}; range i has side i mod 2. */
   private ForestNode compileRanges(
       int inputIndex, long[] starts, int from, int to, List<ForestNode> sides) {
-    ForestNode firstSide = sides.get(from % 2);
-    ForestNode secondSide = sides.get((from + 1) % 2);
+    ForestNode firstSide = getSide(sides, from);
+    ForestNode secondSide = getSide(sides, from + 1);
     return switch (to - from) {
       case 1 -> firstSide;
       case 2 -> addTest(inputIndex, Input.MISSING, starts[from + 1] - 1, firstSide, secondSide);
@@ -138,10 +145,16 @@ final class ForestCompiler {
     };
   }
 
+  /** A side's first range has all of its weight, so the weights of a search add up. */
+  private static ForestNode getSide(List<ForestNode> sides, int range) {
+    return range < sides.size() ? sides.get(range) : sides.get(range % 2).withoutWeight();
+  }
+
   private ForestNode addTest(
       int inputIndex, long lowKey, long highKey, ForestNode inside, ForestNode outside) {
     addNode(outside);
-    return new ForestNode(inputIndex, lowKey, highKey, addNode(inside), 0);
+    return new ForestNode(
+        inputIndex, lowKey, highKey, addNode(inside), 0, inside.weight() + outside.weight());
   }
 
   private int addNode(ForestNode node) {

@@ -71,9 +71,12 @@ final class LightgbmParser {
             / (header.containsKey("average_output") ? stateEntries.size() - 1 : 1);
     List<String> names = List.of(getField(header, "feature_names").split(" "));
     BitSet float32Features = new BitSet();
-    schema.features().stream()
-        .filter(feature -> feature.type() == FeatureType.FLOAT32 && names.contains(feature.name()))
-        .forEach(feature -> float32Features.set(names.indexOf(feature.name())));
+    Map<String, FeatureType> typesByName = new HashMap<>();
+    ModelColumn.indexColumns(schema, names)
+        .forEach((name, column) -> typesByName.put(name, column.feature().type()));
+    IntStream.range(0, names.size())
+        .filter(index -> typesByName.get(names.get(index)) == FeatureType.FLOAT32)
+        .forEach(float32Features::set);
     List<Node> trees = new ArrayList<>();
     for (Map<String, String> stateKey : stateEntries.subList(1, stateEntries.size())) {
       if (!stateKey.getOrDefault("is_linear", "0").equals("0")) {
@@ -87,7 +90,7 @@ final class LightgbmParser {
     return new SourceModel(
         "lightgbm",
         names,
-        parseCategories(header, text.substring(treesEnd), schema, trees),
+        parseCategories(header, text.substring(treesEnd), typesByName, trees),
         /* roundsToFloat32= */ false,
         0,
         trees);
@@ -124,7 +127,10 @@ final class LightgbmParser {
 
   /** The file lists the values of pandas' category columns in order, without the columns' names. */
   private static Map<Integer, List<JsonNode>> parseCategories(
-      Map<String, String> header, String trailer, Schema schema, List<Node> trees)
+      Map<String, String> header,
+      String trailer,
+      Map<String, FeatureType> typesByName,
+      List<Node> trees)
       throws JsonProcessingException {
     Matcher pandas = PANDAS_CATEGORIES.matcher(trailer);
     JsonNode lists = new ObjectMapper().readTree(pandas.find() ? pandas.group(1) : "null");
@@ -154,7 +160,7 @@ final class LightgbmParser {
     }
     NavigableSet<Integer> usedFeatures = new TreeSet<>();
     trees.forEach(tree -> ForestCompiler.collectFeatures(tree, usedFeatures));
-    new CategoryAssignment(names, ranges, features, categoryLists, schema)
+    new CategoryAssignment(names, ranges, features, categoryLists, typesByName)
         .checkUnique(usedFeatures);
     return categoriesByFeature;
   }
@@ -163,7 +169,9 @@ final class LightgbmParser {
   private Node parseNode(int node, int depth) {
     walk.visitNode(node, depth);
     if (node < 0) {
-      return new Leaf(getNumber("leaf_value", ~node) * leafScale);
+      return new Leaf(
+          getNumber("leaf_value", ~node) * leafScale,
+          depth > 0 && fields.containsKey("leaf_count") ? getNumber("leaf_count", ~node) : 1);
     }
     int feature = (int) getNumber("split_feature", node);
     int decisionType = (int) getNumber("decision_type", node);

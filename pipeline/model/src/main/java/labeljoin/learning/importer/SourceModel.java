@@ -23,7 +23,8 @@ record SourceModel(
 
   sealed interface Node {}
 
-  record Leaf(double value) implements Node {}
+  /** {@code weight} is that of the training rows, by which the library explains a score. */
+  record Leaf(double value, double weight) implements Node {}
 
   /**
    * A decision on one feature.

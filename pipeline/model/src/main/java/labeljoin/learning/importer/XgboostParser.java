@@ -140,7 +140,7 @@ final class XgboostParser {
     float condition = getNumber("split_conditions", node).floatValue();
     int leftChild = getNumber("left_children", node).intValue();
     if (leftChild == -1) {
-      return new Leaf(condition);
+      return new Leaf(condition, tree.path("sum_hessian").path(node).asDouble(1));
     }
     int feature = getNumber("split_indices", node).intValue();
     boolean defaultLeft = tree.required("default_left").required(node).asBoolean();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputIndexes by node: an index in {@code inputs}, {@link #LEAF} or {@link #ADDITIVE_LEAF}
  * @param values by node: a leaf's contribution to the log-odds
  * @param weights by node: the share of recent payments that reach it, with splits on time resolved
- *     for the present. No score depends on it. Null in an imported model, and before release 0.4
+ *     for the present; or in an imported model its training rows, which only one copy of a shared
+ *     node has. No score depends on it. Null before release 0.4
  */
 public record Forest(
     double intercept,
@@ -121,10 +122,14 @@ public record Forest(
   /** Returns {@code margin} with the leaf that {@code keys} reach from {@code root}. */
   double applyTree(int root, long[] keys, double margin) {
     int node = root;
-    for (int input = inputIndexes[node]; input >= 0; input = inputIndexes[node]) {
-      long key = keys[input];
-      node = children[node] + (key < lowKeys[node] || key > highKeys[node] ? 1 : 0);
+    while (inputIndexes[node] >= 0) {
+      node = findChild(node, keys);
     }
     return inputIndexes[node] == LEAF ? margin + values[node] : addOdds(margin, values[node]);
+  }
+
+  int findChild(int split, long[] keys) {
+    long key = keys[inputIndexes[split]];
+    return children[split] + (key < lowKeys[split] || key > highKeys[split] ? 1 : 0);
   }
 }

@@ -63,7 +63,7 @@ final class ForestModel implements Model {
     }
   }
 
-  private static float toProbability(double margin) {
+  static float toProbability(double margin) {
     return (float)
         Math.clamp(1 / (1 + StrictMath.exp(-margin)), MIN_PROBABILITY, 1 - MIN_PROBABILITY);
   }

@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param riskTable if not null, the key is the risk level of the string instead of its hash
  * @param fullHash whether a string's key is all 64 bits of its hash. Learners before release 0.4
  *     used the low 32
+ * @param categories if not null, the key is the value's code
  */
-public record Input(Kind kind, int index, @Nullable RiskTable riskTable, boolean fullHash) {
+public record Input(
+    Kind kind,
+    int index,
+    @Nullable RiskTable riskTable,
+    boolean fullHash,
+    @Nullable CategoryCodes categories) {
   /** The key of a missing value. It is below every other. */
   public static final long MISSING = Long.MIN_VALUE;
 
@@ -37,6 +43,10 @@ public record Input(Kind kind, int index, @Nullable RiskTable riskTable, boolean
 
   public Input(Kind kind, int index, @Nullable RiskTable riskTable) {
     this(kind, index, riskTable, true);
+  }
+
+  public Input(Kind kind, int index, @Nullable RiskTable riskTable, boolean fullHash) {
+    this(kind, index, riskTable, fullHash, null);
   }
 
   public static long hashMerchant(PredictionRecord record) {
@@ -63,6 +73,9 @@ public record Input(Kind kind, int index, @Nullable RiskTable riskTable, boolean
           case EVENT_TIME -> eventTime;
           case PAYMENT_HASH -> hashPayment(record);
         };
+    if (categories != null) {
+      return categories.findCode(key);
+    }
     return riskTable == null || key == MISSING ? key : riskTable.findLevel(key);
   }
 

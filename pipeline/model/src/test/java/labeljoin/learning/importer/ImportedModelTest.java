@@ -3,15 +3,22 @@ package labeljoin.learning.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -21,6 +28,8 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.record.Schema.Feature;
 import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.model.Explanation;
+import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,23 +61,35 @@ class ImportedModelTest {
         "lightgbm-zero-as-missing",
         "lightgbm-forest"
       })
-  void scoresMatchTheLibrary(String name) throws IOException {
+  void scoresAndContributionsMatchTheLibrary(String name) throws IOException {
     byte[] artifact = compileText(readFixture(name + ".model.gz"), SCHEMA).artifact();
     Model model = Artifacts.load(artifact, List.of());
+    Forest forest = Artifacts.readForest(artifact);
     List<String> lines = readFixture(name + ".rows.gz").lines().toList();
     ObjectMapper mapper = new ObjectMapper();
     double maxError = 0;
+    double maxContributionError = 0;
     for (String line : lines) {
       JsonNode row = mapper.readTree(line);
       double error =
           Math.abs(model.score(createRecord(row.path("features"))) - row.path("score").asDouble());
       maxError = Math.max(maxError, error);
+      Explanation explanation =
+          Explanation.explainScore(forest, createRecord(row.path("features")), SCHEMA);
+      Map<String, Double> terms = new HashMap<>(explanation.contributions());
+      terms.put("base", explanation.baseLogit());
+      for (Map.Entry<String, JsonNode> expected : row.required("contributions").properties()) {
+        double term = terms.getOrDefault(expected.getKey(), 0.0);
+        maxContributionError =
+            Math.max(maxContributionError, Math.abs(term - expected.getValue().asDouble()));
+      }
     }
     System.out.printf(
-        "%s: %d rows, %d artifact bytes, max error %.2g%n",
-        name, lines.size(), artifact.length, maxError);
+        "%s: %d rows, %d artifact bytes, max error %.2g, of a contribution %.2g%n",
+        name, lines.size(), artifact.length, maxError, maxContributionError);
     assertThat(lines).hasSizeGreaterThanOrEqualTo(300);
     assertThat(maxError).isLessThan(1e-6);
+    assertThat(maxContributionError).isLessThan(1e-5);
   }
 
   @ParameterizedTest
@@ -134,6 +155,69 @@ class ImportedModelTest {
             .isEqualTo(amount <= threshold);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amount, merchant_fraud_rate", "feature_amount, derived_merchant_fraud_rate"})
+  void readsTheMerchantAndDerivedFeaturesByTheirOwnOrTheirExportedNames(
+      String amount, String rate) {
+    String text =
+        """
+        tree
+        objective=binary sigmoid:1
+        feature_names=%s %s merchant_id
+        feature_infos=[0:9.5] [0:0.5] -1:0:1
+        Tree=0
+        num_leaves=4
+        split_feature=0 1 2
+        decision_type=2 2 1
+        threshold=5.5 0.125 0
+        left_child=-1 -2 -3
+        right_child=1 2 -4
+        leaf_value=1 2 3 4
+        cat_boundaries=0 1
+        cat_threshold=2
+        end of trees
+        pandas_categorical:[["first", "second"]]
+        """
+            .formatted(amount, rate);
+    Forest forest = Artifacts.readForest(compileText(text, SCHEMA).artifact());
+    PredictionRecord record = new PredictionRecord(SCHEMA);
+    long[] keys = new long[3];
+    record.setFloat32(2, 6);
+    record.derivedFeatures[1] = 0.125f;
+    assertThat(forest.computeMargin(record, 0, keys)).isEqualTo(2);
+    record.derivedFeatures[1] = 0.25f;
+    record.setMerchantId("second");
+    assertThat(forest.computeMargin(record, 0, keys)).isEqualTo(3);
+    record.setMerchantId("unlisted");
+    assertThat(forest.computeMargin(record, 0, keys)).isEqualTo(4);
+    assertThat(Explanation.explainScore(forest, record, SCHEMA).contributions())
+        .containsOnlyKeys("amount", "merchant_fraud_rate", "merchant_id");
+  }
+
+  /**
+   * Unlisted values go left and missing ones right, so a search over hashes would list them all.
+   */
+  @Test
+  void aSplitsSizeDoesNotDependOnTheCategoriesThatItOmits() throws IOException {
+    ObjectNode model =
+        (ObjectNode)
+            JsonMapper.builder()
+                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .build()
+                .readTree(readFixture("xgboost-pandas.model.gz"));
+    int expectedNodeCount = countNodes(model.toString());
+    ArrayNode mccs = (ArrayNode) model.at("/learner/gradient_booster/model/cats/enc/6/values");
+    IntStream.range(10_000, 140_000).forEach(mccs::add);
+
+    assertThat(countNodes(model.toString())).isEqualTo(expectedNodeCount);
+  }
+
+  private static int countNodes(String text) {
+    return Artifacts.readForest(compileText(text.replace("\"NaN\"", "NaN"), SCHEMA).artifact())
+        .values()
+        .length;
   }
 
   @Test

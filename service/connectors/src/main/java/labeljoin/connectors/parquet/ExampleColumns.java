@@ -10,10 +10,7 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.function.Function;
 import labeljoin.api.v1.Decision;
 import labeljoin.api.v1.ExampleBatch;
@@ -22,16 +19,14 @@ import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.StringColumn;
 import labeljoin.connectors.ConnectorException;
+import labeljoin.core.record.ExportNames;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Maps the columns of an {@link ExampleBatch} to Parquet columns. Prefixes keep the user's feature
- * names apart from the fixed ones.
- */
+/** Maps the columns of an {@link ExampleBatch} to Parquet columns. */
 final class ExampleColumns {
   /** The values of a column in one batch, by row; null is missing. */
   interface Values {
@@ -93,11 +88,11 @@ final class ExampleColumns {
                             readDecision(batch, row) == null
                                 ? null
                                 : batch.getApproveProbabilities(row))));
-    Set<String> usedNames = new HashSet<>();
+    ExportNames names = new ExportNames();
     for (FeatureInfo feature : features) {
       columns.add(
           createFeature(
-              reserveName("feature_" + feature.getName(), usedNames),
+              names.addCallerFeature(feature.getName()),
               feature.getName(),
               feature.getKind(),
               batch -> batch.getPayments().getFeaturesList()));
@@ -105,7 +100,7 @@ final class ExampleColumns {
     for (FeatureColumn feature : derivedFeatures) {
       columns.add(
           createFeature(
-              reserveName("derived_" + feature.getName(), usedNames),
+              names.addDerivedFeature(feature.getName()),
               feature.getName(),
               feature.getKind(),
               ExampleBatch::getDerivedFeaturesList));
@@ -121,19 +116,6 @@ final class ExampleColumns {
       case DECISION_DECLINE -> "decline";
       case DECISION_UNSPECIFIED, UNRECOGNIZED -> null;
     };
-  }
-
-  /**
-   * DuckDB, Spark and most SQL engines ignore the case of column names, so a name that repeats an
-   * earlier one in another case gets a number. Features are only appended, so no column is renamed
-   * later.
-   */
-  private static String reserveName(String name, Set<String> usedNames) {
-    String candidate = name;
-    for (int number = 2; !usedNames.add(candidate.toLowerCase(Locale.ROOT)); number++) {
-      candidate = name + "_" + number;
-    }
-    return candidate;
   }
 
   private static Column createFeature(

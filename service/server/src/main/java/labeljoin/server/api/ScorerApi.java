@@ -48,6 +48,7 @@ public final class ScorerApi {
   public final ReadService reads;
   public final StatusService status;
   public final ModelAdmin modelAdmin;
+  public final Explanations explanations;
 
   public final ConcurrencyLimit largeHistoryLimit;
 
@@ -79,6 +80,7 @@ public final class ScorerApi {
             "streamed reads",
             Math.clamp(context.getMemoryBytes() / BYTES_PER_STREAM, 8, 256),
             5000);
+    explanations = new Explanations(this);
     largeHistoryLimit = new ConcurrencyLimit("large look-ups", 1, 5000);
     labelDecodingLimit =
         new ConcurrencyLimit(

@@ -19,6 +19,8 @@ import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
+import labeljoin.api.v1.ExplanationReply;
+import labeljoin.api.v1.ExplanationRequest;
 import labeljoin.api.v1.FeatureStatisticsReply;
 import labeljoin.api.v1.FeatureStatisticsRequest;
 import labeljoin.api.v1.FlushRequest;
@@ -33,6 +35,7 @@ import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
 import labeljoin.server.api.Blocking;
+import labeljoin.server.api.Explanations;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;
 
@@ -191,6 +194,29 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
                 .putAllNotes(candidate.notes());
           }
           return reply.build();
+        });
+  }
+
+  @Override
+  public void explainPrediction(
+      ExplanationRequest request, StreamObserver<ExplanationReply> observer) {
+    sendReply(
+        observer,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.READ);
+          Explanations.Result result =
+              api.explanations.explainPrediction(
+                  request.getRequestId(),
+                  request.hasEventTimeMs() ? request.getEventTimeMs() : null,
+                  request.hasAttempt() ? Long.valueOf(request.getAttempt()) : null);
+          return ExplanationReply.newBuilder()
+              .setEventTimeMs(result.record().eventTime)
+              .setAttempt(result.record().attempt)
+              .setModelVersion(result.record().modelVersion)
+              .setScore(result.record().score)
+              .setBaseLogit(result.explanation().baseLogit())
+              .putAllContributions(result.explanation().contributions())
+              .build();
         });
   }
 

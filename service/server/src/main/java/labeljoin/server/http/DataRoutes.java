@@ -2,11 +2,13 @@ package labeljoin.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.AliasConflict;
@@ -21,6 +23,7 @@ import labeljoin.node.api.ReadService.Snapshot;
 import labeljoin.node.api.StatusService;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConcurrencyLimit;
+import labeljoin.server.api.Explanations;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.AliasBatchParser;
 import labeljoin.server.http.json.ClusterWriter;
@@ -53,6 +56,12 @@ final class DataRoutes {
         new Route(HttpMethod.POST, "/v1/flush", Authorizer.READ, _ -> flush()),
         new Route(HttpMethod.GET, "/v1/status", Authorizer.READ, this::readStatus),
         new Route(HttpMethod.GET, "/v1/cuts/{cut}", Authorizer.READ, this::readCut),
+        // The next route matches this one's paths too, since an id may contain slashes.
+        new Route(
+            HttpMethod.GET,
+            "/v1/predictions/{request_id}/explanation",
+            Authorizer.READ,
+            this::explainPrediction),
         new Route(
             HttpMethod.GET, "/v1/predictions/{request_id}", Authorizer.READ, this::readHistory),
         new Route(HttpMethod.GET, "/v1/examples", Authorizer.READ, this::readExamples),
@@ -121,6 +130,27 @@ final class DataRoutes {
       }
       return streamLargeHistory(requestId);
     }
+  }
+
+  private Reply explainPrediction(Request request) {
+    Explanations.Result result =
+        api.explanations.explainPrediction(
+            request.getPathString("request_id"),
+            request.findTime("event_time"),
+            request.findNumber("attempt"));
+    return Reply.createJson(
+        json -> {
+          json.writeStringField("event_time", Times.formatTime(result.record().eventTime));
+          json.writeNumberField("attempt", result.record().attempt);
+          json.writeNumberField("model_version", result.record().modelVersion);
+          json.writeNumberField("score", result.record().score);
+          json.writeNumberField("base_logit", result.explanation().baseLogit());
+          json.writeObjectFieldStart("contributions");
+          for (Map.Entry<String, Double> entry : result.explanation().contributions().entrySet()) {
+            json.writeNumberField(entry.getKey(), entry.getValue());
+          }
+          json.writeEndObject();
+        });
   }
 
   private Reply streamLargeHistory(String requestId) {
