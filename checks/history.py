@@ -1,6 +1,5 @@
 """What clients sent and received. `start` and `end` are seconds on the checker's monotonic clock."""
 
-import math
 from dataclasses import dataclass, field
 
 from checks.config import FEATURE_TYPES, Config, Feed
@@ -243,8 +242,6 @@ class History:
     lookup_reads: list[LookupRead] = field(default_factory=list)
     manifest_reads: list[Json] = field(default_factory=list)
     rollback_versions: set[int] = field(default_factory=set)
-    min_wrong_time: float = math.inf
-    """The earliest time that the clocks read while every zone was far ahead. Cuts made then have such a time."""
     cut_off_periods: list[tuple[float, float]] = field(default_factory=list)
     """When scorers could reach no news of a version, and so could go on with an earlier one."""
     controller_outages: list[tuple[float, float]] = field(default_factory=list)

@@ -333,7 +333,7 @@ paths:
   /v1/admin/clock/confirm:
     post:
       operationId: confirmClock
-      summary: Lets deletion follow a forward step of the cluster clock at once. Scope admin.
+      summary: Lets a held cluster clock follow a forward step of the machines' clocks. Scope admin.
       responses:
         "200":
           description: Done.

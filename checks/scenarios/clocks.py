@@ -62,8 +62,6 @@ def create_all_zones_run(offset_seconds: int) -> Callable[[Session], None]:
         client, cluster = session.client, session.cluster
         install_clocks(session)
         run_steps(session, [lambda *_: time.sleep(2 * FAULT_SECONDS)])
-        if offset_seconds > 0:
-            client.history.min_wrong_time = client.get_now() + offset_seconds * SECOND * session.config.clock_speed
         set_offset(session, cluster.nodes, offset_seconds)
         for is_after_crash in (False, True):
             if is_after_crash:

@@ -70,16 +70,9 @@ def check_frontiers(evidence: Evidence) -> Iterator[str]:
     fraud_count = sum(label.value == "fraud" for label in evidence.label_calls)
     # No estimate can show that a share is below 1 - threshold from fewer events than its inverse.
     has_history = fraud_count * (1 - config.threshold) >= 1
-    # Only the correction of every zone's clock steps back from a wrong time to a true one.
-    falls = [later.number for earlier, later in itertools.pairwise(cuts) if is_before(later.time, earlier.time)]
-    if len(falls) > 1:
-        yield f"the time fell in the cuts {falls}"
-    for has_true_time in (True, False):
-        selected = [cut for cut in cuts if is_before(cut.time, evidence.history.min_wrong_time) == has_true_time]
-        for earlier, later in itertools.pairwise(selected):
-            if is_before(later.time, earlier.time):
-                yield f"the time fell from cut {earlier.number} to cut {later.number}"
     for earlier, later in itertools.pairwise(cuts):
+        if is_before(later.time, earlier.time):
+            yield f"the time fell from cut {earlier.number} to cut {later.number}"
         for window in config.windows:
             if is_before(later.frontiers[window], earlier.frontiers[window]):
                 yield f"the frontier of {window} moved back in cut {later.number}"

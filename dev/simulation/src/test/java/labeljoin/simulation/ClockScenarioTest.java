@@ -18,6 +18,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.core.runtime.StepVerifier;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks in whole zones, at the speed and retention of a real deployment. */
 class ClockScenarioTest {
@@ -155,17 +155,12 @@ class ClockScenarioTest {
     stepAllClocks(100 * DAY_MILLIS, true);
     SimulatedReader reader = new SimulatedReader(cluster);
     long afterCut = reader.flush();
-    assertThat(readExamples()).isEmpty();
     long labelTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     sendBatch(
         new LabelBatch(
             "issuer", 0, List.of(new Label("p0", labelTime, Label.Value.FRAUD, 0)), null));
 
     List<Example> changes = new ArrayList<>();
-    assertThatThrownBy(() -> reader.readExampleChanges(afterCut, reader.flush(), changes::add))
-        .isInstanceOf(ServiceException.class);
-    stepAllClocks(0, true);
-    simulator.runForMillis(15_000);
     reader.readExampleChanges(afterCut, reader.flush(), changes::add);
 
     assertThat(changes).extracting(example -> example.outcome().label()).containsExactly(1);
@@ -178,14 +173,15 @@ class ClockScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aStepOfEveryZoneDeletesNothingAndIsUndoneByCorrectingTheClocks(boolean losesPower) {
+  void aStepOfEveryZoneHidesNothingAndEndsWithTheCorrection(boolean losesPower) {
     CutSummary before = cluster.flush();
     stepAllClocks(400 * DAY_MILLIS, losesPower);
     for (int count = 0; count < 3; count++) {
       simulator.runForMillis(60_000);
       stepAllClocks(400 * DAY_MILLIS, true);
     }
-    assertThat(readExamples()).as("reads go by the agreed time").isEmpty();
+    assertThat(readExamples()).hasSize(PAYMENT_COUNT);
+    assertThat(cluster.flush().time()).isLessThanOrEqualTo(simulator.getEventTime());
     assertThat(cluster.readStatus().health().formatReasons())
         .anyMatch(reason -> reason.contains("labeljoin clock confirm"));
 
@@ -193,7 +189,7 @@ class ClockScenarioTest {
     simulator.runForMillis(15_000);
 
     assertTimeIsRight();
-    assertThat(cluster.flush().expiryLag()).isZero();
+    assertThat(cluster.readStatus().health().formatReasons()).isEmpty();
     assertThat(
             cluster
                 .callUntilAvailable(scorer -> scorer.services().cuts().readSummary(before.number()))
@@ -230,22 +226,66 @@ class ClockScenarioTest {
   }
 
   @Test
-  void aLongOutageStopsNothingAndAConfirmationEndsTheLag() {
+  void afterALongOutageOfEveryMachineEitherTimeIsScoredUntilAConfirmation() {
     stepAllClocks(90 * DAY_MILLIS, true);
     long now = simulator.getEventTime() + 90 * DAY_MILLIS;
     score(new ScoreRequest("new", now - DAY_MILLIS, "m", Map.of(), 0));
+    score(new ScoreRequest("old", now - 185 * DAY_MILLIS, "m", Map.of(), 0));
     sendBatch(new LabelBatch("issuer", 0, List.of(), now));
-
     waitForGracePeriod();
-    assertThat(readExamples())
-        .extracting(example -> example.record().request().requestId())
-        .containsExactly("new");
-    assertThat(cluster.flush().expiryLag()).isCloseTo(90 * DAY_MILLIS, within(TIMEOUT_MILLIS));
+    assertThat(readExamples()).hasSize(PAYMENT_COUNT + 1);
 
     cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
 
-    assertThat(cluster.flush().expiryLag()).isZero();
-    assertThat(readExamples()).hasSize(1);
+    assertClockReads(90 * DAY_MILLIS);
+    sendBatch(new LabelBatch("issuer", 0, List.of(), now));
+    assertThat(readExamples())
+        .extracting(example -> example.record().request().requestId())
+        .containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 9})
+  void oneMachineThatHasNotRebootedVerifiesALongOutage(int rebootCount) {
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+    simulator.getMachines().reversed().subList(0, rebootCount).forEach(SimulatedMachine::losePower);
+    simulator.runForMillis(DAY_MILLIS);
+    startMachines(_ -> true);
+    simulator.runForMillis(10_000);
+
+    assertClockReads(rebootCount < 9 ? 0 : -DAY_MILLIS);
+  }
+
+  @Test
+  void aHeldLabelBecomesUnmatchedByTheClockAfterAnOutage() {
+    Label label =
+        new Label("lost", simulator.getEventTime() - 179 * DAY_MILLIS, Label.Value.FRAUD, 0);
+    sendBatch(new LabelBatch("issuer", 0, List.of(label), null));
+    cluster.flush();
+    assertThat(cluster.readStatus().join().heldLabelCount()).isOne();
+
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+    simulator.runForMillis(2 * DAY_MILLIS);
+    startMachines(_ -> true);
+    cluster.flush();
+
+    assertThat(cluster.readStatus().join().heldLabelCount()).isZero();
+    List<Label> unmatched = new ArrayList<>();
+    new SimulatedReader(cluster).readUnmatchedLabels(event -> unmatched.add(event.label()));
+    assertThat(unmatched).containsExactly(label);
+  }
+
+  /** The nodes see the same after a reboot of 5 minutes, which must need no operator. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShortOutageOfEveryMachineLooksLikeASmallStepDuringAReboot(boolean isOutage) {
+    long startTime = cluster.flush().time();
+    simulator.getMachines().forEach(SimulatedMachine::losePower);
+    simulator.runForMillis(isOutage ? 300_000 : 0);
+    stepAllClocks(isOutage ? 0 : 300_000, true);
+    simulator.runForMillis(10_000);
+
+    assertThat(cluster.flush().time()).isCloseTo(startTime + 310_000, within(1000L));
   }
 
   @ParameterizedTest
@@ -283,11 +323,10 @@ class ClockScenarioTest {
   void aRetirementAfterASuspendTakesEffectInTheFuture(long suspendMillis) {
     // The controller follows a step at once in the first second of its samples.
     simulator.runForMillis(5000);
-    // To a node, a step of the wall clock is the same as a suspend.
-    stepAllClocks(suspendMillis, false);
+    suspendAllMachines(suspendMillis);
     // Every node has then checked its clock, and the controller's samples have not followed yet.
     simulator.runForMillis(1300);
-    long startTime = simulator.getEventTime() + suspendMillis;
+    long startTime = simulator.getEventTime();
 
     cluster.callUntilAvailable(scorer -> scorer.admin().retireFeature("amount"));
 
@@ -297,14 +336,19 @@ class ClockScenarioTest {
 
   @ParameterizedTest
   @ValueSource(longs = {630_000, 30 * DAY_MILLIS})
-  void aFeatureThatWasRestoredAtAWrongTimeIsLoggedAfterTheCorrection(long stepMillis) {
+  void noFeatureIsRestoredAtAWrongTime(long stepMillis) {
     cluster.callUntilAvailable(scorer -> scorer.admin().retireFeature("amount"));
     stepAllClocks(stepMillis, false);
     simulator.runForMillis(15_000);
-    cluster.callUntilAvailable(scorer -> scorer.admin().addFeature("amount", FeatureType.FLOAT32));
-    simulator.runForMillis(60_000);
+    CompletableFuture<?> refused =
+        cluster.call(
+            cluster.chooseScorer(),
+            TIMEOUT_MILLIS,
+            scorer -> scorer.admin().addFeature("amount", FeatureType.FLOAT32));
+    assertThatThrownBy(() -> simulator.await(refused, TIMEOUT_MILLIS))
+        .hasMessageContaining("clock");
     stepAllClocks(0, false);
-    simulator.runForMillis(15_000);
+    cluster.callUntilAvailable(scorer -> scorer.admin().addFeature("amount", FeatureType.FLOAT32));
 
     score(new ScoreRequest("new", simulator.getEventTime(), "m", Map.of("amount", 1f), 0));
     cluster.flush();
@@ -331,7 +375,7 @@ class ClockScenarioTest {
   @Test
   void anExpiredPaymentIsInvalidLongAfterTheNewestCut() {
     listMachines(node -> !node.hasRole(Role.SCORER)).forEach(SimulatedMachine::kill);
-    simulator.runForMillis(ClusterClock.MAX_TRUSTED_STEP_MILLIS + 60_000);
+    simulator.runForMillis(StepVerifier.MAX_REBOOT_MILLIS + 60_000);
     String scorerId = listRunningScorers().getFirst().getId();
 
     for (int restartCount = 0; restartCount < 2; restartCount++) {
@@ -369,6 +413,9 @@ class ClockScenarioTest {
     listMachines(node -> !node.hasRole(Role.SCORER)).forEach(SimulatedMachine::kill);
     setOffset("a", 365 * DAY_MILLIS);
     setOffset("b", 365 * DAY_MILLIS);
+    // Without a controller, no rebooted scorer has a reason to doubt that time.
+    listMachines(node -> node.hasRole(Role.SCORER)).forEach(SimulatedMachine::losePower);
+    startMachines(node -> node.hasRole(Role.SCORER));
     simulator.runForMillis(12_000);
     sendBatch(new LabelBatch("issuer", 0, List.of(), simulator.getEventTime() + 364 * DAY_MILLIS));
     stepAllClocks(0, false);
@@ -387,9 +434,6 @@ class ClockScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K17: a wrong time in every zone and source looks like the end of an outage",
-      withExceptions = AssertionError.class)
   void aWatermarkByTheWrongTimeOfEveryZoneClosesNoWindow() {
     stepAllClocks(30 * DAY_MILLIS, false);
     simulator.runForMillis(15_000);
@@ -401,55 +445,74 @@ class ClockScenarioTest {
     assertThat(cluster.flush().frontiers()[0]).isLessThan(simulator.getEventTime());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K18: after a reboot, nothing says which of two zones has the wrong clock",
-      withExceptions = AssertionError.class)
-  void twoZonesThatNeverAgreedAcceptNoTimeOfTheWrongOne() {
+  /**
+   * Either zone b is 200 days ahead, or the outage took that long and zone a has resumed from its
+   * last time, as a machine without a battery does. Refusing either zone's time would refuse every
+   * valid payment in one of the cases, so both are scored, and nothing irreversible follows.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatIsAheadAfterARebootLooksLikeTheOtherOneBeingBehind(boolean isOutage) {
+    long startTime = cluster.flush().time();
     simulator.getMachines().forEach(SimulatedMachine::losePower);
-    setOffset("b", 200 * DAY_MILLIS);
+    simulator.runForMillis(isOutage ? 200 * DAY_MILLIS : 0);
+    setOffset(isOutage ? "a" : "b", (isOutage ? -200 : 200) * DAY_MILLIS);
     startMachines(node -> !node.zone().equals("c"));
+    listMachines(node -> !node.zone().equals("c"))
+        .forEach(machine -> cluster.confirmDisk(machine.getId()));
     simulator.runForMillis(20_000);
-    ScoreRequest request =
-        new ScoreRequest("early", simulator.getEventTime() + 100 * DAY_MILLIS, "m", Map.of(), 0);
 
-    CompletableFuture<?> reply =
-        cluster.score(listRunningScorers().getFirst().getId(), request, 5000);
-    simulator.runForMillis(6000);
-
-    assertThat(reply).isCompletedExceptionally();
+    for (SimulatedMachine scorer : listRunningScorers()) {
+      for (long time : List.of(startTime, startTime + 200 * DAY_MILLIS)) {
+        ScoreRequest request = new ScoreRequest("at-" + time, time, "m", Map.of(), 0);
+        simulator.await(cluster.score(scorer.getId(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+        LabelBatch heartbeat = new LabelBatch("issuer", 0, List.of(), time);
+        assertThatThrownBy(
+                () ->
+                    simulator.await(
+                        cluster.sendLabels(scorer.getId(), heartbeat, TIMEOUT_MILLIS),
+                        TIMEOUT_MILLIS))
+            .hasMessageContaining("confirm this scorer's clock");
+      }
+    }
+    assertThat(cluster.flush().time()).isCloseTo(startTime + 20_000, within(5000L));
+    assertThat(readExamples()).hasSize(PAYMENT_COUNT);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K54: the cluster clock follows the correction of a wrong time in every zone",
-      withExceptions = AssertionError.class)
-  void theClockDoesNotGoBackWhenEveryZoneIsCorrected() {
-    stepAllClocks(DAY_MILLIS, false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theClockDoesNotGoBackWhenEveryZoneIsCorrected(boolean losesPower) {
+    stepAllClocks(DAY_MILLIS, losesPower);
     simulator.runForMillis(15_000);
     long time = cluster.flush().time();
+    long now = cluster.readStatus().now();
     stepAllClocks(0, false);
     simulator.runForMillis(15_000);
 
     assertThat(cluster.flush().time()).isGreaterThanOrEqualTo(time);
+    assertThat(cluster.readStatus().now()).isGreaterThanOrEqualTo(now);
+    assertClockReads(0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "X22: deletion follows a step of up to 10 minutes at once",
-      withExceptions = AssertionError.class)
   void deletionDoesNotFollowASmallWrongStepOfEveryZone() {
     stepAllClocks(300_000, false);
     simulator.runForMillis(15_000);
+    assertClockReads(0);
 
-    assertThat(cluster.flush().getDeletionTime()).isLessThan(simulator.getEventTime() + 1000);
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+    listMachines(node -> node.hasRole(Role.COORDINATOR)).forEach(SimulatedMachine::losePower);
+    startMachines(_ -> true);
+    simulator.runForMillis(15_000);
+
+    assertClockReads(0);
   }
 
   @Test
   void aWatermarkJustAfterASuspendIsNotLowered() {
     simulator.runForMillis(5000);
-    stepAllClocks(300_000, false);
-    long watermark = simulator.getEventTime() + 295_000;
+    suspendAllMachines(300_000);
+    long watermark = simulator.getEventTime() - 5000;
     sendBatch(new LabelBatch("issuer", 0, List.of(), watermark));
     cluster.flush();
     simulator.runForMillis(6000);
@@ -460,7 +523,7 @@ class ClockScenarioTest {
   @Test
   void anAttemptJustAfterASuspendIsNotLate() {
     simulator.runForMillis(5000);
-    stepAllClocks(DAY_MILLIS, false);
+    suspendAllMachines(DAY_MILLIS);
     long eventTime = simulator.getEventTime() - 100 * DAY_MILLIS;
     score(new ScoreRequest("retried", eventTime, "m", Map.of("amount", 1f), 0));
     cluster.flush();
@@ -586,6 +649,23 @@ class ClockScenarioTest {
       assertThat(machine.getProcess().getClusterClock().getEventTime())
           .isCloseTo(simulator.getEventTime(), within(1000L));
     }
+  }
+
+  /** The next cut and every scorer are {@code offsetMillis} from the true time. */
+  private void assertClockReads(long offsetMillis) {
+    assertThat(cluster.flush().time())
+        .isCloseTo(simulator.getEventTime() + offsetMillis, within(5000L));
+    for (SimulatedMachine scorer : listRunningScorers()) {
+      assertThat(scorer.getProcess().getClusterClock().getEventTime())
+          .isCloseTo(simulator.getEventTime() + offsetMillis, within(5000L));
+    }
+  }
+
+  /** Advances the wall clocks and the boot clocks, but not monotonic time. */
+  private void suspendAllMachines(long durationMillis) {
+    simulator.getMachines().forEach(machine -> machine.setPaused(true));
+    simulator.runForMillis(durationMillis);
+    simulator.getMachines().forEach(machine -> machine.resumeFromSuspend(durationMillis));
   }
 
   private List<SimulatedMachine> listRunningScorers() {

@@ -59,6 +59,11 @@ public final class SimulatedProcess implements NodeContext {
           public long getWallMillis() {
             return machine.getWallMillis();
           }
+
+          @Override
+          public long getSuspendedMillis() {
+            return machine.getSuspendedNanos() / 1_000_000;
+          }
         };
     clusterClock = new ClusterClock(clock, simulator.getCluster());
     disk = machine.getDisk().mount(this::isAlive);

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import labeljoin.control.agent.AgentStorage;
 import labeljoin.control.agent.ClockProtocol;
 import labeljoin.control.agent.ClockProtocol.NodeTime;
+import labeljoin.control.agent.ClockProtocol.VerifiedTime;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
@@ -33,6 +34,8 @@ import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RuntimeStore;
+import labeljoin.core.runtime.StepVerifier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +56,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A forward step of the wall clock starts a round at once, in which a peer's reference counts
  * too: after a suspend of the machine, this node's is behind.
+ *
+ * <p>Each cut and each reply is also evidence for the {@link StepVerifier}, whose state outlasts
+ * the process in the {@link RuntimeStore}. So one machine that has not rebooted verifies an outage.
  */
 public final class ClockSynchronizer {
   private static final String HEALTH_COMPONENT = "control.clock";
+  private static final String VERIFIED_TIME_NAME = "verified-time";
   private static final long UNCONFIRMED_INTERVAL_MILLIS = 100;
   private static final long CHECK_INTERVAL_MILLIS = 1000;
   private static final long REFRESH_INTERVAL_MILLIS = 10_000;
@@ -83,6 +90,7 @@ public final class ClockSynchronizer {
   private final EventLoop loop;
   private final Clock clock;
   private final ClusterClock clusterClock;
+  private final StepVerifier verifier;
   private final RandomGenerator random;
   private final AgentStorage storage;
   private final OptionalLong restoredOffsetMillis;
@@ -102,11 +110,24 @@ public final class ClockSynchronizer {
     state = agent;
     loop = agent.getLoop();
     storage = agent.getStorage();
-    restoredOffsetMillis = storage.loadClockOffset();
-    savedOffsetMillis = restoredOffsetMillis;
+    savedOffsetMillis = storage.loadClockOffset();
     clock = context.getClock();
     clusterClock = context.getClusterClock();
+    verifier = clusterClock.getStepVerifier();
     random = context.createRandom();
+    StepVerifier.State saved =
+        context.getRuntimeStore().readValue(VERIFIED_TIME_NAME, StepVerifier.State.class);
+    if (saved != null) {
+      verifier.restoreState(saved);
+    }
+    restoredOffsetMillis =
+        saved != null && saved.isContinuous()
+            ? OptionalLong.of(saved.offsetMillis())
+            : savedOffsetMillis;
+    // An offset from before a reboot matches no wall clock, so this one has counted the outage.
+    savedOffsetMillis.stream()
+        .filter(offset -> Math.abs(offset - getWallOffsetMillis()) <= StepVerifier.MAX_STEP_MILLIS)
+        .forEach(offset -> verifier.addEvidence(offset, /* isContinuous= */ true));
   }
 
   public static void start(NodeContext context, ClusterAgent agent) {
@@ -132,19 +153,28 @@ public final class ClockSynchronizer {
    * since the cuts stay ahead after every zone has stepped back.
    */
   private void compareWithCut(CutSummary cut) {
+    if (cut.number() > 0) {
+      boolean needsEvidence = verifier.getState() == null || clusterClock.isHeld();
+      verifier.addEvidence(getCutOffsetMillis(cut), /* isContinuous= */ false);
+      if (needsEvidence && clusterClock.isConfirmed()) {
+        applyReference(clusterClock.getReferenceOffsetMillis().orElseThrow());
+      }
+    }
     boolean wasBehind = behindCut;
     behindCut =
         cut.number() > 0
             && clusterClock.getReferenceOffsetMillis().stream()
                 .anyMatch(
-                    offsetMillis ->
-                        clusterClock.toWallMillis(cut.time())
-                            > clock.getMonotonicMillis() + offsetMillis + MAX_PEER_LEAD_MILLIS);
+                    offsetMillis -> getCutOffsetMillis(cut) > offsetMillis + MAX_PEER_LEAD_MILLIS);
     if (behindCut && !wasBehind) {
       clusterClock.suspectStep();
       // A sample that differs from the wall clock too counts only in a second round.
       loop.scheduleMillis(UNCONFIRMED_INTERVAL_MILLIS, this::startRound);
     }
+  }
+
+  private long getCutOffsetMillis(CutSummary cut) {
+    return clusterClock.toWallMillis(cut.time()) - clock.getMonotonicMillis();
   }
 
   /** The callers during one check share the next. */
@@ -164,6 +194,10 @@ public final class ClockSynchronizer {
 
   /** The first peer with a reference decides. Without one, a wall clock that is not ahead does. */
   private CompletableFuture<Boolean> runPeerCheck() {
+    if (clusterClock.isHeld() && !controllerAnswers) {
+      // The controller may know that the step is right.
+      return CompletableFuture.completedFuture(false);
+    }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> calls = new ArrayList<>();
     for (NodeSpec peer : choosePeers()) {
@@ -189,7 +223,8 @@ public final class ClockSynchronizer {
   private boolean handlePeerTime(NodeTime reply, CompletableFuture<Boolean> result) {
     long peerMillis = Objects.requireNonNullElse(reply.referenceMillis(), reply.wallMillis());
     boolean agrees =
-        clusterClock.toEventTime(peerMillis - MAX_PEER_LEAD_MILLIS) <= clusterClock.getEventTime();
+        clusterClock.toEventTime(peerMillis - MAX_PEER_LEAD_MILLIS)
+            <= clusterClock.getLatestPossibleTime();
     if (!agrees) {
       nextRefreshMillis = Long.MIN_VALUE;
     }
@@ -203,7 +238,8 @@ public final class ClockSynchronizer {
     return new NodeTime(
         clock.getWallMillis(),
         clusterClock.isConfirmed() ? toWallMillis(clusterClock.getReferenceOffsetMillis()) : null,
-        toWallMillis(restoredOffsetMillis));
+        toWallMillis(restoredOffsetMillis),
+        VerifiedTime.read(context));
   }
 
   private @Nullable Long toWallMillis(OptionalLong offsetMillis) {
@@ -215,6 +251,7 @@ public final class ClockSynchronizer {
     boolean skewed = clusterClock.isWallClockSkewed();
     if (!confirmed
         || skewed
+        || clusterClock.isHeld()
         || !controllerAnswers
         || disagreeingRound >= 0
         || clock.getMonotonicMillis() >= nextRefreshMillis) {
@@ -232,7 +269,7 @@ public final class ClockSynchronizer {
     nextRefreshMillis = clock.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
     round++;
     sampleController();
-    if (!controllerAnswers || clusterClock.hasUncheckedStep()) {
+    if (!controllerAnswers || clusterClock.hasUncheckedStep() || clusterClock.isHeld()) {
       samplePeers();
     }
   }
@@ -248,6 +285,7 @@ public final class ClockSynchronizer {
     sampleOffset(
         state.callController(AGREED_TIME, Empty.INSTANCE, MAX_ROUND_TRIP_MILLIS, loop),
         (reply, call) -> {
+          addEvidence(reply.verified(), call);
           setReference(call.toOffset(reply.wallMillis()), call.errorMillis());
           controllerAnswers = true;
         },
@@ -270,6 +308,7 @@ public final class ClockSynchronizer {
               .getNetwork()
               .call(peer.id(), NODE_TIME, Empty.INSTANCE, MAX_ROUND_TRIP_MILLIS, loop),
           (reply, call) -> {
+            addEvidence(reply.verified(), call);
             // The calls start together, so this one's error covers those of the earlier replies.
             if (!controllerAnswers
                 && offsetsByZone.putIfAbsent(peer.zone(), call.toOffset(reply.wallMillis()))
@@ -286,6 +325,14 @@ public final class ClockSynchronizer {
             }
           },
           () -> {});
+    }
+  }
+
+  /** Takes the lowest possible offset, so that no exchange advances the verified time. */
+  private void addEvidence(@Nullable VerifiedTime time, CallTime call) {
+    if (time != null) {
+      verifier.addEvidence(
+          call.toOffset(time.wallMillis()) - call.errorMillis(), time.isContinuous());
     }
   }
 
@@ -318,9 +365,7 @@ public final class ClockSynchronizer {
       // No cut is ahead of the true time.
       CutSummary cut = state.get(StateKeys.NEWEST_CUT);
       long cutOffsetMillis =
-          cut == null || cut.number() == 0
-              ? minOffsetMillis
-              : clusterClock.toWallMillis(cut.time()) - clock.getMonotonicMillis();
+          cut == null || cut.number() == 0 ? minOffsetMillis : getCutOffsetMillis(cut);
       clusterClock.setBounds(
           Math.clamp(cutOffsetMillis, minOffsetMillis, maxOffsetMillis), maxOffsetMillis);
     }
@@ -409,14 +454,20 @@ public final class ClockSynchronizer {
       return;
     }
     disagreeingRound = -1;
-    if (savedOffsetMillis.isEmpty()
-        || Math.abs(savedOffsetMillis.getAsLong() - offsetMillis)
-            > ClusterClock.MAX_TRUSTED_STEP_MILLIS) {
-      clusterClock.recordStep(offsetMillis);
-    }
+    applyReference(offsetMillis);
+  }
+
+  private void applyReference(long offsetMillis) {
     clusterClock.setReference(offsetMillis, /* correctsReadings= */ !controllerAnswers);
-    if (savedOffsetMillis.isEmpty()
-        || Math.abs(savedOffsetMillis.getAsLong() - offsetMillis) > MAX_UNSAVED_CHANGE_MILLIS) {
+    StepVerifier.State verified = verifier.getState();
+    if (verified == null) {
+      return;
+    }
+    context.getRuntimeStore().writeValue(VERIFIED_TIME_NAME, verified);
+    if (!clusterClock.isHeld()
+        && (savedOffsetMillis.isEmpty()
+            || Math.abs(savedOffsetMillis.getAsLong() - offsetMillis)
+                > MAX_UNSAVED_CHANGE_MILLIS)) {
       savedOffsetMillis = OptionalLong.of(offsetMillis);
       storage.saveClockOffset(offsetMillis);
     }

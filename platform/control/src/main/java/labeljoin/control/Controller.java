@@ -150,7 +150,7 @@ public final class Controller {
         next,
         loaded,
         () -> {
-          next.getAgreedClock().setTime(cuts.getNewestSummary().time());
+          next.getAgreedClock().resumeFromCut(cuts.getNewestSummary());
           members.start();
           sources.start();
           continueAfter(
@@ -191,7 +191,6 @@ public final class Controller {
         current,
         CompletableFuture.allOf(starts),
         () -> {
-          schema.startTimeCorrection();
           AdminService.serveCommands(current, members, schema, sources, tokens, modules);
           current.reportHealth(HEALTH_COMPONENT, Health.GOOD);
         });

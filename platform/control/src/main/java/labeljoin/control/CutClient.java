@@ -191,10 +191,7 @@ public final class CutClient implements Cuts {
     return CompletableFuture.failedFuture(failure);
   }
 
-  /**
-   * The joined cut and later ones stay readable, however long the join has been down. As in the
-   * change feed, a step of the wall clocks alone expires nothing.
-   */
+  /** The joined cut and later ones stay readable, however long the join has been down. */
   private CutSummary checkRetention(CutSummary summary) {
     CutSummary newest = state.get(StateKeys.NEWEST_CUT);
     JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
@@ -202,8 +199,7 @@ public final class CutClient implements Cuts {
         && progress != null
         && summary.number() > 0
         && summary.number() < progress.joinedCut()
-        && summary.time()
-            < newest.getCorroboratedTime() - context.getCluster().config().retentionMillis()) {
+        && summary.time() < newest.time() - context.getCluster().config().retentionMillis()) {
       throw createExpired(summary.number());
     }
     return summary;

@@ -1,6 +1,7 @@
 package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The choice and the times of model versions under wrong wall clocks. An hour lasts a second. */
 class VersionClockTest {
@@ -54,58 +56,32 @@ class VersionClockTest {
     }
   }
 
-  @Test
-  void afterAStepOfEveryZoneIsUndoneNoVersionScoresBeforeItsEffectiveTime() {
-    fixture.traffic.stopFeeds();
-    fixture.simulator.runForMillis(3000);
-    machines.forEach(machine -> machine.setWallOffsetMillis(HOUR_MILLIS));
-    fixture.simulator.runForMillis(20_000);
-    for (int count = 0; count < 3; count++) {
-      fixture.runAdminCommand(admin -> admin.rollback(1));
-      fixture.simulator.runForMillis(20_000);
-    }
-    machines.forEach(machine -> machine.setWallOffsetMillis(0));
-    fixture.simulator.runForMillis(15_000);
-
-    long now = fixture.simulator.getEventTime();
-    List<ModelManifest> manifests = fixture.reader.getManifests(0);
-    assertThat(manifests.getLast().effectiveFrom()).isGreaterThan(now);
-    int expectedVersion =
-        manifests.stream()
-            .filter(manifest -> manifest.effectiveFrom() <= now)
-            .toList()
-            .getLast()
-            .version();
-    assertThat(scorePayment("n1", now)).isEqualTo(expectedVersion);
-
-    fixture.runAdminCommand(admin -> admin.rollback(2));
-    ModelManifest next = fixture.reader.getManifests(0).getLast();
-    assertThat(next.effectiveFrom()).isGreaterThan(fixture.simulator.getEventTime());
-    fixture.simulator.runForMillis(3000);
-    assertThat(scorePayment("n2", fixture.simulator.getEventTime())).isEqualTo(next.version());
-  }
-
   @ParameterizedTest
-  @CsvSource({"3600000, 1", "620000, 2"})
-  void aRollbackAfterAStepIsUndoneTakesEffectPromptly(long stepMillis, int version) {
+  @ValueSource(longs = {HOUR_MILLIS, 90_000})
+  void noVersionIsPublishedDuringAStepOfEveryZone(long stepMillis) {
     fixture.traffic.stopFeeds();
     fixture.simulator.runForMillis(3000);
     machines.forEach(machine -> machine.setWallOffsetMillis(stepMillis));
     fixture.simulator.runForMillis(10_000);
-    fixture.runAdminCommand(admin -> admin.rollback(1));
-    fixture.simulator.runForMillis(20_000);
+    int version = fixture.reader.getManifests(0).getLast().version();
+    assertThatThrownBy(() -> fixture.runAdminCommand(admin -> admin.rollback(1)))
+        .hasMessageContaining("the cluster clock");
+    assertThat(fixture.reader.getManifests(version)).isEmpty();
+    assertThat(scorePayment("n1", fixture.simulator.getEventTime())).isEqualTo(version);
     machines.forEach(machine -> machine.setWallOffsetMillis(0));
     fixture.simulator.runForMillis(15_000);
 
-    fixture.runAdminCommand(admin -> admin.rollback(version));
+    fixture.runAdminCommand(admin -> admin.rollback(2));
 
+    assertThat(fixture.reader.getManifests(version))
+        .singleElement()
+        .matches(manifest -> manifest.effectiveFrom() > fixture.simulator.getEventTime());
     fixture.simulator.runForMillis(3000);
-    assertThat(scorePayment("n2", fixture.simulator.getEventTime()))
-        .isEqualTo(fixture.reader.getManifests(0).getLast().version());
+    assertThat(scorePayment("n2", fixture.simulator.getEventTime())).isEqualTo(version + 1);
   }
 
   @Test
-  void aVersionThatWaitsAfterALongOutageBlocksNoReadOrRollback() {
+  void aVersionThatWaitsAfterALongOutageBlocksNoRead() {
     String lastKey = getLastVersionKey();
     fixture.simulator.waitUntil(
         "a version is committed", () -> !getLastVersionKey().equals(lastKey), TIMEOUT_MILLIS);
@@ -120,6 +96,7 @@ class VersionClockTest {
 
     int newestVersion = fixture.reader.getManifests(0).getLast().version();
     assertThat(fixture.reader.getManifests(newestVersion)).isEmpty();
+    fixture.cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
     assertThat(fixture.runAdminCommand(admin -> admin.rollback(1)).version())
         .isEqualTo(newestVersion + 2);
   }

@@ -80,6 +80,9 @@ class CompatibilityTest {
               api.post("/v1/models/" + record.get("model_version") + "/score", input).get("score"))
           .isEqualTo(record.get("score"));
 
+      // No running machine has counted the time since the data was stored.
+      CommandRunner.runCommand(
+          List.of("clock", "confirm", "--yes", "--url=" + cluster.getScorerUrls().getFirst()));
       StoredCluster.sendPayments(api, 330, 360);
       assertThat(api.getLines("/v1/examples?window=1h")).hasSize(360);
       if (learnerVersion == Learner.VERSION) {

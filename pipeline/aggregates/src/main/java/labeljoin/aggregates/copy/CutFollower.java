@@ -100,7 +100,7 @@ final class CutFollower {
   private void startRange(CutSummary cut) {
     // A request that was current at its scorer may be older when it arrives.
     long horizonMillis = ServedModels.getRetryHorizon(context.getClusterClock());
-    index.raiseMinRequestTime(cut.getCorroboratedTime() - 2 * horizonMillis);
+    index.raiseMinRequestTime(cut.time() - 2 * horizonMillis);
     saveProgress(progress.appliedCut, cut.number(), cut.time());
     readRange();
   }

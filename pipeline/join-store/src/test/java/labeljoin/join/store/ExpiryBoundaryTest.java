@@ -246,25 +246,6 @@ class ExpiryBoundaryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rule-6: labels become unmatched by the deletion time, which lags after an outage",
-      withExceptions = AssertionError.class)
-  void aHeldLabelBecomesUnmatchedDuringAnExpiryLag() {
-    LabelEvent label = createFraud("unknown", ORIGIN);
-    fixture.applyCut(List.of(label));
-    fixture.setTime(ORIGIN + RETENTION - HOUR);
-    fixture.applyCut(List.of(createFraud("recent", fixture.time)));
-    fixture.setTime(ORIGIN + RETENTION + HOUR);
-    for (long lagMillis : new long[] {2 * HOUR, 2 * HOUR, 0}) {
-      applyLaggingCut(lagMillis, List.of());
-      fixture.reopenStore(0);
-      assertThat(getStore().getHeldLabelCount()).isEqualTo(1);
-      assertThat(fixture.readAll(store -> store.readUnmatchedLabels(fixture.cut)))
-          .containsExactly(label);
-    }
-  }
-
-  @Test
   void aLabelBecomesUnmatchedWhileAFrontierPostponesTheExpiry() {
     LabelEvent label = createFraud("unknown", ORIGIN);
     fixture.applyCut(List.of(label));

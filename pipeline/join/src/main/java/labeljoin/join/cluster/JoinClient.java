@@ -6,9 +6,7 @@ import java.util.function.ToLongFunction;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
@@ -90,8 +88,8 @@ public final class JoinClient implements JoinReader {
             null,
             layout,
             null,
-            clock.isConfirmed() ? subtractDelay(clock.getEventTime()) : Times.NONE,
-            Times.NONE,
+            computeMinClockTime(),
+            Times.NONE);
             null);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
@@ -116,24 +114,14 @@ public final class JoinClient implements JoinReader {
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
 
-  /**
-   * A consumer's cursor passes a hidden change for good, so a step of the clock counts only once a
-   * cut corroborates it.
-   */
   private long computeMinClockTime() {
-    CutSummary newest = state.get(StateKeys.NEWEST_CUT);
-    return newest == null
-            || newest.number() == 0
-            || !clock.isConfirmed()
-            || newest.getCorroboratedTime() < clock.getLastStepTime()
-        ? Times.NONE
-        : subtractDelay(clock.getEventTime() - (newest.time() - newest.getCorroboratedTime()));
+    return clock.isConfirmed() ? subtractDelay(clock.getEventTime()) : Times.NONE;
   }
 
   /** Without any reference, the wall clock is no evidence against the time of the applied cut. */
   private long computeMaxClockTime() {
     return clock.isBounded() || clock.hasUncheckedStep()
-        ? subtractDelay(clock.getLatestPossibleTime())
+        ? subtractDelay(clock.isHeld() ? clock.getEventTime() : clock.getLatestPossibleTime())
         : Times.NONE;
   }
 

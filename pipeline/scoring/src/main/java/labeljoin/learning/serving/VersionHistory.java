@@ -150,7 +150,7 @@ final class VersionHistory {
     CutSummary cut = state.get(StateKeys.NEWEST_CUT);
     return cut == null || cut.number() == 0
         ? Times.NONE
-        : cut.getDeletionTime() - context.getCluster().config().retentionMillis();
+        : cut.time() - context.getCluster().config().retentionMillis();
   }
 
   private void addVersion(PublishedVersion version) {

@@ -210,7 +210,7 @@ final class TrainerSession {
     long cut = newest == null || join == null ? 0 : Math.min(newest.number(), join.joinedCut());
     if (newest == null
         || cut <= examinedCut
-        || !isRoundDue(newest.getCorroboratedTime())
+        || !isRoundDue(newest.time())
         || getMonotonicMillis() < nextRoundMillis) {
       scope.getLoop().scheduleMillis(POLL_MILLIS, this::pollForRound);
       return;
@@ -252,8 +252,7 @@ final class TrainerSession {
 
   private CompletableFuture<?> examineCut(CompletableFuture<CutSummary> summary) {
     return summary.thenCompose(
-        original -> {
-          CutSummary cut = original.withCorroboratedTime();
+        cut -> {
           examinedCut = cut.number();
           if (!isRoundDue(cut.time())) {
             return CompletableFuture.completedFuture(false);
@@ -261,11 +260,7 @@ final class TrainerSession {
           nextRoundMillis = getMonotonicMillis() + MIN_ROUND_SPACING_MILLIS;
           boolean modelDue = isModelDue(cut.time());
           nextRoundTime = modelDue ? getNextIntervalStart(cut.time()) : nextRoundTime;
-          // The publisher would hold the model, and the step may be undone meanwhile.
-          boolean expiredByStep =
-              original.time() - cut.time()
-                  > services.context().getCluster().config().retentionMillis();
-          return runBoundedRound(cut, !modelDue || expiredByStep).thenApply(_ -> true);
+          return runBoundedRound(cut, !modelDue).thenApply(_ -> true);
         });
   }
 
@@ -276,10 +271,7 @@ final class TrainerSession {
   private CompletableFuture<?> runBacklogRound(long lastCut, long joinedCut) {
     return findCutBefore(lastCut, joinedCut)
         .thenCompose(
-            cut ->
-                cut.map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () -> readCut(joinedCut).thenApply(CutSummary::withCorroboratedTime)))
+            cut -> cut.map(CompletableFuture::completedFuture).orElseGet(() -> readCut(joinedCut)))
         .thenCompose(cut -> runBoundedRound(cut, /* intermediate= */ true));
   }
 
@@ -321,7 +313,7 @@ final class TrainerSession {
     return number >= limit
         ? CompletableFuture.completedFuture(Optional.empty())
         : readCut(number)
-            .thenApply(cut -> Optional.of(cut.withCorroboratedTime()))
+            .thenApply(Optional::of)
             .exceptionallyCompose(
                 failure ->
                     ServiceException.unwrap(failure) instanceof ServiceException cause
@@ -439,7 +431,7 @@ final class TrainerSession {
     CutSummary newest = services.state().get(StateKeys.NEWEST_CUT);
     return newest != null
         && finished.afterCutTime() != Times.NONE
-        && newest.getCorroboratedTime() - finished.afterCutTime()
+        && newest.time() - finished.afterCutTime()
             > context.getCluster().config().retentionMillis() / ROUNDS_PER_RETENTION
                 + context.getClusterClock().toEventDuration(MIN_OUTAGE_MILLIS);
   }

@@ -268,6 +268,10 @@ public final class TrainingCoordinator implements ControllerModule {
           && newest.files().equals(request.candidate().files())) {
         return CompletableFuture.completedFuture(newest);
       }
+      if (!term.isTimeKnown()) {
+        throw ServiceException.unavailable(
+            WaitReason.Code.PUBLISHING_TIME_UNKNOWN.createReason().formatText());
+      }
       boolean hasLaterCommand = assignment.getLatest().commandNumber() != request.commandNumber();
       if ((hasLaterCommand && !isLastPin(request))
           || versions.getSchedule().getNewestNumber() != request.parentVersion()) {
@@ -388,7 +392,7 @@ public final class TrainingCoordinator implements ControllerModule {
 
     private void expireIfDue() {
       CutSummary newest = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
-      long now = newest.getDeletionTime();
+      long now = newest.time();
       if (newest.number() > 0 && now >= nextExpiryTime) {
         nextExpiryTime = now + VersionLedger.getPeriodLength(term.getContext());
         long expiryTime = now - term.getContext().getCluster().config().retentionMillis();

@@ -3,13 +3,10 @@ package labeljoin.learning.trainer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
-import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
@@ -38,8 +35,6 @@ final class VersionLedger {
   private record Unannounced(int version) {}
 
   /** Keeps a version selectable for scorers whose clocks are behind. */
-  private static final int MAX_VERSION_COUNT_AFTER_STEP = 128;
-
   private static final long SCHEDULE_SLACK_MILLIS = 2000;
 
   private static final int PERIODS_PER_RETENTION = 64;
@@ -110,20 +105,9 @@ final class VersionLedger {
             _ -> {});
   }
 
-  /**
-   * Drops the versions that no request selects. A step of the clock that only the wall clocks show
-   * may be undone, so the versions of the time before it stay, as far as the schedule's size
-   * allows.
-   */
+  /** Drops the versions that no current request selects. */
   private ModelSchedule dropUnselectable(ModelSchedule candidates) {
-    long now = term.getEventTime();
-    CutSummary cut = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
-    ModelSchedule corroborated =
-        candidates.dropSupersededAt(
-            (cut.number() == 0 ? now : Math.min(now, cut.getCorroboratedTime())) - scheduleLength);
-    return corroborated.versions().size() <= MAX_VERSION_COUNT_AFTER_STEP
-        ? corroborated
-        : candidates.dropSupersededAt(now - scheduleLength);
+    return candidates.dropSupersededAt(term.getEventTime() - scheduleLength);
   }
 
   /** Writes are ordered, so the gap is committed before the version that follows it. */

@@ -22,7 +22,6 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Policy;
@@ -71,13 +70,13 @@ final class VersionPublisher {
     final long startMillis;
     final Set<String> loadedNodeIds = new HashSet<>();
     final CompletableFuture<PublishedVersion> result = new CompletableFuture<>();
-    boolean chosen;
+    final boolean chosen;
     boolean committing;
     boolean thresholdRequested;
     @Nullable VersionThreshold threshold;
 
-    /** Whether its commit waits for a step to be corroborated. No scorer has it then. */
-    boolean heldByStep;
+    /** Whether its commit waits for the time to be known. No scorer has it then. */
+    boolean waitsForTime;
 
     Publication(Candidate candidate, boolean chosen, StagedModel staged, long startMillis) {
       this.candidate = candidate;
@@ -224,8 +223,6 @@ final class VersionPublisher {
   CompletableFuture<?> cancelStaging(String reason) {
     Publication publication = pending;
     if (publication != null && publication.committing) {
-      // It cannot be dropped, and must not hold up the operator because of a step of the clock.
-      publication.chosen = true;
       return publication.result;
     }
     if (publication != null) {
@@ -238,7 +235,7 @@ final class VersionPublisher {
 
   /** Completes when no version is being committed. */
   CompletableFuture<?> awaitCommit() {
-    return pending != null && pending.committing && !pending.heldByStep
+    return pending != null && pending.committing && !pending.waitsForTime
         ? pending.result
         : CompletableFuture.completedFuture(true);
   }
@@ -341,9 +338,6 @@ final class VersionPublisher {
     if (!term.isTimeKnown()) {
       return WaitReason.Code.PUBLISHING_TIME_UNKNOWN.createReason();
     }
-    if (isExpiredByStep(publication)) {
-      return WaitReason.Code.PUBLISHING_STEP_UNCONFIRMED.createReason();
-    }
     if (findUnresolvedPolicy(publication) != null) {
       return WaitReason.Code.PUBLISHING_THRESHOLD_MISSING.createReason();
     }
@@ -367,22 +361,10 @@ final class VersionPublisher {
     return anyReachable ? null : WaitReason.Code.PUBLISHING_QUORUM_MISSING.createReason();
   }
 
-  /**
-   * Returns whether all of a trained candidate's data has expired by a step that nothing
-   * corroborates. That time is probably wrong, and a manifest would keep it.
-   */
-  private boolean isExpiredByStep(Publication publication) {
-    CutSummary cut = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
-    return !publication.chosen
-        && cut.number() > 0
-        && term.getEventTime() - cut.getCorroboratedTime()
-            > context.getCluster().config().retentionMillis();
-  }
-
   private void commit(
       Publication publication, LongFunction<PublishedVersion> versionFactory, long leadMillis) {
-    publication.heldByStep = isExpiredByStep(publication);
-    if (!term.isTimeKnown() || publication.heldByStep) {
+    publication.waitsForTime = !term.isTimeKnown();
+    if (publication.waitsForTime) {
       term.getLoop()
           .scheduleMillis(
               RETRY_DELAY_MILLIS, () -> commit(publication, versionFactory, leadMillis));
@@ -485,7 +467,7 @@ final class VersionPublisher {
         parent == null ? candidate.round() : Math.max(candidate.round(), parent.publishedRound()));
   }
 
-  /** Returns whether {@code version} was published while every zone's clocks were far ahead. */
+  /** Returns whether a release up to 0.3.1 published {@code version} at a wrong, future time. */
   private boolean isFromUndoneStep(PublishedVersion version) {
     return isFromUndoneStep(version.manifest(), term.getEventTime(), context.getClusterClock());
   }

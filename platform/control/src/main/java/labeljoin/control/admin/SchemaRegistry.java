@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.ErrorCode;
@@ -176,52 +175,6 @@ public final class SchemaRegistry {
                     : createDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> isUnannounced(schema)));
   }
 
-  /**
-   * Moves a change that was made while every zone's clocks were far ahead to the present, once that
-   * step is undone. Call it when the term's clock can be read.
-   */
-  public void startTimeCorrection() {
-    term.subscribe(
-        StateKeys.NEWEST_CUT,
-        _ -> {
-          if (findFutureChangeIndex() >= 0 || hasFuturePolicy()) {
-            term.getLoop().onComplete(enqueueChange(this::correctChangeTime), _ -> {}, _ -> {});
-          }
-        });
-  }
-
-  /** Two further changes cancel out, and tell the scorers which schema is the newer one. */
-  private CompletableFuture<?> correctChangeTime() {
-    int index = findFutureChangeIndex();
-    if (!term.isTimeKnown()) {
-      return CompletableFuture.completedFuture(true);
-    } else if (index >= 0) {
-      return invertRetirement(index, 2);
-    }
-    return hasFuturePolicy()
-        ? commitTimedChange(time -> policies = policies.limitTimes(time))
-        : CompletableFuture.completedFuture(true);
-  }
-
-  private int findFutureChangeIndex() {
-    long maxTime = getMaxChangeTime();
-    return IntStream.range(0, features.size())
-        .filter(index -> features.get(index).countChangesAfter(maxTime) > 0)
-        .findFirst()
-        .orElse(-1);
-  }
-
-  private boolean hasFuturePolicy() {
-    return policies.getNewest().effectiveFrom() > getMaxChangeTime();
-  }
-
-  private long getMaxChangeTime() {
-    return term.getEventTime()
-        + term.getContext()
-            .getClusterClock()
-            .toEventDuration(LEAD_MILLIS + ClusterClock.MAX_SKEW_MILLIS);
-  }
-
   /** Adds a feature, or restores a retired one of the same type. */
   CompletableFuture<?> addFeature(String name, FeatureType type, boolean logOnly) {
     return enqueueChange(() -> startAddition(name, type, logOnly));
@@ -339,8 +292,7 @@ public final class SchemaRegistry {
     if (cut.number() > 0) {
       policies =
           policies.dropSupersededAt(
-              cut.getCorroboratedTime()
-                  - term.getContext().getCluster().config().retentionMillis());
+              cut.time() - term.getContext().getCluster().config().retentionMillis());
     }
     return commitTimedChange(time -> policies = policies.appendPolicy(policy, time));
   }
@@ -357,30 +309,23 @@ public final class SchemaRegistry {
       return commitSchema();
     }
     requireKnownTime("feature " + features.get(index).name());
-    return invertRetirement(index, 1);
-  }
-
-  private void requireKnownTime(String subject) {
-    if (!term.isTimeKnown()) {
-      throw ServiceException.unavailable(
-          "the change of " + subject + " waits for two zones to agree on the time");
-    }
-  }
-
-  /** Adds {@code changeCount} changes at one time. */
-  private CompletableFuture<Boolean> invertRetirement(int index, int changeCount) {
     Schema.Feature previous = features.get(index);
     return commitTimedChange(
         changeTime -> {
           List<Long> changeTimes =
               Stream.concat(
                       previous.changeTimes().stream().map(time -> Math.min(time, changeTime)),
-                      Collections.nCopies(changeCount, changeTime).stream())
+                      Stream.of(changeTime))
                   .toList();
-          features.set(
-              index,
-              previous.withRetirement(previous.retired() == (changeCount % 2 == 0), changeTimes));
+          features.set(index, previous.withRetirement(retired, changeTimes));
         });
+  }
+
+  private void requireKnownTime(String subject) {
+    if (!term.isTimeKnown()) {
+      throw ServiceException.unavailable(
+          "the change of " + subject + " waits for two zones to agree with the cluster clock");
+    }
   }
 
   /** {@code change} modifies this registry's fields, given the event time at which it applies. */

@@ -6,12 +6,26 @@ import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
+import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.StepVerifier;
 import org.jspecify.annotations.Nullable;
 
 /** The messages by which a node checks its wall clock. */
 public final class ClockProtocol {
-  /** Milliseconds since the epoch. */
-  public record WallTime(long wallMillis) {}
+  /** A node's {@link StepVerifier.State verified time}, in milliseconds since the epoch. */
+  public record VerifiedTime(long wallMillis, boolean isContinuous) {
+    /** Returns null if the node has none. */
+    public static @Nullable VerifiedTime read(NodeContext context) {
+      StepVerifier.State state = context.getClusterClock().getStepVerifier().getState();
+      return state == null
+          ? null
+          : new VerifiedTime(
+              context.getClock().getMonotonicMillis() + state.offsetMillis(), state.isContinuous());
+    }
+  }
+
+  /** The zones' time, in milliseconds since the epoch. */
+  public record WallTime(long wallMillis, @Nullable VerifiedTime verified) {}
 
   /**
    * A node's clocks.
@@ -21,15 +35,18 @@ public final class ClockProtocol {
    * @param restoredMillis the same from the node's previous run; it is arbitrary after a reboot
    */
   public record NodeTime(
-      long wallMillis, @Nullable Long referenceMillis, @Nullable Long restoredMillis) {}
+      long wallMillis,
+      @Nullable Long referenceMillis,
+      @Nullable Long restoredMillis,
+      @Nullable VerifiedTime verified) {}
 
   /** To the controller: returns the wall time that the zones agree on. */
   public static final Endpoint<Empty, WallTime> AGREED_TIME =
-      new Endpoint<>("control.agreed-time", 1, Empty.class, WallTime.class, TrafficClass.CONTROL);
+      new Endpoint<>("control.agreed-time", 2, Empty.class, WallTime.class, TrafficClass.CONTROL);
 
   /** To any node. */
   public static final Endpoint<Empty, NodeTime> NODE_TIME =
-      new Endpoint<>("agent.wall-time", 3, Empty.class, NodeTime.class, TrafficClass.CONTROL);
+      new Endpoint<>("agent.wall-time", 4, Empty.class, NodeTime.class, TrafficClass.CONTROL);
 
   /** The error of a reference from two clocks is at most their difference. */
   public static final long MAX_PAIR_DIFFERENCE_MILLIS =

@@ -76,7 +76,7 @@ final class HistoryTracker {
         StateKeys.NEWEST_CUT,
         cut -> {
           if (unjoinedCuts.size() < MAX_UNJOINED_CUT_COUNT) {
-            unjoinedCuts.add(cut.withCorroboratedTime());
+            unjoinedCuts.add(cut);
           }
         });
     loop.onComplete(

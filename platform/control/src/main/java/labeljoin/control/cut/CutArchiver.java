@@ -99,7 +99,7 @@ public final class CutArchiver {
                       summaries.stream().mapToLong(CutSummary::time).max().orElseThrow());
     }
     long retentionMillis = term.getContext().getCluster().config().retentionMillis();
-    if (oldestPageEndTime >= store.getNewestSummary().getDeletionTime() - retentionMillis) {
+    if (oldestPageEndTime >= store.getNewestSummary().time() - retentionMillis) {
       return null;
     }
     oldestPageEndTime = null;

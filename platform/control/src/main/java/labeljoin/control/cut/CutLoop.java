@@ -82,17 +82,11 @@ public final class CutLoop {
   private final LongConsumer cutCounter;
   private final DoubleConsumer roundDurations;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
-  private SnapshotGate snapshots;
+  private final SnapshotGate snapshots;
   private long round;
   private long roundStartMillis;
   private long lastCutMillis;
   private int unchangedRoundCount;
-
-  /** The monotonic time at which the newest cut's time was read, or this term began. */
-  private long cutTimeReadMillis;
-
-  /** The first round whose cut ends the expiry lag, by an operator's command. */
-  private long confirmedRound = Long.MAX_VALUE;
 
   /** Null before the start and while a round runs. */
   private EventLoop.@Nullable Timer nextRoundTimer;
@@ -111,9 +105,8 @@ public final class CutLoop {
     this.sources = sources;
     this.planner = planner;
     expiryPlanner = new ExpiryPlanner(term.getContext().getCluster().config());
-    snapshots = new SnapshotGate(store.getNewestSummary(), Long.MAX_VALUE);
+    snapshots = new SnapshotGate(store.getNewestSummary());
     clock = term.getContext().getClock();
-    cutTimeReadMillis = clock.getMonotonicMillis();
     Metrics metrics = term.getContext().getMetrics();
     cutCounter = metrics.addCounter("cuts", "Cuts that this node has committed.");
     roundDurations = metrics.addHistogram("cut_round_seconds", "Time to collect and commit a cut.");
@@ -147,9 +140,9 @@ public final class CutLoop {
     return flush.result;
   }
 
-  /** Lets deletion follow the steps that the clock has made so far. Completes with that cut. */
+  /** Lets the clock follow the zones' present time. Completes with a cut of that time. */
   CompletableFuture<CutSummary> confirmTime() {
-    confirmedRound = Math.min(confirmedRound, round + 1);
+    agreedClock.confirmStep();
     return flush();
   }
 
@@ -191,27 +184,13 @@ public final class CutLoop {
       return;
     }
     CutSummary previous = store.getNewestSummary();
-    ClusterClock clusterClock = term.getContext().getClusterClock();
-    undoWrongStep(previous);
     long time = term.getEventTime();
-    long readMillis = clock.getMonotonicMillis();
-    ExpiryLag lag =
-        round >= confirmedRound
-            ? ExpiryLag.NONE
-            : store
-                .getExpiryLag()
-                .advance(previous, time, readMillis - cutTimeReadMillis, clusterClock);
-    if (round >= confirmedRound) {
-      confirmedRound = Long.MAX_VALUE;
-    }
-    WatermarkClamp clamp = store.getWatermarkClamp();
-    if (time < previous.time()) {
-      clamp = clamp.lowerTo(time);
-      snapshots = new SnapshotGate(previous, time);
-    }
     SourceRegistry.Snapshot snapshot = snapshots.release(proposal.coveredRound());
-    clamp =
-        clamp.addReport(proposal.watermarks(), getMaxWatermark()).addDerived(snapshot.watermarks());
+    WatermarkClamp clamp =
+        store
+            .getWatermarkClamp()
+            .addReport(proposal.watermarks(), getMaxWatermark())
+            .addDerived(snapshot.watermarks());
     // The aliases limit the windows from their first watermark on, before a cut can show it.
     SourceProgress progress =
         SnapshotGate.limitProgress(snapshot.progress(), time, sources.listAliasedSources());
@@ -221,14 +200,11 @@ public final class CutLoop {
             snapshots.getReleasedRound(),
             Math.max(clamp.getHighestAccepted(), snapshot.getHighestWatermark()),
             time);
-    long frontierTime = CutSummary.corroborateTime(time, lag.lag(), watermarks);
     FrontierPlanner.Plan plan =
-        planner.planFrontiers(previous, frontierTime, watermarks, progress, !dueFlushes.isEmpty());
+        planner.planFrontiers(previous, time, watermarks, progress, !dueFlushes.isEmpty());
     checkFrontiers(previous, plan, time);
     boolean changed =
         !proposal.segments().isEmpty()
-            || !lag.equals(store.getExpiryLag())
-            || time < previous.time()
             || !Arrays.equals(clamp.reported(), store.getWatermarkClamp().reported())
             || !Arrays.equals(watermarks, previous.watermarks())
             || !progress.equals(previous.sourceProgress())
@@ -239,7 +215,6 @@ public final class CutLoop {
     CompletableFuture<?> commit;
     if (changed || !dueFlushes.isEmpty() || isIdleCutDue()) {
       lastCutMillis = roundStartMillis;
-      cutTimeReadMillis = readMillis;
       CutSummary summary =
           new CutSummary(
               store.getNextNumber(),
@@ -247,13 +222,11 @@ public final class CutLoop {
               plan.frontiers(),
               plan.completeness(),
               watermarks,
-              lag.lag(),
+              0,
               progress,
-              expiryPlanner.planExpiry(previous, time - lag.lag()));
+              expiryPlanner.planExpiry(previous, time));
       commit =
-          store
-              .commitCut(summary, proposal, clamp, lag)
-              .thenRun(() -> finishCut(summary, dueFlushes));
+          store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));
     } else if (hasWrites) {
       commit = term.write(proposal.puts(), proposal.deletes());
     } else {
@@ -265,16 +238,6 @@ public final class CutLoop {
   private long getMaxWatermark() {
     return agreedClock.getLatestPossibleTime()
         + term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
-  }
-
-  /** Sets the clock back if the zones now contradict a step that deletion has not followed. */
-  private void undoWrongStep(CutSummary previous) {
-    long maxStep =
-        term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_TRUSTED_STEP_MILLIS);
-    long zoneTime = agreedClock.findZoneTime().orElse(Long.MAX_VALUE);
-    if (previous.expiryLag() > 0 && zoneTime < previous.time() - maxStep) {
-      agreedClock.setTime(Math.max(zoneTime, previous.getDeletionTime()));
-    }
   }
 
   private void finishCut(CutSummary summary, List<Flush> dueFlushes) {
@@ -398,7 +361,7 @@ public final class CutLoop {
         new ArrayList<>(
             store.getWatermarkClamp().describeStalledFeeds(config, term.getEventTime()));
     agreedClock.describeDisagreement().ifPresent(reasons::add);
-    store.getExpiryLag().describe(store.getNewestSummary().time()).ifPresent(reasons::add);
+    agreedClock.describeUnverifiedStep().ifPresent(reasons::add);
     if (store.isFull()) {
       reasons.add(WaitReason.Code.ARCHIVE_BACKLOG.createReason());
     }

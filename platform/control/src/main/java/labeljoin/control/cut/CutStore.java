@@ -24,8 +24,10 @@ public final class CutStore {
   private static final String CUT_KEY_PREFIX = KEY_PREFIX + "number.";
   private static final String INDEX_KEY = KEY_PREFIX + "index";
   private static final String WATERMARKS_KEY = KEY_PREFIX + "watermarks";
+
+  /** Only releases up to 0.3.1 used it. */
   private static final String EXPIRY_LAG_KEY = KEY_PREFIX + "expiry-lag";
-  private static final Envelope EXPIRY_LAG_ENVELOPE = new Envelope("LJCL", 1);
+
   private static final Envelope INDEX_ENVELOPE = new Envelope("LJCI", 2, 1);
   private static final Envelope WATERMARKS_ENVELOPE = new Envelope("LJCW", 1);
   private static final int MAX_STORED_BLOCK_COUNT = 16;
@@ -38,7 +40,6 @@ public final class CutStore {
   private CutSummary newestSummary;
   private long newestHash;
   private WatermarkClamp watermarkClamp;
-  private ExpiryLag expiryLag = ExpiryLag.NONE;
 
   public CutStore(ControllerTerm term) {
     this.term = term;
@@ -119,10 +120,6 @@ public final class CutStore {
     return index;
   }
 
-  ExpiryLag getExpiryLag() {
-    return expiryLag;
-  }
-
   WatermarkClamp getWatermarkClamp() {
     return watermarkClamp;
   }
@@ -145,14 +142,11 @@ public final class CutStore {
 
   /** Commits the next cut atomically with the collector's state, and publishes it. */
   CompletableFuture<?> commitCut(
-      CutSummary summary, LogCollector.Proposal proposal, WatermarkClamp clamp, ExpiryLag lag) {
+      CutSummary summary, LogCollector.Proposal proposal, WatermarkClamp clamp) {
     Cut cut = new Cut(summary, proposal.segments(), newestHash);
     byte[] encoded = CutFiles.encodeCut(cut);
     Map<String, byte[]> puts = new TreeMap<>(proposal.puts());
     puts.put(getCutKey(summary.number()), encoded);
-    if (!lag.equals(expiryLag)) {
-      puts.put(EXPIRY_LAG_KEY, EXPIRY_LAG_ENVELOPE.encode(lag));
-    }
     if (!Arrays.equals(clamp.reported(), watermarkClamp.reported())
         || !Arrays.equals(clamp.accepted(), watermarkClamp.accepted())) {
       puts.put(WATERMARKS_KEY, WATERMARKS_ENVELOPE.encode(clamp));
@@ -162,7 +156,6 @@ public final class CutStore {
             () -> {
               addEncodedCut(summary.number(), encoded);
               watermarkClamp = clamp;
-              expiryLag = lag;
               setNewestCut(cut);
               term.publish(StateKeys.WATERMARK_GENERATIONS, clamp.getGenerations());
               term.publish(StateKeys.NEWEST_CUT, summary);
@@ -190,7 +183,7 @@ public final class CutStore {
   private void loadValue(String key, byte[] value) {
     switch (key) {
       case INDEX_KEY -> index = INDEX_ENVELOPE.decode(value, CutIndex.class);
-      case EXPIRY_LAG_KEY -> expiryLag = EXPIRY_LAG_ENVELOPE.decode(value, ExpiryLag.class);
+      case EXPIRY_LAG_KEY -> {}
       case WATERMARKS_KEY ->
           watermarkClamp = WATERMARKS_ENVELOPE.decode(value, WatermarkClamp.class);
       default -> addEncodedCut(Long.parseLong(key.substring(CUT_KEY_PREFIX.length())), value);

@@ -41,13 +41,13 @@ final class ExpiryPlanner {
   }
 
   /** Returns the expiry of the cut after {@code previous}. */
-  Expiry planExpiry(CutSummary previous, long deletionTime) {
+  Expiry planExpiry(CutSummary previous, long time) {
     if (unjoinedCuts.size() < MAX_UNJOINED_COUNT) {
       unjoinedCuts.add(
           new UnjoinedCut(previous.number(), Expiry.computeCompleteTime(previous.frontiers())));
     }
     return Objects.requireNonNullElse(previous.expiry(), Expiry.NONE)
-        .advance(deletionTime - retentionMillis, completeTime);
+        .advance(time - retentionMillis, completeTime);
   }
 
   /** Call it only while the join is current, since reads may fail otherwise. */

@@ -21,9 +21,10 @@ final class SnapshotGate {
   private Snapshot released;
   private long releasedRound;
 
-  /** Creates a gate that has released what {@code cut} has, up to {@code time}. */
-  SnapshotGate(CutSummary cut, long time) {
-    released = new Snapshot(new long[0], limitProgress(cut.sourceProgress(), time, List.of()));
+  /** Creates a gate that has released what {@code cut} has. */
+  SnapshotGate(CutSummary cut) {
+    released =
+        new Snapshot(new long[0], limitProgress(cut.sourceProgress(), cut.time(), List.of()));
   }
 
   void addSnapshot(long round, Snapshot snapshot) {

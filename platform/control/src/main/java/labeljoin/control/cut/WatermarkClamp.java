@@ -44,11 +44,6 @@ record WatermarkClamp(long[] reported, long[] accepted) {
     return new WatermarkClamp(reported, nextAccepted);
   }
 
-  /** Returns the clamp after the clock has stepped back to {@code time}. */
-  WatermarkClamp lowerTo(long time) {
-    return new WatermarkClamp(reported, getWatermarks(time));
-  }
-
   /** Returns the next generation for each feed whose logged watermark was lowered. */
   WatermarkGenerations getGenerations() {
     int[] generations = new int[reported.length];

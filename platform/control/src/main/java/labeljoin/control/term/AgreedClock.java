@@ -16,8 +16,10 @@ import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.StepVerifier;
 
 /**
  * Event time as the zones agree on it. No single zone moves it, in either direction.
@@ -32,11 +34,14 @@ import labeljoin.core.runtime.NodeContext;
  *   <li><b>Unknown:</b> there has been none since the nodes started. It reads a lower bound: the
  *       earliest zone's time, or the newest cut's if that is later.
  * </ul>
+ *
+ * <p>In each state it makes only the forward steps that the node's {@link StepVerifier} accepts.
  */
 public final class AgreedClock {
   private record NodeClock(String zone, ClockOffset offset) {}
 
   private final NodeContext context;
+  private final StepVerifier verifier;
   private final long minZoneCount;
   private final Map<String, NodeClock> clocksByNode = new TreeMap<>();
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -50,6 +55,7 @@ public final class AgreedClock {
 
   AgreedClock(NodeContext context) {
     this.context = context;
+    verifier = context.getClusterClock().getStepVerifier();
     minZoneCount =
         context.getCluster().getInitialNodes(Role.COORDINATOR).stream()
                     .map(NodeSpec::zone)
@@ -80,22 +86,39 @@ public final class AgreedClock {
     samplesChanged = true;
   }
 
-  /** Sets the clock's last reading. It stands still until the zones reach {@code time}. */
-  public void setTime(long time) {
+  /** Continues from the newest {@code cut}. The clock stands still until the zones reach it. */
+  public void resumeFromCut(CutSummary cut) {
+    setTime(cut.time());
+    if (cut.number() > 0) {
+      verifier.addEvidence(toOffset(cut.time()), /* isContinuous= */ false);
+    }
+  }
+
+  /** Accepts the zones' time, on an operator's word. */
+  public void confirmStep() {
+    verifier.addEvidence(requireOffsetMillis(), /* isContinuous= */ true);
+  }
+
+  private long requireOffsetMillis() {
+    return findOffsetMillis()
+        .orElseThrow(() -> ServiceException.unavailable("too few zones agree on the time"));
+  }
+
+  private void setTime(long time) {
     highestTime = time;
     highestTimeMillis = getMonotonicMillis();
   }
 
   /** Returns the zones' time as a wall time, for a node to correct its clock by. */
   public CompletableFuture<ClockProtocol.WallTime> readWallTime() {
-    long offsetMillis =
-        findOffsetMillis()
-            .orElseThrow(() -> ServiceException.unavailable("too few zones agree on the time"));
+    long offsetMillis = requireOffsetMillis();
     if (mayHaveMissedSuspend(offsetMillis)) {
       throw ServiceException.unavailable("the controller's wall clock has stepped forward");
     }
+    verifier.followOffset(offsetMillis, /* isController= */ true);
     return CompletableFuture.completedFuture(
-        new ClockProtocol.WallTime(getMonotonicMillis() + offsetMillis));
+        new ClockProtocol.WallTime(
+            getMonotonicMillis() + offsetMillis, ClockProtocol.VerifiedTime.read(context)));
   }
 
   /**
@@ -123,16 +146,30 @@ public final class AgreedClock {
             || ownClock.offset().getEstimateMillis(OptionalLong.empty()) < minOffsetMillis);
   }
 
-  /** Returns the zones' event time, which may be before an earlier reading; empty if unknown. */
-  public OptionalLong findZoneTime() {
-    return findOffsetMillis().stream().map(this::toEventTime).findAny();
+  /** Returns whether the zones agree on a time, and this clock reads it. */
+  boolean isFollowingZones() {
+    long maxDifference = context.getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
+    return findOffsetMillis().stream()
+        .anyMatch(offset -> Math.abs(getEventTime() - toEventTime(offset)) <= maxDifference);
+  }
+
+  /** Describes the step of the zones that this clock does not follow. */
+  public Optional<WaitReason> describeUnverifiedStep() {
+    return findOffsetMillis().stream()
+        .filter(offset -> limitOffset(offset) < offset)
+        .mapToObj(
+            offset ->
+                WaitReason.Code.CLOCK_STEP_UNCONFIRMED.createReason(
+                    Times.formatTime(toEventTime(offset)), Times.formatTime(getEventTime())))
+        .findAny();
   }
 
   /** Returns the latest event time that a correct clock may read. */
   public long getLatestPossibleTime() {
     return findOffsetMillis().isPresent() || getOffsetsByZone().isEmpty()
         ? getEventTime()
-        : Math.max(getEventTime(), toEventTime(Collections.max(getOffsetsByZone().values())));
+        : Math.max(
+            getEventTime(), toEventTime(limitOffset(Collections.max(getOffsetsByZone().values()))));
   }
 
   /** Names the zones whose clocks disagree, while no third zone decides between them. */
@@ -156,7 +193,11 @@ public final class AgreedClock {
     if (!ready.isDone()) {
       throw new IllegalStateException("fewer than " + minZoneCount + " zones have sent their time");
     }
-    long time = findZoneTime().orElseGet(this::computeLowerBound);
+    OptionalLong offsetMillis = findOffsetMillis();
+    long time =
+        offsetMillis.isPresent()
+            ? toEventTime(verifier.followOffset(offsetMillis.getAsLong(), /* isController= */ true))
+            : computeLowerBound();
     if (time > highestTime) {
       setTime(time);
     }
@@ -172,7 +213,7 @@ public final class AgreedClock {
     }
     return Math.clamp(
         highestTime + elapsed,
-        toEventTime(Collections.min(offsets)),
+        toEventTime(limitOffset(Collections.min(offsets))),
         toEventTime(Collections.max(offsets)));
   }
 
@@ -216,6 +257,14 @@ public final class AgreedClock {
         .mapToLong(clock -> clock.offset().getEstimateMillis(knownMillis))
         .sorted()
         .toArray()[(clocks.size() - 1) / 2];
+  }
+
+  private long limitOffset(long offsetMillis) {
+    return verifier.limitOffset(offsetMillis, /* isController= */ true);
+  }
+
+  private long toOffset(long eventTime) {
+    return context.getClusterClock().toWallMillis(eventTime) - getMonotonicMillis();
   }
 
   private long toEventTime(long offsetMillis) {

@@ -180,9 +180,7 @@ public final class Term implements ControllerTerm {
     long maxLead = nodeClock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
     // After a suspend of this machine, the term's time is behind the node's for some seconds.
     long lag = nodeClock.isConfirmed() ? nodeClock.getEventTime() - clock.getEventTime() : 0;
-    return clock.findZoneTime().stream().anyMatch(time -> clock.getEventTime() <= time + maxLead)
-        && !nodeClock.hasUncheckedStep()
-        && lag <= maxLead;
+    return clock.isFollowingZones() && !nodeClock.hasUncheckedStep() && lag <= maxLead;
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.MetadataStore;
@@ -62,14 +61,14 @@ public interface ControllerTerm {
 
   /**
    * Returns event time as the zones agree on it, or a lower bound unless {@link #isTimeKnown}. It
-   * moves back only to undo a step of every zone's clocks. Deletion goes by {@link
-   * CutSummary#getExpiryTime} instead.
+   * never moves back.
    */
   long getEventTime();
 
   /**
    * Returns whether two zones have agreed on the time since the nodes started, and {@link
-   * #getEventTime} follows them. It stands still while they are behind an earlier reading.
+   * #getEventTime} follows them. It stands still while they are behind an earlier reading, and lags
+   * after a step that nothing has verified.
    */
   boolean isTimeKnown();
 

@@ -40,7 +40,7 @@ public record WaitReason(Code code, List<String> arguments) {
     TIME_UNKNOWN(
         "the clocks of zones %s and %s differ by %s ms, and no other zone is up; watermarks and new models wait until two zones agree"),
     CLOCK_STEP_UNCONFIRMED(
-        "the cluster clock stepped forward to %s, after an outage or because the clocks are wrong, so deletion goes by %s; correct the clocks to undo the step, or run `labeljoin clock confirm` if they are right"),
+        "the machines' clocks have stepped to %s, after an outage or because they are wrong, so the cluster clock goes on from %s, and no model is published; run `labeljoin clock confirm` if their time is right, and otherwise correct it"),
 
     // The log
     LOG_QUORUM_MISSING(
@@ -96,9 +96,7 @@ public record WaitReason(Code code, List<String> arguments) {
     PUBLISHING_THRESHOLD_MISSING(
         "Publishing waits for the trainer to compute the candidate's threshold for the policy's decline rate."),
     PUBLISHING_TIME_UNKNOWN(
-        "Publishing waits for two zones to agree on a time that is not before the newest cut's."),
-    PUBLISHING_STEP_UNCONFIRMED(
-        "Publishing waits for a watermark or `labeljoin clock confirm`, since the clock has stepped by more than the retention."),
+        "Publishing waits for two zones' clocks to agree with each other and with the cluster clock."),
     PUBLISHING_MODEL_NOT_LOADED(
         "Publishing waits for two of the scorers %s to load the candidate model."),
     PUBLISHING_QUORUM_MISSING("Publishing waits for a replica group with two live scorers.");

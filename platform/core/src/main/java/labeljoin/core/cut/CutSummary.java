@@ -1,7 +1,6 @@
 package labeljoin.core.cut;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
@@ -11,12 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What stays known of a cut for the retention period. Cut 0 is the empty prefix.
  *
- * @param time event time at which the cut was made; it decreases only when an unconfirmed step of
- *     the clock is undone
+ * @param time event time at which the cut was made; it never decreases from release 0.4 on
  * @param frontiers by window index; {@link Times#NONE} at first
  * @param completeness by window index, at its frontier; 0 while that is null
  * @param watermarks by {@link PipelineConfig#getFeedIndex feed index}; {@link Times#NONE} at first
- * @param expiryLag the forward steps of the clock that deletion has not followed yet, in event time
+ * @param expiryLag how far deletion was behind {@code time} in releases up to 0.3.1; 0 since
  * @param sourceProgress absent in the cuts of releases up to 0.3.1
  * @param expiry null in cut 0 and in the cuts of releases up to 0.3.1
  */
@@ -71,30 +69,5 @@ public record CutSummary(
   /** Returns the clock's time as far as deletion follows it. It never decreases. */
   public long getDeletionTime() {
     return time - expiryLag;
-  }
-
-  /**
-   * Returns the latest time that does not rest on the wall clocks alone: elapsed time or a source's
-   * watermark has reached it too. Frontiers and training follow it.
-   */
-  public long getCorroboratedTime() {
-    return corroborateTime(time, expiryLag, watermarks);
-  }
-
-  public static long corroborateTime(long time, long expiryLag, long[] watermarks) {
-    return Math.clamp(Arrays.stream(watermarks).max().orElse(Times.NONE), time - expiryLag, time);
-  }
-
-  /** Returns this cut as if it had been made at its {@link #getCorroboratedTime}. */
-  public CutSummary withCorroboratedTime() {
-    return new CutSummary(
-        number,
-        getCorroboratedTime(),
-        frontiers,
-        completeness,
-        watermarks,
-        0,
-        sourceProgress,
-        expiry);
   }
 }

@@ -49,20 +49,12 @@ public record PolicySchedule(List<Entry> entries, int changeCount) {
 
   /** Returns this schedule with {@code policy} from {@code eventTime} on. */
   public PolicySchedule appendPolicy(@Nullable Policy policy, long eventTime) {
-    List<Entry> appended = new ArrayList<>(limitTimes(eventTime).entries);
+    List<Entry> appended = new ArrayList<>();
+    for (Entry entry : entries) {
+      appended.add(new Entry(entry.number, Math.min(entry.effectiveFrom, eventTime), entry.policy));
+    }
     appended.add(new Entry(changeCount + 1, eventTime, policy));
     return new PolicySchedule(List.copyOf(appended), changeCount + 1);
-  }
-
-  /** Returns this schedule with no entry after {@code maxTime}, as one more change. */
-  public PolicySchedule limitTimes(long maxTime) {
-    return new PolicySchedule(
-        entries.stream()
-            .map(
-                entry ->
-                    new Entry(entry.number, Math.min(entry.effectiveFrom, maxTime), entry.policy))
-            .toList(),
-        changeCount + 1);
   }
 
   /** Drops the entries that no request with {@code eventTime} or a later one selects. */

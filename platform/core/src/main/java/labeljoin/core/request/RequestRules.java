@@ -145,17 +145,12 @@ public final class RequestRules {
     checkTime("event_time", eventTime, now);
 
     boolean expired = eventTime < now - retentionMillis;
-    if (cut != null
-        && cut.number() > 0
-        && (expired
-            ? mayHaveStepped(cut) && eventTime >= cut.getDeletionTime() - retentionMillis
-            : eventTime < cut.time() - retentionMillis)) {
+    if (expired
+        ? clock.getStepVerifier().getState() == null
+        : cut != null && cut.number() > 0 && eventTime < cut.time() - retentionMillis) {
       throw ServiceException.unavailable(
-          "event_time %s may be older than the retention: this scorer's clock reads %s, and deletion goes by %s"
-              .formatted(
-                  Times.formatTime(eventTime),
-                  Times.formatTime(now),
-                  Times.formatTime(cut.getDeletionTime())));
+          "event_time %s may be older than the retention: this scorer's clock reads %s, which no cut confirms"
+              .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
     }
     if (expired) {
       throw refuseTime(
@@ -184,13 +179,6 @@ public final class RequestRules {
           "model_version is only allowed in an old request, and event_time %s is after %s"
               .formatted(Times.formatTime(eventTime), Times.formatTime(getLastOldTime())));
     }
-  }
-
-  /** A scorer can follow a step of every zone's clocks before a cut shows it. */
-  private boolean mayHaveStepped(CutSummary cut) {
-    return cut.expiryLag() > 0
-        || clock.getLastStepTime()
-            > cut.time() + clock.toEventDuration(ClusterClock.MAX_TRUSTED_STEP_MILLIS);
   }
 
   /** Returns whether a refusal of {@code time} needs {@link #confirmRefusal}. */

@@ -16,6 +16,11 @@ public interface Clock {
     return getWallMillis() * 1000;
   }
 
+  /** Returns for how long the machine has been suspended, which monotonic time does not count. */
+  default long getSuspendedMillis() {
+    return 0;
+  }
+
   default long getMonotonicMillis() {
     return Math.floorDiv(getMonotonicNanos(), 1_000_000);
   }

@@ -19,6 +19,9 @@ import labeljoin.core.config.ClusterSpec;
  *
  * <p>A forward step of the wall clock may be a suspend of the machine, which monotonic time does
  * not count. So the clock is then neither confirmed nor bounded until other nodes have checked it.
+ *
+ * <p>While the {@link StepVerifier} rejects a step of the reference, the clock is <em>held</em>: it
+ * lags the reference by that step, and {@link #getLatestPossibleTime} does not.
  */
 public final class ClusterClock {
   /** The difference between two wall clocks that counts as ordinary skew. */
@@ -27,8 +30,8 @@ public final class ClusterClock {
   /** Leaves the rest of {@link #MAX_SKEW_MILLIS} for the error of the reference. */
   public static final long MAX_DEVIATION_MILLIS = 750;
 
-  /** A step of the cluster clock by more than this much wall time may be an error of every zone. */
-  public static final long MAX_TRUSTED_STEP_MILLIS = 600_000;
+  /** After a larger step back of the reference, the clock goes back instead of standing still. */
+  private static final long MAX_STANDSTILL_MILLIS = StepVerifier.MAX_REBOOT_MILLIS;
 
   private static final long NO_REFERENCE = Long.MIN_VALUE;
 
@@ -37,10 +40,15 @@ public final class ClusterClock {
    *
    * @param uncertaintyMillis how far the true offset may exceed {@code offsetMillis}; 0 if
    *     confirmed
+   * @param lagMillis how far the clock is held behind {@code offsetMillis}
    * @param wallOffsetMillis this node's wall time less its monotonic time when it was set
    */
   private record Reference(
-      long offsetMillis, long uncertaintyMillis, long wallOffsetMillis, AtomicLong highestTime) {
+      long offsetMillis,
+      long uncertaintyMillis,
+      long lagMillis,
+      long wallOffsetMillis,
+      AtomicLong highestTime) {
     boolean isConfirmed() {
       return offsetMillis != NO_REFERENCE && uncertaintyMillis == 0;
     }
@@ -48,30 +56,42 @@ public final class ClusterClock {
 
   private final Clock clock;
   private final ClusterSpec cluster;
+  private final StepVerifier stepVerifier;
   private volatile Reference reference =
-      new Reference(NO_REFERENCE, 0, 0, new AtomicLong(Long.MIN_VALUE));
+      new Reference(NO_REFERENCE, 0, 0, 0, new AtomicLong(Long.MIN_VALUE));
   private final AtomicBoolean stepReported = new AtomicBoolean();
   private volatile Runnable stepListener = () -> {};
   private volatile Supplier<CompletableFuture<Boolean>> peerCheck =
       () -> CompletableFuture.completedFuture(true);
-  private volatile long lastStepTime = Long.MIN_VALUE;
 
   public ClusterClock(Clock clock, ClusterSpec cluster) {
     this.clock = clock;
     this.cluster = cluster;
+    stepVerifier = new StepVerifier(clock);
+  }
+
+  public StepVerifier getStepVerifier() {
+    return stepVerifier;
   }
 
   /** Returns a time that never moves back, unless {@link #setReference} corrects it. */
   public long getEventTime() {
-    AtomicLong highestTime = reference.highestTime();
-    long time = toEventTime(correctWallMillis(clock.getWallMillis()));
+    Reference current = reference;
+    AtomicLong highestTime = current.highestTime();
+    long time =
+        toEventTime(correctWallMillis(current, clock.getWallMillis()) - current.lagMillis());
     long highest = highestTime.get();
     return time <= highest ? highest : highestTime.accumulateAndGet(time, Math::max);
   }
 
-  /** Returns {@link #getEventTime}, or the upper bound of a clock that is not confirmed. */
+  /** Returns {@link #getEventTime}, or the upper bound of a clock that is held or not confirmed. */
   public long getLatestPossibleTime() {
-    return toEventDuration(reference.uncertaintyMillis()) + getEventTime();
+    Reference current = reference;
+    return toEventDuration(current.uncertaintyMillis() + current.lagMillis()) + getEventTime();
+  }
+
+  public boolean isHeld() {
+    return reference.lagMillis() > 0;
   }
 
   /** Returns whether two zones agree on the reference. Until then a reading may be far off. */
@@ -111,7 +131,8 @@ public final class ClusterClock {
         new Reference(
             current.offsetMillis(),
             current.uncertaintyMillis(),
-            getWallOffsetMillis() - MAX_TRUSTED_STEP_MILLIS,
+            current.lagMillis(),
+            getWallOffsetMillis() - MAX_STANDSTILL_MILLIS,
             current.highestTime());
     stepReported.set(true);
     stepListener.run();
@@ -135,19 +156,6 @@ public final class ClusterClock {
     peerCheck = check;
   }
 
-  /** Returns the event time just after the last {@link #recordStep step}, or the minimum value. */
-  public long getLastStepTime() {
-    return lastStepTime;
-  }
-
-  /**
-   * Call it before setting a reference of {@code offsetMillis} that is not within {@link
-   * #MAX_TRUSTED_STEP_MILLIS} of the previous one.
-   */
-  public void recordStep(long offsetMillis) {
-    lastStepTime = toEventTime(clock.getMonotonicMillis() + offsetMillis);
-  }
-
   /** Returns this node's wall time less its monotonic time. */
   public long getWallOffsetMillis() {
     return clock.getWallMillis() - clock.getMonotonicMillis();
@@ -162,7 +170,7 @@ public final class ClusterClock {
   /** Returns whether the clock follows its reference and not the node's wall clock. */
   public boolean isWallClockSkewed() {
     long wallMillis = clock.getWallMillis();
-    return reference.isConfirmed() && correctWallMillis(wallMillis) != wallMillis;
+    return reference.isConfirmed() && correctWallMillis(reference, wallMillis) != wallMillis;
   }
 
   /**
@@ -174,7 +182,8 @@ public final class ClusterClock {
     long referenceMillis = clock.getMonotonicMillis() + offsetMillis;
     return reference.isConfirmed()
         && Math.abs(referenceMillis - wallMillis) > MAX_DEVIATION_MILLIS
-        && Math.abs(referenceMillis - correctWallMillis(wallMillis)) > MAX_DEVIATION_MILLIS;
+        && Math.abs(referenceMillis - correctWallMillis(reference, wallMillis))
+            > MAX_DEVIATION_MILLIS;
   }
 
   /**
@@ -183,19 +192,23 @@ public final class ClusterClock {
    * @param offsetMillis the cluster's wall time less this node's monotonic time
    * @param correctsReadings whether the clock steps back if an earlier reading is far ahead of the
    *     reference; otherwise it stands still until the reference reaches that reading, unless that
-   *     or the previous reference is more than {@link #MAX_TRUSTED_STEP_MILLIS} ahead
+   *     or the previous reference is more than {@link #MAX_STANDSTILL_MILLIS} ahead
    */
   public void setReference(long offsetMillis, boolean correctsReadings) {
+    long verifiedMillis = stepVerifier.followOffset(offsetMillis, /* isController= */ false);
     // The last reading of an idle node is older than the step, and so is less far ahead.
-    boolean undoesStep = reference.offsetMillis() > offsetMillis + MAX_TRUSTED_STEP_MILLIS;
-    long maxLeadMillis = correctsReadings || undoesStep ? MAX_SKEW_MILLIS : MAX_TRUSTED_STEP_MILLIS;
-    long maxTime = toEventTime(clock.getMonotonicMillis() + offsetMillis + maxLeadMillis);
+    boolean stepsBack =
+        reference.offsetMillis() - reference.lagMillis() > verifiedMillis + MAX_STANDSTILL_MILLIS;
+    long maxLeadMillis = correctsReadings || stepsBack ? MAX_SKEW_MILLIS : MAX_STANDSTILL_MILLIS;
+    long maxTime = toEventTime(clock.getMonotonicMillis() + verifiedMillis + maxLeadMillis);
     AtomicLong highestTime = reference.highestTime();
     long highest = highestTime.get();
     if (!reference.isConfirmed() || highest > maxTime) {
       highestTime = new AtomicLong(highest > maxTime ? Long.MIN_VALUE : highest);
     }
-    reference = new Reference(offsetMillis, 0, getWallOffsetMillis(), highestTime);
+    reference =
+        new Reference(
+            offsetMillis, 0, offsetMillis - verifiedMillis, getWallOffsetMillis(), highestTime);
     stepReported.set(false);
   }
 
@@ -213,6 +226,7 @@ public final class ClusterClock {
         new Reference(
             minOffsetMillis,
             Math.max(1, maxOffsetMillis - minOffsetMillis),
+            0,
             getWallOffsetMillis(),
             reference.offsetMillis() != NO_REFERENCE
                 ? reference.highestTime()
@@ -220,8 +234,8 @@ public final class ClusterClock {
     stepReported.set(false);
   }
 
-  private long correctWallMillis(long wallMillis) {
-    long offsetMillis = reference.offsetMillis();
+  private long correctWallMillis(Reference current, long wallMillis) {
+    long offsetMillis = current.offsetMillis();
     if (offsetMillis == NO_REFERENCE) {
       return wallMillis;
     }

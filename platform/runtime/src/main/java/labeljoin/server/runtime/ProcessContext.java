@@ -1,5 +1,7 @@
 package labeljoin.server.runtime;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -7,6 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import labeljoin.core.config.ClusterSpec;
@@ -35,6 +38,9 @@ public final class ProcessContext implements NodeContext {
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
   private static final Clock SYSTEM_CLOCK =
       new Clock() {
+        // The highest reading, since a delay between the two clocks lowers one.
+        private final AtomicLong suspendedMillis = new AtomicLong();
+
         @Override
         public long getMonotonicNanos() {
           return System.nanoTime();
@@ -48,6 +54,18 @@ public final class ProcessContext implements NodeContext {
         @Override
         public long getWallMicros() {
           return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        }
+
+        // /proc/uptime has CLOCK_BOOTTIME, in seconds.
+        @Override
+        public long getSuspendedMillis() {
+          try {
+            String uptime = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+            long millis = (long) (Double.parseDouble(uptime) * 1000) - getMonotonicMillis();
+            return suspendedMillis.accumulateAndGet(millis, Math::max);
+          } catch (IOException | NumberFormatException e) {
+            return suspendedMillis.get();
+          }
         }
       };
 

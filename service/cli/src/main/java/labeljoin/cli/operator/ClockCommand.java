@@ -1,5 +1,6 @@
 package labeljoin.cli.operator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
@@ -16,8 +17,8 @@ public final class ClockCommand {
   @Command(
       name = "confirm",
       description = {
-        "Confirms that a forward step of the cluster clock is right, as after a long outage, so that expired data is deleted now.",
-        "If the step is wrong, correct the machines' clocks instead."
+        "Lets the cluster clock follow a forward step of the machines' clocks, as after every machine was off for over 10 minutes.",
+        "If their time is wrong, correct it instead."
       })
   static final class Confirm extends OperatorCommand {
     @Option(
@@ -27,14 +28,14 @@ public final class ClockCommand {
 
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
-      output.println(
-          "The cluster clock reads " + client.getJson("/v1/status").path("now").asText() + ".");
+      JsonNode status = client.getJson("/v1/status");
+      status.path("wait_reasons").forEach(reason -> output.println("Waiting: " + reason.asText()));
       if (!confirmed) {
         throw new UsageException(
-            "nothing was changed; deletion cannot be undone, so confirm this time with --yes");
+            "nothing was changed; the cluster clock cannot go back, so check the machines' time, and confirm it with --yes");
       }
       client.postJson("/v1/admin/clock/confirm", Map.of());
-      output.println("Deletion now follows it.");
+      output.println("The cluster clock now follows the machines' clocks.");
     }
   }
 }

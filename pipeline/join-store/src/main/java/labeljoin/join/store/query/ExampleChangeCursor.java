@@ -123,7 +123,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   private void checkExpiryIsKnown(ScannedRow row) {
     if (row.eventTime < overdueTime) {
       throw ServiceException.unavailable(
-          "these cuts changed predictions that may have expired, since the join is behind or the cluster clock has stepped; retry when the join advances, or run `labeljoin clock confirm`");
+          "these cuts changed predictions that may have expired, since the join is behind; retry when it advances");
     }
   }
 }

@@ -186,11 +186,7 @@ public final class StoreState {
     if (appliedTime == Times.NONE || clockTime <= appliedTime) {
       return Times.NONE;
     }
-    // While the join is current, only deletion lags, and late examples keep their grace period.
-    long completeTime =
-        clockTime <= cuts.getClockTime(appliedCut)
-            ? expiry.getCompleteTime()
-            : Expiry.computeCompleteTime(cuts.getFrontiers(appliedCut));
+    long completeTime = Expiry.computeCompleteTime(cuts.getFrontiers(appliedCut));
     return Math.min(clockTime - options.config().retentionMillis(), completeTime);
   }
 
