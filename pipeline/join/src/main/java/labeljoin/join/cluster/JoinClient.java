@@ -89,7 +89,7 @@ public final class JoinClient implements JoinReader {
             layout,
             null,
             computeMinClockTime(),
-            Times.NONE);
+            Times.NONE,
             null);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
