@@ -3,7 +3,9 @@ package labeljoin.learning.learner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import labeljoin.learning.learner.Booster.Scope;
+import labeljoin.learning.model.Input;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,10 @@ final class EnsembleFit {
 
   private static final TreeGrower.Options OPTIONS =
       new TreeGrower.Options(6, 0.35, 11, TreeGrower.RIDGE, true, MAX_STEP_FOR_TIME);
+  private static final TreeGrower.Options ADDED_FEATURE_OPTIONS =
+      new TreeGrower.Options(1, 1, 1, TreeGrower.RIDGE, false);
+
+  private static final int ADDED_FEATURE_STUMP_COUNT = 2;
   private static final int PILOT_TREE_COUNT = 4;
   private static final int MAX_BASE_TREE_COUNT = 80;
   private static final int MAX_TREE_COUNT = 100;
@@ -102,7 +108,41 @@ final class EnsembleFit {
     for (FraudPattern pattern : getPatterns()) {
       trees.add(pattern.createTree(pattern.createLeaf()));
     }
+    trees.addAll(fitAddedFeatures());
     return trees;
+  }
+
+  /**
+   * Returns a few stumps on the features that the older half of the rows lacks. The operator chose
+   * to add them, so they need no test against the chance gains of all other columns.
+   */
+  private List<TreeNode> fitAddedFeatures() {
+    int rowCount = observations.getCount();
+    int[] addedColumns =
+        IntStream.range(0, columns.size())
+            .filter(index -> columns.get(index).input().kind() == Input.Kind.FEATURE)
+            .filter(
+                index ->
+                    IntStream.range(0, rowCount / 2)
+                        .allMatch(row -> columns.get(index).bins()[row] == 0))
+            .toArray();
+    if (addedColumns.length == 0) {
+      return List.of();
+    }
+    TreeGrower grower = new TreeGrower(columns, rowCount, ADDED_FEATURE_OPTIONS);
+    grower.ignoreMissingValues();
+    double[] gradients = new double[rowCount];
+    double[] hessians = new double[rowCount];
+    List<TreeNode> stumps = new ArrayList<>();
+    while (stumps.size() < ADDED_FEATURE_STUMP_COUNT) {
+      observations.computeGradients(gradients, hessians);
+      grower.setGradients(gradients, hessians);
+      TreeNode stump = grower.growTree(addedColumns).root();
+      new Dataset(columns, observations).addTree(stump);
+      stumps.add(stump);
+    }
+    workCount += grower.getWorkCount();
+    return stumps;
   }
 
   /** Returns the correction trees for the current margins, and applies them. */

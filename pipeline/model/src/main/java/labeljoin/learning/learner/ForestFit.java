@@ -38,6 +38,7 @@ final class ForestFit {
   private final List<BlockedPatterns.StoredPattern> patterns;
   private final double blendWeight;
   private final @Nullable String refusalReason;
+  private final List<String> predictiveAbsences = new ArrayList<>();
   private long workCount;
 
   /**
@@ -198,8 +199,7 @@ final class ForestFit {
       trees.add(tree);
       training.addTree(tree);
     }
-    double[] weights = rows.stream().mapToDouble(sample::getWeight).toArray();
-    trees.addAll(AbsenceEffects.fitTrees(schema, columns, weights, exposures, training));
+    predictiveAbsences.addAll(corrected.listPredictiveAbsences(training));
     workCount += base.getWorkCount() + corrected.getWorkCount();
     return corrected.drawPayments();
   }
@@ -218,6 +218,11 @@ final class ForestFit {
 
   List<BlockedPatterns.StoredPattern> getPatterns() {
     return patterns;
+  }
+
+  /** See {@link MissingValues#listPredictiveAbsences}. */
+  List<String> getPredictiveAbsences() {
+    return predictiveAbsences;
   }
 
   double getBlendWeight() {

@@ -380,6 +380,9 @@ public final class Learner {
               + String.join(", ", priorSteps)
               + " after a payment, because too few frauds are that old");
     }
+    if (!fit.getPredictiveAbsences().isEmpty()) {
+      notes.put("predictive_absence", String.join(", ", fit.getPredictiveAbsences()));
+    }
     notes.put("blend_weight", Double.toString(fit.getBlendWeight()));
     notes.put("fit_time", Times.formatTime(cutTime));
     notes.put("pattern_count", Integer.toString(fit.getPatterns().size()));

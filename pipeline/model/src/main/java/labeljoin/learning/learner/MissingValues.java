@@ -29,7 +29,7 @@ final class MissingValues {
   private static final int DRAWN_ROW_COUNT = 4096;
 
   /** This many of the newest rows show which features are missing now. */
-  static final int NEWEST_ROW_COUNT = 256;
+  private static final int NEWEST_ROW_COUNT = 256;
 
   /** A sparse schema has as many sets as features, and each costs a node for each member. */
   private static final int MAX_OBSERVED_GROUP_COUNT = 8;
@@ -87,6 +87,31 @@ final class MissingValues {
       }
     }
     return trees;
+  }
+
+  /**
+   * Returns the names of the caller's features whose missing rows have significantly more or less
+   * fraud than the margins of {@code training} explain. The model ignores that, since a request
+   * cannot tell it from an outage.
+   */
+  List<String> listPredictiveAbsences(Dataset training) {
+    double[] gradients = new double[training.observations().getCount()];
+    double[] hessians = new double[gradients.length];
+    training.observations().computeGradients(gradients, hessians);
+    Set<String> names = new LinkedHashSet<>();
+    for (Column column : training.columns()) {
+      double gradient = 0;
+      double hessian = TreeGrower.RIDGE;
+      for (int row = 0; row < gradients.length; row++) {
+        gradient += column.bins()[row] == 0 ? gradients[row] : 0;
+        hessian += column.bins()[row] == 0 ? hessians[row] : 0;
+      }
+      if (gradient * gradient > TreeGrower.MIN_STRONG_GAIN * hessian
+          && listOrigins(column.input()).contains("caller")) {
+        names.add(schema.features().get(column.input().index()).name());
+      }
+    }
+    return List.copyOf(names);
   }
 
   /**

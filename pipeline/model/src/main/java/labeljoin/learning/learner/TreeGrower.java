@@ -32,7 +32,7 @@ final class TreeGrower {
   private static final double MIN_DEEP_GAIN = 16;
 
   /** Chance does not reach this gain, even as the best of all columns and bins. */
-  private static final double MIN_STRONG_GAIN = 25;
+  static final double MIN_STRONG_GAIN = 25;
 
   /** The gain that a tree pays for having been chosen among many halved roots. */
   private static final double HALVING_PENALTY = 14;

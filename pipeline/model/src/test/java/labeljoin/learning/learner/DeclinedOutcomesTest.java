@@ -19,6 +19,7 @@ import labeljoin.learning.model.RetiredFeatures;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeclinedOutcomesTest {
   private static final double FRAUD_RATE = 0.02;
@@ -105,6 +106,14 @@ class DeclinedOutcomesTest {
   @Test
   void followsTheEndOfAttacksOnBothRetiredFeatures() {
     assertThat(retireBothAndScore(4, 0, 15_000)).isCloseTo(0.01, withinPercentage(25));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "learning-111b: a fall that only 16 frauds show is not significant",
+      withExceptions = AssertionError.class)
+  void followsTheEndOfAttacksOnBothRetiredFeaturesWithin1500Payments() {
+    assertThat(retireBothAndScore(4, 0, 1500)).isCloseTo(0.01, withinPercentage(25));
   }
 
   @Test

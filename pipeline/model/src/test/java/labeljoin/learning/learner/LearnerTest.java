@@ -20,7 +20,6 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LearnerTest {
   private final LearnerDriver driver = new LearnerDriver();
@@ -109,21 +108,6 @@ class LearnerTest {
   }
 
   @Test
-  void learnsFromMissingValues() {
-    driver.trainRound(
-        driver.createChanges(
-            5000,
-            record -> {
-              if (record.getBits(0) % 10 == 0) {
-                record.clearFeatures();
-              }
-              return record.isPresent(0) ? 0.01 : 0.4;
-            }));
-    assertThat(driver.computeMeanScore(PredictionRecord::clearFeatures))
-        .isCloseTo(0.4, within(0.08));
-  }
-
-  @Test
   void learnsAStringWithThousandsOfValues() {
     driver.trainRound(
         driver.createChanges(
@@ -191,9 +175,6 @@ class LearnerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-131: a split on an added feature is not yet significant with 6 frauds",
-      withExceptions = AssertionError.class)
   void learnsANewFeatureFromItsFirst300Rows() {
     assertThat(addFeatureAndScoreItsRiskyValue(1)).isGreaterThan(0.1);
   }

@@ -17,7 +17,6 @@ import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissingValuesTest {
   private static final int NUMBER = 0;
@@ -102,35 +101,35 @@ class MissingValuesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {NUMBER, TEXT})
-  void stableAbsenceIsEvidenceExceptWhileTheNewestRowsShowAnOutage(int featureIndex) {
+  void anOutageOfAFeatureWithPredictiveAbsenceKeepsTheMeanScore(int featureIndex) {
     ToDoubleFunction<PredictionRecord> drawRisk = record -> drawGuestRisk(record, featureIndex);
     Consumer<PredictionRecord> clear = record -> record.setMissing(featureIndex);
-    driver.trainRound(driver.createChanges(10_000, drawRisk));
-    assertThat(driver.computeMeanScore(clear)).isCloseTo(0.4, within(0.08));
-    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
+    ToDoubleFunction<PredictionRecord> drawOutageRisk =
+        record -> {
+          clear.accept(record);
+          return drawRisk.applyAsDouble(record);
+        };
 
-    driver.trainRound(
-        driver.createChanges(
-            100,
-            record -> {
-              clear.accept(record);
-              return drawRisk.applyAsDouble(record);
-            }));
-    assertThat(driver.computeMeanScore(clear) / 0.049).isBetween(0.8, 1.25);
-    assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
+    // The rounds precede an outage, have its first rows, and follow its end.
+    for (int round = 0; round < 3; round++) {
+      RoundResult result =
+          driver.trainRound(
+              driver.createChanges(
+                  List.of(10_000, 100, 1000).get(round), round == 1 ? drawOutageRisk : drawRisk));
 
-    driver.trainRound(driver.createChanges(1000, drawRisk));
-    assertThat(driver.computeMeanScore(clear)).isCloseTo(0.4, within(0.08));
+      assertThat(driver.computeMeanScore(clear) / 0.049).isBetween(0.8, 1.25);
+      assertThat(driver.computeMeanScore(ignoreRisk(drawRisk)) / 0.049).isBetween(0.8, 1.25);
+      assertThat(result.notes())
+          .containsEntry("predictive_absence", driver.schema.features().get(featureIndex).name());
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-130: until the next fit, an outage scores like the usual absence",
-      withExceptions = AssertionError.class)
-  void anOutageOfAFeatureWithPredictiveAbsenceKeepsTheMeanScoreBeforeRetraining() {
-    driver.trainRound(driver.createChanges(10_000, record -> drawGuestRisk(record, NUMBER)));
-    assertThat(driver.computeMeanScore(record -> record.setMissing(NUMBER)) / 0.049)
-        .isBetween(0.8, 1.25);
+  void anAbsenceAtRandomIsNotReported() {
+    Consumer<PredictionRecord> clear = record -> record.setMissing(driver.random.nextInt(2));
+    RoundResult result = driver.trainRound(driver.createChanges(20_000, applyAfterRisk(clear)));
+
+    assertThat(result.notes()).doesNotContainKey("predictive_absence");
   }
 
   @Test
