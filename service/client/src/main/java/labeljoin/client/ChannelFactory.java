@@ -27,12 +27,12 @@ final class ChannelFactory {
   private final @Nullable SslContext tls;
   private final Metadata headers = new Metadata();
 
-  ChannelFactory(@Nullable Path trustedCertificates, @Nullable String token) {
+  ChannelFactory(boolean tlsEnabled, @Nullable Path trustedCertificates, @Nullable String token) {
     try {
       tls =
-          trustedCertificates == null
-              ? null
-              : GrpcSslContexts.forClient().trustManager(trustedCertificates.toFile()).build();
+          trustedCertificates != null
+              ? GrpcSslContexts.forClient().trustManager(trustedCertificates.toFile()).build()
+              : tlsEnabled ? GrpcSslContexts.forClient().build() : null;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot load the certificates in " + trustedCertificates, e);
     }

@@ -1,7 +1,9 @@
 package labeljoin.client;
 
+import com.google.common.net.HostAndPort;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -68,6 +70,8 @@ public final class LabeljoinClient implements AutoCloseable {
     private int maxPendingCount = 100_000;
     private int threadCount = 1;
     private boolean discoveryEnabled = true;
+    private boolean proxyDetectionEnabled;
+    private boolean tlsEnabled;
     private @Nullable String token;
     private @Nullable Path trustedCertificates;
 
@@ -117,12 +121,28 @@ public final class LabeljoinClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * If true, the other scorers are used only if the cluster advertises one of the given
+     * addresses. Any other address is a proxy or a tunnel, from whose side the advertised ones mean
+     * nothing.
+     */
+    public Builder setProxyDetectionEnabled(boolean proxyDetectionEnabled) {
+      this.proxyDetectionEnabled = proxyDetectionEnabled;
+      return this;
+    }
+
+    /** Enables TLS with the system's authorities, unless {@link #setTrustedCertificates} is set. */
+    public Builder setTlsEnabled(boolean tlsEnabled) {
+      this.tlsEnabled = tlsEnabled;
+      return this;
+    }
+
     public Builder setToken(@Nullable String token) {
       this.token = token;
       return this;
     }
 
-    /** Enables TLS, trusting the certificate authorities in a PEM file. Null is plain text. */
+    /** Enables TLS, trusting the certificate authorities in a PEM file, unless it is null. */
     public Builder setTrustedCertificates(@Nullable Path trustedCertificates) {
       this.trustedCertificates = trustedCertificates;
       return this;
@@ -153,10 +173,10 @@ public final class LabeljoinClient implements AutoCloseable {
 
   private LabeljoinClient(Builder settings) {
     seedAddresses = settings.addresses;
-    discoveryEnabled = settings.discoveryEnabled;
     timeoutNanos = settings.timeout.toNanos();
     counters = new ClientCounters(settings.maxPendingCount);
-    ChannelFactory channels = new ChannelFactory(settings.trustedCertificates, settings.token);
+    ChannelFactory channels =
+        new ChannelFactory(settings.tlsEnabled, settings.trustedCertificates, settings.token);
     calls = new UnaryCalls(channels);
     calls.setAddresses(seedAddresses);
     Duration hedgeDelay = settings.hedgeDelay;
@@ -166,12 +186,18 @@ public final class LabeljoinClient implements AutoCloseable {
             settings.threadCount,
             () -> new ScorePipeline(channels, counters, hedgeDelay, batchInterval));
     try {
-      discoverCluster(settings.timeout).join();
+      Discovery discovery = callDiscover(settings.timeout).join();
+      discoveryEnabled =
+          settings.discoveryEnabled
+              && (!settings.proxyDetectionEnabled || advertisesSeedAddress(discovery));
+      confirmDiscovery(discovery).join();
     } catch (CompletionException e) {
       close();
       throw e.getCause() instanceof LabeljoinException failure ? failure : e;
     }
-    calls.repeatTask(DISCOVERY_INTERVAL, () -> discoverCluster(ATTEMPT_TIMEOUT));
+    calls.repeatTask(
+        DISCOVERY_INTERVAL,
+        () -> callDiscover(ATTEMPT_TIMEOUT).thenCompose(this::confirmDiscovery));
     CompletableFuture.allOf(
             pipelines.getAll().stream()
                 .map(ScorePipeline::getFirstReady)
@@ -363,15 +389,23 @@ public final class LabeljoinClient implements AutoCloseable {
     return result;
   }
 
-  private CompletableFuture<?> discoverCluster(Duration timeout) {
-    return callDiscover(timeout)
-        .thenCompose(
-            discovery -> {
-              applyDiscovery(discovery);
-              return discovery.getStateUnconfirmed()
-                  ? fetchSchema(ATTEMPT_TIMEOUT).exceptionally(failure -> schema)
-                  : CompletableFuture.completedFuture(schema);
-            });
+  private boolean advertisesSeedAddress(Discovery discovery) {
+    List<InetSocketAddress> seeds =
+        seedAddresses.stream().map(LabeljoinClient::resolveAddress).toList();
+    return discovery.getScorersList().stream()
+        .anyMatch(scorer -> seeds.contains(resolveAddress(scorer.getGrpcAddress())));
+  }
+
+  private static InetSocketAddress resolveAddress(String address) {
+    HostAndPort parts = HostAndPort.fromString(address);
+    return new InetSocketAddress(parts.getHost(), parts.getPortOrDefault(443));
+  }
+
+  private CompletableFuture<?> confirmDiscovery(Discovery discovery) {
+    applyDiscovery(discovery);
+    return discovery.getStateUnconfirmed()
+        ? fetchSchema(ATTEMPT_TIMEOUT).exceptionally(failure -> schema)
+        : CompletableFuture.completedFuture(schema);
   }
 
   private CompletableFuture<Discovery> callDiscover(Duration timeout) {

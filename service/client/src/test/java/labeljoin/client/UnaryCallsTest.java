@@ -13,7 +13,7 @@ class UnaryCallsTest {
 
   @Test
   void aRefusalOfAWriteIsCertainOnlyWithoutAFailedAttempt() {
-    UnaryCalls calls = new UnaryCalls(new ChannelFactory(null, null));
+    UnaryCalls calls = new UnaryCalls(new ChannelFactory(false, null, null));
     // No method uses its stub, so nothing connects.
     calls.setAddresses(List.of("127.0.0.1:1"));
     try {

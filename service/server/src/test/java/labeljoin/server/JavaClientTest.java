@@ -53,6 +53,25 @@ class JavaClientTest {
   }
 
   @Test
+  void keepsAnAddressThatTheClusterDoesNotAdvertise() {
+    FakeScorer proxied = scorers.getFirst();
+    proxied.setMembers(List.of(scorers.get(1).self, scorers.get(2).self));
+    client =
+        LabeljoinClient.builder(List.of(proxied.getGrpcAddress()))
+            .setProxyDetectionEnabled(true)
+            .connect();
+    IntStream.range(0, 20).forEach(index -> client.score(createRequest("id" + index, 1)).join());
+    assertThat(scorers.subList(1, 3)).allMatch(scorer -> scorer.log.records.isEmpty());
+  }
+
+  @Test
+  void usesEveryScorerIfItsAddressResolvesToAnAdvertisedOne() {
+    String address = "localhost:" + scorers.getFirst().self.getGrpcPort();
+    connect(LabeljoinClient.builder(List.of(address)).setProxyDetectionEnabled(true));
+    assertThat(scorers).allMatch(scorer -> scorer.log.appendCount.get() > 0);
+  }
+
+  @Test
   void matchesEachAnswerToItsRequest() {
     connect(createBuilder().setThreadCount(2).setMaxPendingCount(2000));
     List<CompletableFuture<ScoreResult>> results =

@@ -1,10 +1,6 @@
 package labeljoin.cli.deployment;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import java.io.File;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Level;
 import java.util.regex.Pattern;
@@ -25,7 +21,7 @@ final class Browser implements AutoCloseable {
   Browser() {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(findProgram("chromium"))
+            .setBinary(Programs.findProgram("chromium"))
             .addArguments(
                 "--headless",
                 "--disable-gpu",
@@ -46,23 +42,9 @@ final class Browser implements AutoCloseable {
     driver =
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(findProgram("chromedriver"))
+                .usingDriverExecutable(Programs.findProgram("chromedriver"))
                 .build(),
             options);
-  }
-
-  /** Skips the test if the program is not on PATH, unless LABELJOIN_REQUIRE_BROWSER is set. */
-  private static File findProgram(String name) {
-    Optional<File> program =
-        Pattern.compile(File.pathSeparator)
-            .splitAsStream(System.getenv("PATH"))
-            .map(directory -> new File(directory, name))
-            .filter(File::canExecute)
-            .findFirst();
-    assumeTrue(
-        program.isPresent() || System.getenv("LABELJOIN_REQUIRE_BROWSER") != null,
-        name + " is not on PATH");
-    return program.orElseThrow(() -> new AssertionError(name + " is not on PATH"));
   }
 
   WebElement findElement(String id) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,38 @@ class RunningClusterTest {
                           Pattern.compile("(?m)^" + name + "(_count)?[ {]").matcher(served).find())
                       .as(name)
                       .isTrue());
+    }
+  }
+
+  @Test
+  void everyQueryOfTheDashboardHasSeriesWithTheLabelsOfItsLegend(@TempDir Path directory)
+      throws IOException {
+    List<JsonNode> targets =
+        new ObjectMapper()
+            .readTree(Path.of("../../deploy/grafana-dashboard.json").toFile())
+            .findParents("expr");
+    assertThat(targets).hasSizeGreaterThan(30);
+    try (Prometheus prometheus = new Prometheus(cluster.nodes, directory)) {
+      for (JsonNode target : targets) {
+        String query =
+            target
+                .get("expr")
+                .asText()
+                .replace("$job", "labeljoin")
+                .replace("$__rate_interval", "1m");
+        List<String> labelNames =
+            Pattern.compile("\\{\\{(\\w+)}}")
+                .matcher(target.get("legendFormat").asText())
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+        waitUntil(
+            query + " has a series with the labels " + labelNames,
+            () -> {
+              JsonNode labels = prometheus.evaluateQuery(query).at("/0/metric");
+              return labels.isObject() && labelNames.stream().allMatch(labels::has);
+            });
+      }
     }
   }
 

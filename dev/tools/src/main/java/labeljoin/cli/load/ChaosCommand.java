@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import labeljoin.cli.ConnectionOptions;
+import labeljoin.cli.ProgressLine;
 import labeljoin.workload.api.ClusterStatus;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.audit.AuditOptions;

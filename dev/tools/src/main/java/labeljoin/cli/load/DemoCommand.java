@@ -5,6 +5,7 @@ import static labeljoin.workload.api.Pipeline.DAY;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import labeljoin.cli.ProgressLine;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.workload.audit.AuditOptions;
 import labeljoin.workload.audit.AuditReport;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.PaymentOptions;
+import labeljoin.cli.ProgressLine;
 import labeljoin.cli.UsageException;
 import labeljoin.cli.connector.TemporaryStores;
 import labeljoin.connectors.label.LabelSink;

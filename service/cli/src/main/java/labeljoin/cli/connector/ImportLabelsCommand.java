@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
+import labeljoin.cli.ProgressLine;
 import labeljoin.cli.TableOptions;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.ConnectorException;
@@ -129,16 +130,14 @@ final class ImportLabelsCommand extends ConnectorCommand {
       LabelFile.TimeRange range = sink.readTimeRange(options.skipsExpired);
       options.checkWatermark(range.maxTime());
       LabelFile labels = new LabelFile(text, table.getDialect(), mapping, range);
-      try {
+      try (ProgressLine progress = new ProgressLine()) {
         LabelImport.run(
             labels,
             sink,
             partitions,
             /* isOnePartitionNamed= */ namedPartitions.size() == 1,
             watermarkTime,
-            sentCount -> printProgress(sentCount, labels.getRowCount()));
-      } finally {
-        System.err.println();
+            sentCount -> progress.updateCount(sentCount, labels.getRowCount()));
       }
       System.out.println(
           "Imported "

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.SourceInfo;
 import labeljoin.cli.PaymentOptions;
+import labeljoin.cli.ProgressLine;
 import labeljoin.cli.UsageException;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.label.LabelSink;
@@ -102,13 +103,12 @@ final class ImportPaymentsCommand extends ConnectorCommand {
   private static void sendPayments(PaymentImport paymentImport) throws IOException {
     long rowCount = paymentImport.getPayments().getRowCount();
     PaymentImport.Counts counts;
-    try (TemporaryStores stores = new TemporaryStores()) {
+    try (TemporaryStores stores = new TemporaryStores();
+        ProgressLine progress = new ProgressLine()) {
       counts =
           paymentImport.run(
               stores::openStore,
-              sent -> printProgress(sent.paymentCount() + sent.expiredCount(), rowCount));
-    } finally {
-      System.err.println();
+              sent -> progress.updateCount(sent.paymentCount() + sent.expiredCount(), rowCount));
     }
     System.out.println(
         "Imported " + counts.paymentCount() + " payments and " + counts.labelCount() + " labels");

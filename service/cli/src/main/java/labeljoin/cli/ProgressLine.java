@@ -1,14 +1,20 @@
-package labeljoin.cli.load;
+package labeljoin.cli;
+
+import java.util.Locale;
 
 /** A status line that is redrawn on a terminal, and printed every few seconds elsewhere. */
-final class ProgressLine {
+public final class ProgressLine implements AutoCloseable {
   private static final long PRINT_INTERVAL_NANOS = 5_000_000_000L;
   private static final String ERASE_LINE = "\r\033[K";
 
   private final boolean isTerminal = isTerminal();
   private long nextPrintNanos = System.nanoTime();
 
-  synchronized void update(String line) {
+  public void updateCount(long sentCount, long rowCount) {
+    update(String.format(Locale.ROOT, "%,d of %,d rows", sentCount, rowCount));
+  }
+
+  public synchronized void update(String line) {
     if (isTerminal) {
       System.err.print(ERASE_LINE + line);
     } else if (System.nanoTime() >= nextPrintNanos) {
@@ -18,8 +24,15 @@ final class ProgressLine {
   }
 
   /** Prints a line that stays. */
-  synchronized void printMessage(String message) {
+  public synchronized void printMessage(String message) {
     System.err.println(isTerminal ? ERASE_LINE + message : message);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isTerminal) {
+      System.err.print(ERASE_LINE);
+    }
   }
 
   @SuppressWarnings(
