@@ -422,6 +422,35 @@ paths:
       operationId: clearPolicy
       summary: Ends the policy. Scope admin.
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/sources:
+    post:
+      operationId: addSource
+      summary: Adds a label source. 409 if another source has its name. Scope admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                partitions: {type: integer, minimum: 1, maximum: 1024, default: 1}
+                min_delay: {type: string, default: 0s}
+                before: {type: string, description: The source directly above it in precedence. By default it has the highest.}
+      responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/windows:
+    post:
+      operationId: addWindow
+      summary: Adds a window, shorter than the longest, for the predictions whose event_time is after this call. Scope admin.
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [window], properties: {window: {type: string, examples: [3d]}}}}}}
+      responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/retention:
+    post:
+      operationId: setRetention
+      summary: Sets the retention. A shorter one deletes the older data, and a longer one restores none. Scope admin.
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [retention], properties: {retention: {type: string, examples: [365d]}}}}}}
+      responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/sources/{name}/resize:
     post:
       operationId: resizeSource
@@ -830,6 +859,7 @@ components:
         cut: {type: [integer, "null"], description: Null only in a stale status.}
         time: {$ref: "#/components/schemas/OptionalTime"}
         expiry_time: {$ref: "#/components/schemas/OptionalTime", description: "Predictions with an earlier event time have expired. Absent in cut 0, and in cuts before release 0.4."}
+        config_version: {type: integer, description: "The number of changes of the sources, the windows and the retention. The status has the newest."}
         windows:
           type: object
           additionalProperties:
@@ -839,6 +869,7 @@ components:
               frontier: {$ref: "#/components/schemas/OptionalTime"}
               completeness: {type: number}
               length_ms: {type: integer}
+              start_time: {$ref: "#/components/schemas/OptionalTime", description: Present if the window was added. Only later event times have its examples.}
         sources:
           type: object
           additionalProperties:

@@ -207,6 +207,8 @@ final class OfflineJoin {
     LabelResolver resolver = new LabelResolver();
     getEvents(sequence, asOf).forEach(resolver::addEvent);
     long windowMillis = config.windows().get(windowIndex).lengthMillis();
-    return resolver.getOutcome(stream.getEventTime(sequence), windowMillis).label();
+    return resolver
+        .getOutcome(stream.getEventTime(sequence), windowMillis, config.sourcePrecedence())
+        .label();
   }
 }

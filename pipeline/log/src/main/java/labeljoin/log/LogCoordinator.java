@@ -45,6 +45,7 @@ import labeljoin.log.protocol.LogProtocol.GroupOffsets;
 import labeljoin.log.protocol.LogProtocol.PollRequest;
 import labeljoin.log.protocol.StreamIds;
 import labeljoin.log.protocol.StreamKind;
+import labeljoin.log.protocol.Watermarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -288,7 +289,10 @@ public final class LogCoordinator implements LogCollector {
       long[] watermarks = gate.copyReleased();
       Arrays.setAll(
           watermarks,
-          feed -> watermarks[feed] > ignoredWatermarks[feed] ? watermarks[feed] : Times.NONE);
+          feed ->
+              watermarks[feed] > Watermarks.getWatermark(ignoredWatermarks, feed)
+                  ? watermarks[feed]
+                  : Times.NONE);
       return new Proposal(
           segments, watermarks, Math.min(barrierRound, gate.getReleasedRound()), puts, deletes);
     }

@@ -263,10 +263,15 @@ public final class BatchScorer {
     try {
       service.rules.checkEventTime(request.eventTime, service.state.get(StateKeys.NEWEST_CUT));
     } catch (ServiceException refusal) {
-      if (!service.rules.isFarAhead(request.eventTime)) {
+      long eventTime = request.eventTime;
+      if (service.rules.isFarAhead(eventTime)) {
+        refuseLater(defer(request, listener, row), service.rules.confirmRefusal(refusal));
+      } else if (refusal.getReason().equals(ServiceException.EVENT_TIME_EXPIRED)
+          && !service.state.isCurrent()) {
+        refuseLater(defer(request, listener, row), service.rules.confirmExpiry(refusal, eventTime));
+      } else {
         throw refusal;
       }
-      refuseAfterClockCheck(defer(request, listener, row), refusal);
       return;
     }
     if (request.modelVersion != NO_VERSION) {
@@ -282,16 +287,13 @@ public final class BatchScorer {
     }
   }
 
-  private void refuseAfterClockCheck(Deferred request, ServiceException refusal) {
-    service
-        .rules
-        .confirmRefusal(refusal)
-        .thenAcceptAsync(
-            failure -> {
-              resume(request);
-              request.listener().onFailed(request.row(), failure);
-            },
-            executor);
+  private void refuseLater(Deferred request, CompletableFuture<ServiceException> refusal) {
+    refusal.thenAcceptAsync(
+        failure -> {
+          resume(request);
+          request.listener().onFailed(request.row(), failure);
+        },
+        executor);
   }
 
   private void awaitRefresh(Deferred request) {

@@ -14,6 +14,8 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
+import labeljoin.core.config.ConfigChange;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
@@ -111,6 +113,25 @@ public final class AdminClient {
   /** Completes once {@code policy}, or for null its absence, is in effect. */
   public CompletableFuture<?> setPolicy(@Nullable Policy policy) {
     return sendCommand(AdminService.SET_POLICY, new AdminService.PolicyChange(policy));
+  }
+
+  /**
+   * Completes when the live scorers accept the source's labels.
+   *
+   * @param before the source directly above it in precedence; null for the highest precedence
+   */
+  public CompletableFuture<?> addSource(
+      PipelineConfig.LabelSource source, @Nullable String before) {
+    return sendCommand(AdminService.ADD_SOURCE, new ConfigChange.NewSource(source, before));
+  }
+
+  /** Adds a window for the predictions whose event time is after this command. */
+  public CompletableFuture<?> addWindow(PipelineConfig.Window window) {
+    return sendCommand(AdminService.ADD_WINDOW, window);
+  }
+
+  public CompletableFuture<?> setRetention(long retentionMillis) {
+    return sendCommand(AdminService.SET_RETENTION, new AdminService.NewRetention(retentionMillis));
   }
 
   /** Completes when the live scorers accept the source's new partition count. */

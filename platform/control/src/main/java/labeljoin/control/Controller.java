@@ -136,14 +136,13 @@ public final class Controller {
   private void loadState(Term next) {
     MemberRegistry members = new MemberRegistry(next);
     SchemaRegistry schema = new SchemaRegistry(next);
-    SourceRegistry sources = new SourceRegistry(next);
+    SourceRegistry sources = new SourceRegistry(next, schema::getConfig);
     TokenRegistry tokens = new TokenRegistry(next);
     CutStore cuts = new CutStore(next);
     CompletableFuture<?> loaded =
         CompletableFuture.allOf(
             members.loadMembers(state.getMembership()),
-            schema.loadSchema(),
-            sources.loadSources(),
+            schema.loadSchema().thenCompose(_ -> sources.loadSources()),
             tokens.loadTokens(),
             cuts.loadCuts());
     continueAfter(
@@ -182,6 +181,7 @@ public final class Controller {
             cuts,
             collector,
             sources,
+            schema::getConfig,
             FrontierPlanner.create(current, joinReader, archive));
     new CutService(current, cuts, cutLoop).serveEndpoints();
     current.serve(ClockProtocol.AGREED_TIME, (_, _) -> current.getAgreedClock().readWallTime());
@@ -191,7 +191,7 @@ public final class Controller {
         current,
         CompletableFuture.allOf(starts),
         () -> {
-          AdminService.serveCommands(current, members, schema, sources, tokens, modules);
+          AdminService.serveCommands(current, members, schema, sources, tokens, cuts, modules);
           current.reportHealth(HEALTH_COMPONENT, Health.GOOD);
         });
   }

@@ -16,6 +16,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
@@ -199,7 +200,7 @@ public final class CutClient implements Cuts {
         && progress != null
         && summary.number() > 0
         && summary.number() < progress.joinedCut()
-        && summary.time() < newest.time() - context.getCluster().config().retentionMillis()) {
+        && summary.time() < PipelineConfig.getCurrent(context, state).getRetainedTime(newest.time())) {
       throw createExpired(summary.number());
     }
     return summary;

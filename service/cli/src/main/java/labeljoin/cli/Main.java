@@ -27,9 +27,11 @@ import labeljoin.cli.operator.FeaturesCommand;
 import labeljoin.cli.operator.ModelsCommand;
 import labeljoin.cli.operator.NodesCommand;
 import labeljoin.cli.operator.PolicyCommand;
+import labeljoin.cli.operator.RetentionCommand;
 import labeljoin.cli.operator.SourcesCommand;
 import labeljoin.cli.operator.StatusCommand;
 import labeljoin.cli.operator.TokensCommand;
+import labeljoin.cli.operator.WindowsCommand;
 import labeljoin.client.LabeljoinException;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.table.TableException;
@@ -57,6 +59,8 @@ public final class Main {
           FeaturesCommand.class,
           AggregatesCommand.class,
           SourcesCommand.class,
+          WindowsCommand.class,
+          RetentionCommand.class,
           TokensCommand.class,
           ModelsCommand.class,
           ExplainCommand.class,

@@ -1,9 +1,11 @@
 package labeljoin.node;
 
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.SourceStates.HeldPartition;
 import labeljoin.core.cluster.SourceStates.SourceState;
 import labeljoin.core.cluster.StateKey;
@@ -14,6 +16,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.model.TrainingProgress;
+import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMetrics {
   private final NodeContext context;
   private final ClusterState state;
-  private final PipelineConfig config;
+  private int sourceCount;
+  private int windowCount;
 
   private ClusterMetrics(NodeContext context, ClusterState state) {
     this.context = context;
     this.state = state;
-    config = context.getCluster().config();
   }
 
   /**
@@ -39,9 +42,9 @@ final class ClusterMetrics {
    */
   static void register(NodeContext context, ClusterState state) {
     ClusterMetrics metrics = new ClusterMetrics(context, state);
-    metrics.addWatermarkGauges();
-    metrics.addSourceGauges();
-    metrics.addWindowGauges();
+    metrics.addConfigGauges();
+    state.subscribe(
+        StateKeys.SCHEMA, context.createLoop(Loop.CONFIG_METRICS), _ -> metrics.addConfigGauges());
     metrics.addProgressGauges();
     metrics.addTrainingGauges();
   }
@@ -55,57 +58,77 @@ final class ClusterMetrics {
             () -> getAgeSeconds(context, models.getNewest().effectiveFrom(), Double.NaN));
   }
 
-  private void addWatermarkGauges() {
-    for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
-      PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
-      for (int partition = 0; partition < source.partitionCount(); partition++) {
-        int feedIndex = config.getFeedIndex(sourceIndex, partition);
-        addLastValueGauge(
-            "watermark_lag_seconds",
-            "Cluster clock less the watermark; +Inf before the first one.",
-            StateKeys.NEWEST_CUT,
-            cut -> getAgeSeconds(context, cut.watermarks()[feedIndex], Double.POSITIVE_INFINITY),
-            "source",
-            source.name(),
-            "partition",
-            Integer.toString(partition));
-      }
+  /** Adds the gauges of the sources and windows that have none yet. */
+  private void addConfigGauges() {
+    PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    for (; sourceCount < config.labelSources().size(); sourceCount++) {
+      addWatermarkGauges(config, sourceCount);
+      addSourceGauges(config, sourceCount);
+    }
+    for (; windowCount < config.windows().size(); windowCount++) {
+      addWindowGauges(config, windowCount);
     }
   }
 
-  private void addSourceGauges() {
-    for (int index = 0; index < config.labelSources().size(); index++) {
-      int sourceIndex = index;
-      String name = config.labelSources().get(index).name();
+  private void addWatermarkGauges(PipelineConfig config, int sourceIndex) {
+    PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
+    for (int partition = 0; partition < source.partitionCount(); partition++) {
+      int feedIndex = config.getFeedIndex(sourceIndex, partition);
       addLastValueGauge(
-          "rejected_messages",
-          "Messages that the source's connectors could not deliver, since the cluster's start.",
-          StateKeys.SOURCES,
-          sources -> sources.getSource(sourceIndex).rejectedCount(),
+          "watermark_lag_seconds",
+          "Cluster clock less the watermark; +Inf before the first one.",
+          StateKeys.NEWEST_CUT,
+          cut ->
+              getAgeSeconds(
+                  context,
+                  feedIndex < cut.watermarks().length ? cut.watermarks()[feedIndex] : Times.NONE,
+                  Double.POSITIVE_INFINITY),
           "source",
-          name);
-      addGauge(
-          "watermarks_held",
-          "1 while rejected messages hold the source's watermarks.",
-          StateKeys.SOURCES,
-          sources -> sources.getSource(sourceIndex).isHeld() ? 1 : 0,
-          "source",
-          name);
-      addGauge(
-          "held_partition",
-          "The lowest partition that a rejected message holds; NaN if none does.",
-          StateKeys.SOURCES,
-          sources -> readFirstHold(sources.getSource(sourceIndex), HeldPartition::partition),
-          "source",
-          name);
-      addGauge(
-          "held_offset",
-          "The offset of that message; NaN if there is none.",
-          StateKeys.SOURCES,
-          sources -> readFirstHold(sources.getSource(sourceIndex), HeldPartition::offset),
-          "source",
-          name);
+          source.name(),
+          "partition",
+          Integer.toString(partition));
     }
+  }
+
+  private void addSourceGauges(PipelineConfig config, int sourceIndex) {
+    String name = config.labelSources().get(sourceIndex).name();
+    Supplier<SourceState> source =
+        () -> SourceStates.getCurrent(state, config).getSource(sourceIndex);
+    addLastValueGauge(
+        "rejected_messages",
+        "Messages that the source's connectors could not deliver, since the cluster's start.",
+        StateKeys.SOURCES,
+        _ -> source.get().rejectedCount(),
+        "source",
+        name);
+    addGauge(
+        "watermarks_held",
+        "1 while rejected messages hold the source's watermarks.",
+        StateKeys.SOURCES,
+        _ -> source.get().isHeld() ? 1 : 0,
+        "source",
+        name);
+    addGauge(
+        "held_partition",
+        "The lowest partition that a rejected message holds; NaN if none does.",
+        StateKeys.SOURCES,
+        _ -> readFirstHold(source.get(), HeldPartition::partition),
+        "source",
+        name);
+    addGauge(
+        "held_offset",
+        "The offset of that message; NaN if there is none.",
+        StateKeys.SOURCES,
+        _ -> readFirstHold(source.get(), HeldPartition::offset),
+        "source",
+        name);
+    addGauge(
+        "label_match_rate",
+        "Share of the source's recent label events that matched a prediction.",
+        StateKeys.TRAINING_PROGRESS,
+        training -> training.getMatchRate(sourceIndex),
+        "source",
+        name);
   }
 
   private static double readFirstHold(
@@ -114,27 +137,24 @@ final class ClusterMetrics {
     return value == null ? Double.NaN : value.doubleValue();
   }
 
-  private void addWindowGauges() {
-    for (int index = 0; index < config.windows().size(); index++) {
-      int windowIndex = index;
-      PipelineConfig.Window window = config.windows().get(index);
-      addLastValueGauge(
-          "frontier_lag_seconds",
-          "Cluster clock less the frontier and the window's length; NaN before the first frontier.",
-          StateKeys.NEWEST_CUT,
-          cut ->
-              getAgeSeconds(context, cut.frontiers()[windowIndex], Double.NaN)
-                  - window.lengthMillis() / 1000.0,
-          "window",
-          window.name());
-      addGauge(
-          "window_completeness",
-          "Estimated share of labels that have arrived, at the frontier.",
-          StateKeys.NEWEST_CUT,
-          cut -> cut.completeness()[windowIndex],
-          "window",
-          window.name());
-    }
+  private void addWindowGauges(PipelineConfig config, int windowIndex) {
+    PipelineConfig.Window window = config.windows().get(windowIndex);
+    addLastValueGauge(
+        "frontier_lag_seconds",
+        "Cluster clock less the frontier and the window's length; NaN before the first frontier.",
+        StateKeys.NEWEST_CUT,
+        cut ->
+            getAgeSeconds(context, cut.adaptToConfig(config).frontiers()[windowIndex], Double.NaN)
+                - window.lengthMillis() / 1000.0,
+        "window",
+        window.name());
+    addGauge(
+        "window_completeness",
+        "Estimated share of labels that have arrived, at the frontier.",
+        StateKeys.NEWEST_CUT,
+        cut -> cut.adaptToConfig(config).completeness()[windowIndex],
+        "window",
+        window.name());
   }
 
   private void addProgressGauges() {
@@ -219,16 +239,7 @@ final class ClusterMetrics {
         "1 if payments with high scores get no labels at all.",
         stateKey,
         training -> countWarnings(training, "declined_labels_missing"));
-    for (int index = 0; index < config.labelSources().size(); index++) {
-      int sourceIndex = index;
-      addGauge(
-          "label_match_rate",
-          "Share of the source's recent label events that matched a prediction.",
-          stateKey,
-          training -> training.getMatchRate(sourceIndex),
-          "source",
-          config.labelSources().get(index).name());
-    }
+
     addGauge(
         "predicted_fraud_rate",
         "Recent mean of the served scores.",

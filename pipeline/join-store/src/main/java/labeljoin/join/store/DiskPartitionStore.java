@@ -99,7 +99,7 @@ final class DiskPartitionStore implements PartitionStore {
       schema = newSchema;
       state.blocks.setFeatureTypes(newSchema.getTypes());
     }
-    applier = new CutApplier(state, summary);
+    applier = new CutApplier(state, summary, newSchema.configChanges());
   }
 
   @Override

@@ -14,7 +14,8 @@ public record FraudSpan(long attributionTime, long startTime, long endTime) {
   private static final long UNBOUNDED_WINDOW_MILLIS = Long.MAX_VALUE / 2;
 
   /** Resolves the label by the events up to each of their times. */
-  public static List<FraudSpan> computeSpans(long eventTime, List<LabelEvent> unsorted) {
+  public static List<FraudSpan> computeSpans(
+      long eventTime, List<LabelEvent> unsorted, List<Integer> sourcePrecedence) {
     List<LabelEvent> events =
         unsorted.stream().sorted(Comparator.comparingLong(LabelEvent::labelTime)).toList();
     List<FraudSpan> spans = new ArrayList<>();
@@ -23,7 +24,7 @@ public record FraudSpan(long attributionTime, long startTime, long endTime) {
       resolver.addEvent(events.get(index));
       long startTime = events.get(index).labelTime();
       long endTime = index + 1 < events.size() ? events.get(index + 1).labelTime() : Long.MAX_VALUE;
-      Outcome outcome = resolver.getOutcome(eventTime, UNBOUNDED_WINDOW_MILLIS);
+      Outcome outcome = resolver.getOutcome(eventTime, UNBOUNDED_WINDOW_MILLIS, sourcePrecedence);
       LabelEvent attribution =
           outcome.label() == 1 ? resolver.getFraudAttribution(outcome.sourceIndex()) : null;
       if (attribution == null || startTime == endTime) {

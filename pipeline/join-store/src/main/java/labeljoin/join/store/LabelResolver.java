@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class LabelResolver {
   /** A label time without a time of day dates no label in a shorter window. */
   private static final long DAY_MILLIS = 86_400_000;
+
+  /** The precedence of sources that are numbered in ascending precedence. */
+  public static final List<Integer> INDEX_ORDER =
+      IntStream.range(0, PipelineConfig.MAX_SOURCE_COUNT).boxed().toList();
 
   private static final Comparator<LabelEvent> PRECEDENCE =
       Comparator.comparingInt(LabelEvent::revision)
@@ -151,11 +156,10 @@ public final class LabelResolver {
       PipelineConfig config, long eventTime, Iterable<LabelEvent> events, long[] frontiers) {
     LabelResolver resolver = new LabelResolver();
     events.forEach(resolver::addEvent);
-    @Nullable Outcome[] outcomes = new Outcome[frontiers.length];
+    @Nullable Outcome[] outcomes = resolver.getOutcomes(config, eventTime);
     for (int window = 0; window < outcomes.length; window++) {
-      if (eventTime <= frontiers[window]) {
-        outcomes[window] =
-            resolver.getOutcome(eventTime, config.windows().get(window).lengthMillis());
+      if (eventTime > frontiers[window]) {
+        outcomes[window] = null;
       }
     }
     return outcomes;
@@ -176,8 +180,21 @@ public final class LabelResolver {
     }
   }
 
-  public Outcome getOutcome(long eventTime, long windowMillis) {
-    for (int index = sources.length - 1; index >= 0; index--) {
+  /** Returns the outcomes by window index. */
+  public Outcome[] getOutcomes(PipelineConfig config, long eventTime) {
+    Outcome[] outcomes = new Outcome[config.windows().size()];
+    for (int window = 0; window < outcomes.length; window++) {
+      outcomes[window] =
+          getOutcome(
+              eventTime, config.windows().get(window).lengthMillis(), config.sourcePrecedence());
+    }
+    return outcomes;
+  }
+
+  /** {@code precedence} lists the source indexes in ascending precedence. */
+  public Outcome getOutcome(long eventTime, long windowMillis, List<Integer> precedence) {
+    for (int rank = precedence.size() - 1; rank >= 0 && sources.length > 0; rank--) {
+      int index = precedence.get(rank);
       LabelValue value = LabelValue.WITHDRAWN;
       for (Label label : resolveLabels(index)) {
         if (label.getValue().getTieRank() > value.getTieRank()

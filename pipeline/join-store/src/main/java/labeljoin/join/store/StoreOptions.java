@@ -1,5 +1,6 @@
 package labeljoin.join.store;
 
+import java.util.function.Supplier;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.limits.Limits;
 import labeljoin.core.record.IdHasher;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param directory holds the files; stores may share it
  * @param filePrefix starts the name of every file that this store creates. It must differ for every
  *     store that is ever opened, on any node
+ * @param configSupplier gives version 0 to a store that is opened, and in an open one the version
+ *     of its newest cut
  * @param memoryBytes the budget for write buffers, which use at most 32 MB; filters may take four
  *     times {@code memoryBytes}
  * @param blockRowCount rows per block, at most {@link #MAX_BLOCK_ROW_COUNT}
@@ -25,7 +28,7 @@ public record StoreOptions(
     Disk disk,
     String directory,
     String filePrefix,
-    PipelineConfig config,
+    Supplier<PipelineConfig> configSupplier,
     IdHasher hasher,
     HashRange range,
     long memoryBytes,
@@ -58,7 +61,7 @@ public record StoreOptions(
         disk,
         directory,
         filePrefix,
-        config,
+        () -> config,
         hasher,
         range,
         memoryBytes,
@@ -66,6 +69,25 @@ public record StoreOptions(
         maxFileBytes,
         pageBytes,
         null);
+  }
+
+  public PipelineConfig config() {
+    return configSupplier.get();
+  }
+
+  public StoreOptions withConfig(Supplier<PipelineConfig> newSupplier) {
+    return new StoreOptions(
+        disk,
+        directory,
+        filePrefix,
+        newSupplier,
+        hasher,
+        range,
+        memoryBytes,
+        blockRowCount,
+        maxFileBytes,
+        pageBytes,
+        cold);
   }
 
   /** Larger buffers would only miss the CPU's caches and lengthen each flush. */
@@ -86,7 +108,7 @@ public record StoreOptions(
    * is rewritten. It exceeds the span of a file whose rows arrived on time.
    */
   public long getErasureDelayMillis() {
-    return config.retentionMillis() / 20;
+    return config().retentionMillis() / 20;
   }
 
   /**
@@ -102,7 +124,7 @@ public record StoreOptions(
    * reproduced for 1/32 of the retention, from a checkpoint that is up to 1/64 older.
    */
   public long getReproductionMillis() {
-    return config.retentionMillis() / 64 * 3;
+    return config().retentionMillis() / 64 * 3;
   }
 
   public StoreOptions withRange(HashRange newRange) {
@@ -110,7 +132,7 @@ public record StoreOptions(
         disk,
         directory,
         filePrefix,
-        config,
+        configSupplier,
         hasher,
         newRange,
         memoryBytes,
@@ -125,7 +147,7 @@ public record StoreOptions(
         disk,
         directory,
         filePrefix,
-        config,
+        configSupplier,
         hasher,
         range,
         memoryBytes,

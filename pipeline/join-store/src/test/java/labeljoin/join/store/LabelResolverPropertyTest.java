@@ -36,7 +36,7 @@ class LabelResolverPropertyTest {
     resolver.listDecisiveIdEvents().forEach(restored::addEvent);
     for (LabelResolver actual : List.of(resolver, restored)) {
       for (long windowMillis = -TICK; windowMillis < TICK_COUNT * TICK; windowMillis += TICK) {
-        assertThat(actual.getOutcome(0, windowMillis))
+        assertThat(actual.getOutcome(0, windowMillis, LabelResolver.INDEX_ORDER))
             .as("%s", events)
             .isEqualTo(NaiveLabels.computeOutcome(events, 0, windowMillis));
       }

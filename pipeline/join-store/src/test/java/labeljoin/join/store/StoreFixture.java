@@ -107,7 +107,7 @@ final class StoreFixture {
         disk,
         DIRECTORY,
         "store" + openCount++,
-        config,
+        () -> config,
         HASHER,
         range,
         memoryBytes,
@@ -176,7 +176,7 @@ final class StoreFixture {
 
   CutSummary beginCut() {
     expiry = expiry.advance(time - expiryLag - config.retentionMillis(), completeTime);
-    completeTime = Expiry.computeCompleteTime(frontiers);
+    completeTime = Expiry.computeCompleteTime(config, frontiers);
     var summary =
         new CutSummary(
                 ++cut,

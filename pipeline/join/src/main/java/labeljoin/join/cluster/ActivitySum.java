@@ -13,19 +13,17 @@ final class ActivitySum {
       Comparator.comparingInt(JoinActivity.LabelCount::feedIndex)
           .thenComparingLong(JoinActivity.LabelCount::bucketStartTime);
 
-  private final long[] exampleCounts;
-  private final long[] reportedFraudCounts;
+  private long[] exampleCounts = new long[0];
+  private long[] reportedFraudCounts = new long[0];
   private final Map<JoinActivity.LabelCount, JoinActivity.LabelCount> labelCounts =
       new TreeMap<>(ORDER);
   private final DailyCount.Sum dailyCounts = new DailyCount.Sum();
   private long predictionCount;
 
-  ActivitySum(int windowCount) {
-    exampleCounts = new long[windowCount];
-    reportedFraudCounts = new long[windowCount];
-  }
-
+  /** Every partition counts the same windows: those of the last cut. */
   void add(JoinActivity activity) {
+    exampleCounts = Arrays.copyOf(exampleCounts, activity.exampleCounts().length);
+    reportedFraudCounts = Arrays.copyOf(reportedFraudCounts, exampleCounts.length);
     predictionCount += activity.predictionCount();
     Arrays.setAll(
         exampleCounts, window -> exampleCounts[window] + activity.exampleCounts()[window]);

@@ -64,7 +64,7 @@ final class ColdCollector {
   private final ClusterState state;
   private final EventLoop loop;
   private final CheckpointReplica replica;
-  private final long periodMillis;
+  private final NodeContext context;
   private final Map<HashRange, Findings> findingsByRange = new HashMap<>();
   private final Map<HashRange, String> problemsByRange = new LinkedHashMap<>();
   private volatile @Nullable ColdBucket bucket;
@@ -78,12 +78,15 @@ final class ColdCollector {
     this.state = state;
     this.loop = loop;
     this.replica = replica;
-    PipelineConfig config = context.getCluster().config();
-    periodMillis =
-        Math.clamp(
-            (long) (config.retentionMillis() / config.clockSpeed() / PASSES_PER_RETENTION),
-            MIN_PERIOD_MILLIS,
-            MAX_PERIOD_MILLIS);
+    this.context = context;
+  }
+
+  private long getPeriodMillis() {
+    PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    return Math.clamp(
+        (long) (config.retentionMillis() / config.clockSpeed() / PASSES_PER_RETENTION),
+        MIN_PERIOD_MILLIS,
+        MAX_PERIOD_MILLIS);
   }
 
   /** Sets what the next passes cover; the first call starts them. Call it on one thread. */
@@ -115,7 +118,7 @@ final class ColdCollector {
           .startListing();
     } else {
       loop.scheduleMillis(
-          problem == null ? periodMillis : Math.min(periodMillis, MAX_RECHECK_MILLIS),
+          problem == null ? getPeriodMillis() : Math.min(getPeriodMillis(), MAX_RECHECK_MILLIS),
           this::startPasses);
     }
   }
@@ -268,7 +271,7 @@ final class ColdCollector {
         Garbage garbage = current.garbageById.get(id);
         // A backup may copy what became garbage while it ran, but nothing that was garbage before.
         if (garbage != null
-            && nowMillis - garbage.sinceMillis >= periodMillis
+            && nowMillis - garbage.sinceMillis >= getPeriodMillis()
             && (backupCut == 0 || backupCut != garbage.backupCut)) {
           deletedIds.add(id);
         }

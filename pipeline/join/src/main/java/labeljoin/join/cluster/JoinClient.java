@@ -202,7 +202,7 @@ public final class JoinClient implements JoinReader {
     CompletableFuture<JoinActivity> result = new CompletableFuture<>();
     sumActivity(
         openScan(ScanType.ACTIVITY, ScanQuery.ofCuts(ScanKind.ACTIVITY, afterCut, cut), null),
-        new ActivitySum(context.getCluster().config().windows().size()),
+        new ActivitySum(),
         result);
     return result;
   }

@@ -257,7 +257,7 @@ final class JoinFixture {
           assertSameItems(
               client.readLabelEffects(afterCut, cut), reference.readLabelEffects(afterCut, cut));
       case 4 -> {
-        ActivitySum expected = new ActivitySum(simulator.getCluster().config().windows().size());
+        ActivitySum expected = new ActivitySum();
         readAll(reference.readActivity(afterCut, cut)).forEach(expected::add);
         assertThat(encodeValue(simulator.await(client.readActivity(afterCut, cut), TIMEOUT_MILLIS)))
             .isEqualTo(encodeValue(expected.toActivity()));

@@ -1,7 +1,9 @@
 package labeljoin.log.protocol;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
@@ -32,18 +34,27 @@ public final class Watermarks {
     return writer.getArray();
   }
 
-  public static void applyUpdates(byte[] updates, long[] watermarks) {
+  /** Changes and returns {@code watermarks}, or a longer copy if an update has a new feed. */
+  public static long[] applyUpdates(byte[] updates, long[] watermarks) {
+    long[] result = watermarks;
     ByteReader reader = new ByteReader(updates);
     while (reader.getRemaining() > 0) {
-      int feedIndex = reader.readInt();
-      watermarks[feedIndex] = Math.max(watermarks[feedIndex], reader.readLong());
+      int feedIndex = Objects.checkIndex(reader.readInt(), PipelineConfig.MAX_FEED_COUNT);
+      result = Times.extendArray(result, feedIndex + 1);
+      result[feedIndex] = Math.max(result[feedIndex], reader.readLong());
     }
+    return result;
+  }
+
+  /** An array has no element for an added feed until that has a watermark. */
+  public static long getWatermark(long[] watermarks, int feedIndex) {
+    return feedIndex < watermarks.length ? watermarks[feedIndex] : Times.NONE;
   }
 
   /** Returns the element-wise maximum as a new array. */
   public static long[] merge(long[] first, long[] second) {
-    return IntStream.range(0, first.length)
-        .mapToLong(index -> Math.max(first[index], second[index]))
+    return IntStream.range(0, Math.max(first.length, second.length))
+        .mapToLong(index -> Math.max(getWatermark(first, index), getWatermark(second, index)))
         .toArray();
   }
 }

@@ -24,7 +24,7 @@ final class StreamCatalog {
   private final String selfId;
   private final int extentBytes;
   private final TreeMap<String, StreamIndex> streams = new TreeMap<>();
-  private final long[] watermarks;
+  private long[] watermarks;
   private ReplicaGroups groups;
 
   /**
@@ -132,7 +132,7 @@ final class StreamCatalog {
   }
 
   void addChunk(WalFile file, ChunkLocation chunk) {
-    Watermarks.applyUpdates(chunk.watermarkUpdates(), watermarks);
+    watermarks = Watermarks.applyUpdates(chunk.watermarkUpdates(), watermarks);
     if (keepsGroup(chunk.groupId())) {
       getOrCreateStream(chunk.streamId(), chunk.groupId()).addChunk(file, chunk, extentBytes);
     }

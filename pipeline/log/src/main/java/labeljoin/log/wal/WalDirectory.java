@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.PipelineConfig;
@@ -71,7 +73,7 @@ public final class WalDirectory {
    * The longest that a file is written to, or waits to be recycled. Records must leave the log soon
    * after they expire, and one may be about to expire when it is logged.
    */
-  private final long maxFileAgeMillis;
+  private final LongSupplier maxFileAgeMillis;
 
   private long nextSequence;
   private long nextFileBytes;
@@ -94,6 +96,7 @@ public final class WalDirectory {
    */
   public WalDirectory(
       NodeContext context,
+      Supplier<PipelineConfig> configSupplier,
       LogLimits limits,
       EventLoop loop,
       EventLoop maintenanceLoop,
@@ -102,11 +105,13 @@ public final class WalDirectory {
     this.disk = context.getLogDisk();
     this.clock = context.getClock();
     this.limits = limits;
-    PipelineConfig config = context.getCluster().config();
     this.maxFileAgeMillis =
-        Math.max(
-            limits.truncationSlackMillis(),
-            (long) (config.retentionMillis() / config.clockSpeed() / 48));
+        () -> {
+          PipelineConfig config = configSupplier.get();
+          return Math.max(
+              limits.truncationSlackMillis(),
+              (long) (config.retentionMillis() / config.clockSpeed() / 48));
+        };
     this.random = context.createRandom();
     this.loop = loop;
     this.maintenanceLoop = maintenanceLoop;
@@ -174,7 +179,7 @@ public final class WalDirectory {
     FreeFile oldest = freeFiles.peekFirst();
     long ageMillis = oldest == null ? 0 : clock.getMonotonicMillis() - oldest.releasedMillis();
     // The retained log varies with the checkpoints, so a busy one keeps files for its next peak.
-    if (ageMillis > maxFileAgeMillis
+    if (ageMillis > maxFileAgeMillis.getAsLong()
         || (freeFiles.size() > files.size() / 2 && ageMillis > FREE_FILE_LIFETIME_MILLIS)) {
       WalFileId id = freeFiles.removeFirst().id();
       maintenanceLoop.execute(() -> deleteFile(id));
@@ -190,7 +195,7 @@ public final class WalDirectory {
   }
 
   boolean isActiveFileOld() {
-    return clock.getMonotonicMillis() - lastTakenMillis > maxFileAgeMillis;
+    return clock.getMonotonicMillis() - lastTakenMillis > maxFileAgeMillis.getAsLong();
   }
 
   /** Starts preparing the first file. {@code onFileReady} runs whenever one can be taken. */

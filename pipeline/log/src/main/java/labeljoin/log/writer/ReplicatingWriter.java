@@ -3,6 +3,7 @@ package labeljoin.log.writer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogWriter;
@@ -13,7 +14,7 @@ import labeljoin.log.protocol.Watermarks;
 
 /** A scorer's writer, with one {@link StreamWriter} for each kind of data. */
 public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener {
-  private final int feedCount;
+
   private final GroupSelector selector;
   private final BatchPacer pacer;
   private final StreamWriter predictions;
@@ -24,7 +25,7 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
 
   public ReplicatingWriter(
       NodeContext context, LogLimits limits, EventLoop loop, ReplicaView replica) {
-    feedCount = context.getCluster().config().getFeedCount();
+
     selector = new GroupSelector(context.getSelf().id(), context.getClock(), replica);
     pacer = new BatchPacer(context.getClock(), limits.pacing().lingerMicros());
     // Labels and watermarks wait for a commit of predictions anyway, so they share their ticks.
@@ -55,7 +56,9 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
     if (watermark == Times.NONE) {
       return labels.append(entries, 1);
     }
-    byte[] update = Watermarks.encodeUpdate(Objects.checkIndex(feedIndex, feedCount), watermark);
+    byte[] update =
+        Watermarks.encodeUpdate(
+            Objects.checkIndex(feedIndex, PipelineConfig.MAX_FEED_COUNT), watermark);
     return labels.append(entries, 1).thenCompose(_ -> watermarks.append(update, 1));
   }
 

@@ -47,6 +47,7 @@ class WriteAheadLogPropertyTest {
       directory =
           new WalDirectory(
               process,
+              process.getCluster()::config,
               limits,
               loop,
               process.createLoop("allocation"),

@@ -23,7 +23,7 @@ final class CheckpointWriter {
   private final TaskScope scope;
   private final long epoch;
   private final long maxReplayRoundCount;
-  private final long baseInterval;
+
   private long lastRound;
   private long lastBaseTime;
   private long replayMillis;
@@ -37,10 +37,7 @@ final class CheckpointWriter {
     this.epoch = epoch;
     ClusterClock clock = context.getClusterClock();
     maxReplayRoundCount = context.getLimits().training().maxReplayRoundCount();
-    PipelineConfig config = context.getCluster().config();
-    // The join keeps no older base's rounds readable, so a base is due one round early. It also
-    // erases only what had expired at the last checkpoint.
-    baseInterval = config.retentionMillis() / BASES_PER_RETENTION - config.trainingIntervalMillis();
+
     long origin = clock.toEventTime(context.getCluster().clockAnchorWallMillis());
     lastRound = start.checkpoint().round();
     lastBaseTime = Math.max(origin, start.newestBaseTime());
@@ -53,10 +50,14 @@ final class CheckpointWriter {
 
   /** Completes when {@code state} and {@code monitor} may change again. */
   CompletableFuture<?> checkpointIfDue(
-      TrainingState state, FeedMonitor monitor, long elapsedMillis) {
+      PipelineConfig config, TrainingState state, FeedMonitor monitor, long elapsedMillis) {
+    // The join keeps no older base's rounds readable, so a base is due one round early. It also
+    // erases only what had expired at the last checkpoint.
+    long baseInterval =
+        config.retentionMillis() / BASES_PER_RETENTION - config.trainingIntervalMillis();
     replayMillis += elapsedMillis;
     TrainingState.Totals totals = state.getTotals();
-    if (uploading || totals.round() == lastRound || !isDue(totals)) {
+    if (uploading || totals.round() == lastRound || !isDue(totals, baseInterval)) {
       return CompletableFuture.completedFuture(false);
     }
     boolean base = baseRequired || totals.cutTime() - lastBaseTime >= baseInterval;
@@ -89,7 +90,7 @@ final class CheckpointWriter {
         .thenAccept(file -> upload(file.getKey(), file.getValue()));
   }
 
-  private boolean isDue(TrainingState.Totals totals) {
+  private boolean isDue(TrainingState.Totals totals, long baseInterval) {
     return baseRequired
         || replayMillis >= MAX_REPLAY_MILLIS
         || totals.round() - lastRound >= maxReplayRoundCount

@@ -55,7 +55,7 @@ final class FeedMonitor {
   private static final long MIN_BURST_MILLIS = 8 * JoinActivity.BUCKET_MILLIS;
   private static final long MIN_BURST_WALL_MILLIS = 5000;
 
-  private final PipelineConfig config;
+  private PipelineConfig config;
   private final State state;
   private final long burstMillis;
   private final List<String> feedNames = new ArrayList<>();
@@ -66,9 +66,17 @@ final class FeedMonitor {
   private List<Integer> additiveSourceIndexes = List.of();
 
   FeedMonitor(PipelineConfig config, State state) {
-    this.config = config;
+
     this.state = state;
     burstMillis = Math.max(MIN_BURST_MILLIS, (long) (MIN_BURST_WALL_MILLIS * config.clockSpeed()));
+    setConfig(config);
+  }
+
+  /** Adds the feeds of new sources. */
+  void setConfig(PipelineConfig config) {
+    this.config = config;
+    sourceIndexes.clear();
+    feedNames.clear();
     for (PipelineConfig.LabelSource source : config.labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
         sourceIndexes.add(config.labelSources().indexOf(source));
@@ -93,7 +101,8 @@ final class FeedMonitor {
    * it forgets the history of the feeds that look broken, so that their new behavior becomes the
    * baseline.
    */
-  void observe(CutSummary cut, JoinActivity activity, long acceptedCut) {
+  void observe(CutSummary observedCut, JoinActivity activity, long acceptedCut) {
+    CutSummary cut = observedCut.adaptToConfig(config);
     if (cut.number() <= state.observedCut) {
       return;
     }

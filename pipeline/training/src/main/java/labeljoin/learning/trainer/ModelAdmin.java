@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Sha256;
@@ -392,7 +393,7 @@ public final class ModelAdmin {
   private Source describeImported(ImportedModel model) {
     List<WindowSummary> windows =
         Collections.nCopies(
-            services.context().getCluster().config().windows().size(),
+            PipelineConfig.getCurrent(services.context(), services.state()).windows().size(),
             new WindowSummary(Times.NONE, 0, 0, 0));
     ModelFiles names = new ModelFiles(0, Sha256.computeHash(model.artifact()), List.of());
     return new Source(

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.serving.ModelFiles;
@@ -29,13 +30,7 @@ final class RoundLedger {
   private final StoredValue<Checkpoints> checkpoints;
   private @Nullable CompletableFuture<TrainingRound> pendingRound;
   private final EventLoop loop;
-  private final long retentionMillis;
-
-  /**
-   * Versions can be reproduced for about this long. It leaves 1/32 of the retention for the rounds,
-   * so that a record is gone within 1/8.
-   */
-  private final long graceMillis;
+  private final ControllerTerm term;
 
   /**
    * Whether files may be left that no pointer names, as after a failed deletion or an earlier term.
@@ -47,8 +42,7 @@ final class RoundLedger {
   RoundLedger(ControllerTerm term, Archive archive, Map<String, byte[]> stored) {
     this.archive = archive;
     loop = term.getLoop();
-    retentionMillis = term.getContext().getCluster().config().retentionMillis();
-    graceMillis = retentionMillis / 32 * 3;
+    this.term = term;
     rounds = new PagedHistory<>(term, archive, stored, "rounds", TrainingRound.class);
     checkpoints =
         new StoredValue<>(
@@ -144,8 +138,8 @@ final class RoundLedger {
   }
 
   /**
-   * Deletes the base checkpoints that hold a record which expired {@code graceMillis} before {@code
-   * expiryTime}, those before them, and their rounds. The newest one stays.
+   * Deletes the base checkpoints that hold a record which expired 3/32 of the retention before
+   * {@code expiryTime}, those before them, and their rounds. The newest one stays.
    */
   CompletableFuture<?> expireCheckpoints(long expiryTime) {
     Checkpoints current = checkpoints.getLatest();
@@ -172,6 +166,10 @@ final class RoundLedger {
   }
 
   private boolean isOverdue(CheckpointPointer base, long expiryTime) {
+    long retentionMillis = PipelineConfig.getCurrent(term).retentionMillis();
+    // Versions can be reproduced for about this long. It leaves 1/32 of the retention for the
+    // rounds, so that a record is gone within 1/8.
+    long graceMillis = retentionMillis / 32 * 3;
     return base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime;
   }
 }

@@ -36,7 +36,7 @@ final class RoundRunner {
   private final ClusterState clusterState;
   private final JoinReader joinReader;
   private final TaskScope scope;
-  private final PipelineConfig config;
+  private final PipelineConfig initialConfig;
   private final LongConsumer changeCounter;
   private TrainingState state;
   private boolean usesOtherLearnerVersion;
@@ -47,12 +47,12 @@ final class RoundRunner {
     this.clusterState = clusterState;
     this.joinReader = joinReader;
     this.scope = scope;
-    config = context.getCluster().config();
+    initialConfig = context.getCluster().config();
     changeCounter =
         context
             .getMetrics()
             .addCounter("training_changes_total", "Example changes trained on, after sampling.");
-    state = TrainingState.createInitial(config);
+    state = TrainingState.createInitial(initialConfig);
   }
 
   TrainingState getState() {
@@ -77,23 +77,37 @@ final class RoundRunner {
             bytes -> scope.compute(() -> Checkpoint.ENVELOPE.decode(bytes, Checkpoint.class)))
         .thenCompose(
             checkpoint ->
-                scope
-                    .compute(() -> Learner.restore(config, checkpoint.learnerState()))
-                    .thenApply(
-                        learner -> {
-                          state =
-                              new TrainingState(
-                                  learner, restoreGate(checkpoint), checkpoint.totals());
-                          usesOtherLearnerVersion = checkpoint.learnerVersion() != Learner.VERSION;
-                          return checkpoint.feedMonitor();
-                        }));
+                readConfig(checkpoint.totals().configVersion())
+                    .thenCompose(config -> restoreState(checkpoint, config.omitAddedWindows())));
+  }
+
+  private CompletableFuture<FeedMonitor.State> restoreState(
+      Checkpoint checkpoint, PipelineConfig config) {
+    return scope
+        .compute(() -> Learner.restore(config, checkpoint.learnerState()))
+        .thenApply(
+            learner -> {
+              state =
+                  new TrainingState(
+                      config, learner, restoreGate(checkpoint, config), checkpoint.totals());
+              usesOtherLearnerVersion = checkpoint.learnerVersion() != Learner.VERSION;
+              return checkpoint.feedMonitor();
+            });
+  }
+
+  private CompletableFuture<PipelineConfig> readConfig(int version) {
+    return scope.retry(
+        "get configuration version " + version,
+        () ->
+            CompletableFuture.completedFuture(
+                clusterState.getSchema().getConfig(initialConfig, version)));
   }
 
   /**
    * A checkpoint of release 0.2.0 has no gate, and the rounds of the day after it may have run on
    * cuts without daily counts.
    */
-  private PublicationGate restoreGate(Checkpoint checkpoint) {
+  private static PublicationGate restoreGate(Checkpoint checkpoint, PipelineConfig config) {
     byte[] gateState = checkpoint.gateState();
     return gateState == null
         ? new PublicationGate(config, checkpoint.totals().cutTime() + DailyCount.DAY_MILLIS)
@@ -133,8 +147,7 @@ final class RoundRunner {
         scope.retry(
             "read the join's activity up to cut " + cut,
             () -> joinReader.readActivity(afterCut, cut)),
-        new JoinActivity(
-            0, new long[config.windows().size()], new long[config.windows().size()], List.of()));
+        new JoinActivity(0, new long[0], new long[0], List.of()));
   }
 
   /**
@@ -165,10 +178,21 @@ final class RoundRunner {
   CompletableFuture<FinishedRound> runRound(TrainingRound round, JoinActivity activity) {
     long afterCutTime = state.getTotals().cutTime();
     usesOtherLearnerVersion |= round.learnerVersion() != Learner.VERSION;
-    return scope
-        .retry(
-            "get the schema",
-            () -> CompletableFuture.completedFuture(round.restoreSchema(clusterState.getSchema())))
+    return readConfig(round.cut().configVersion())
+        .thenCompose(
+            config ->
+                scope.compute(
+                    () -> {
+                      state.setConfig(config);
+                      return true;
+                    }))
+        .thenCompose(
+            _ ->
+                scope.retry(
+                    "get the schema",
+                    () ->
+                        CompletableFuture.completedFuture(
+                            round.restoreSchema(clusterState.getSchema()))))
         .thenCompose(
             schema ->
                 scope

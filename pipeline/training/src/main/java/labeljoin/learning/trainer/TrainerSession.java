@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
@@ -107,7 +108,7 @@ final class TrainerSession {
             .restore(services.archive(), recoveryPoint.checkpoint())
             .thenCompose(
                 monitorState -> {
-                  monitor = new FeedMonitor(services.context().getCluster().config(), monitorState);
+                  monitor = new FeedMonitor(getConfig(), monitorState);
                   return runner.replay(recoveryPoint.newestRound(), this::handleReplayedRound);
                 })
             .thenCompose(_ -> finishRecovery(startMillis)));
@@ -168,6 +169,7 @@ final class TrainerSession {
   }
 
   private void handleReplayedRound(FinishedRound finished) {
+    monitor.setConfig(getConfig());
     monitor.setCalendars(runner.getState().getDeclarations().calendars());
     monitor.observe(finished.round().cut(), finished.activity(), finished.round().acceptedCut());
     trainedCut = finished.round().cut().number();
@@ -245,9 +247,7 @@ final class TrainerSession {
     long trainedTime = runner.getState().getTotals().cutTime();
     return isModelDue(time)
         || (lastResult == null && holdReason == null)
-        || trainedTime
-            <= time
-                - services.context().getCluster().config().retentionMillis() / ROUNDS_PER_RETENTION;
+        || trainedTime <= time - getConfig().retentionMillis() / ROUNDS_PER_RETENTION;
   }
 
   private CompletableFuture<?> examineCut(CompletableFuture<CutSummary> summary) {
@@ -325,9 +325,10 @@ final class TrainerSession {
   private CompletableFuture<?> checkFeedsAndRunRound(
       CutSummary cut, boolean intermediate, JoinActivity activity, long startMillis) {
     long observedCut = monitor.getObservedCut();
+    monitor.setConfig(getConfig());
     monitor.setCalendars(getAssignment().statements().declarations().calendars());
     monitor.observe(cut, activity, getAssignment().acceptedCut());
-    long retentionMillis = services.context().getCluster().config().retentionMillis();
+    long retentionMillis = getConfig().retentionMillis();
     if (monitor.hasFlood()
         && runner.getState().getTotals().cutTime()
             > cut.time() - retentionMillis / FLOOD_ROUNDS_PER_RETENTION) {
@@ -406,7 +407,8 @@ final class TrainerSession {
               state.summarizeWindows(finished.round().cut()),
               notes));
     }
-    return checkpoints.checkpointIfDue(state, monitor, getMonotonicMillis() - startMillis);
+    return checkpoints.checkpointIfDue(
+        getConfig(), state, monitor, getMonotonicMillis() - startMillis);
   }
 
   /**
@@ -432,7 +434,7 @@ final class TrainerSession {
     return newest != null
         && finished.afterCutTime() != Times.NONE
         && newest.time() - finished.afterCutTime()
-            > context.getCluster().config().retentionMillis() / ROUNDS_PER_RETENTION
+            > getConfig().retentionMillis() / ROUNDS_PER_RETENTION
                 + context.getClusterClock().toEventDuration(MIN_OUTAGE_MILLIS);
   }
 
@@ -460,6 +462,10 @@ final class TrainerSession {
   private long getNextIntervalStart(long time) {
     long interval = services.context().getCluster().config().trainingIntervalMillis();
     return (Math.floorDiv(time, interval) + 1) * interval;
+  }
+
+  private PipelineConfig getConfig() {
+    return PipelineConfig.getCurrent(services.context(), services.state());
   }
 
   private Assignment getAssignment() {

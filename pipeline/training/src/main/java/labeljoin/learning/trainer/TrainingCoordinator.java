@@ -15,6 +15,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.WaitReason;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.ScoreTotals;
@@ -395,7 +396,7 @@ public final class TrainingCoordinator implements ControllerModule {
       long now = newest.time();
       if (newest.number() > 0 && now >= nextExpiryTime) {
         nextExpiryTime = now + VersionLedger.getPeriodLength(term.getContext());
-        long expiryTime = now - term.getContext().getCluster().config().retentionMillis();
+        long expiryTime = PipelineConfig.getCurrent(term).getRetainedTime(now);
         runInBackground(versions.expireBefore(expiryTime));
         candidates.deleteUnusedFiles();
       }

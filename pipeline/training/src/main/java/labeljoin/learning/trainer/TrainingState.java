@@ -34,6 +34,7 @@ final class TrainingState {
    * @param artifactHash of the last candidate; empty if there was none
    * @param firstEventTime no record that was trained on is older; 0 in a checkpoint of release
    *     0.2.0
+   * @param configVersion that of {@code cut}
    */
   record Totals(
       long round,
@@ -44,21 +45,29 @@ final class TrainingState {
       long[] frontiers,
       long[] exampleCounts,
       long[] positiveCounts,
-      long firstEventTime) {}
+      long firstEventTime,
+      int configVersion) {}
 
   /** A round's result, and what the gate made of it. */
   record Result(RoundResult learned, Verdict verdict, RecentPayments payments) {}
 
-  private final Learner learner;
-  private final PublicationGate gate;
-  private final long[] exampleCounts;
-  private final long[] positiveCounts;
+  /** Without the added windows. */
+  private PipelineConfig config;
+
+  private final TrainedWindows windows;
+  private Learner learner;
+  private PublicationGate gate;
+  private long[] exampleCounts;
+  private long[] positiveCounts;
   private long firstEventTime;
   private Totals totals;
   private boolean roundChangedExamples;
   private int sampleShift;
 
-  TrainingState(Learner learner, PublicationGate gate, Totals totals) {
+  /** {@code config} is that of {@code learner} and {@code gate}. */
+  TrainingState(PipelineConfig config, Learner learner, PublicationGate gate, Totals totals) {
+    this.config = config;
+    windows = new TrainedWindows(config.windows().size());
     this.gate = gate;
     this.learner = learner;
     this.totals = totals;
@@ -70,6 +79,7 @@ final class TrainingState {
   static TrainingState createInitial(PipelineConfig config) {
     int windowCount = config.windows().size();
     return new TrainingState(
+        config,
         new Learner(config),
         new PublicationGate(config, Times.NONE),
         new Totals(
@@ -81,7 +91,8 @@ final class TrainingState {
             new long[0],
             new long[windowCount],
             new long[windowCount],
-            Long.MAX_VALUE));
+            Long.MAX_VALUE,
+            0));
   }
 
   /** Returns the totals after the last finished round. */
@@ -108,20 +119,35 @@ final class TrainingState {
     return gate.saveState();
   }
 
+  /** Makes the next round follow {@code newConfig}, which its cut names. */
+  void setConfig(PipelineConfig newConfig) {
+    if (newConfig.version() != config.version()) {
+      config = newConfig.omitAddedWindows();
+      learner = Learner.restore(config, learner.saveState());
+      gate = PublicationGate.restore(config, gate.saveState());
+      exampleCounts = Arrays.copyOf(exampleCounts, newConfig.windows().size());
+      positiveCounts = Arrays.copyOf(positiveCounts, exampleCounts.length);
+    }
+  }
+
   /** Starts a round, and returns the sample shift with which to read it. */
   int beginRound(CutSummary cut, Schema schema, JoinActivity activity) {
-    gate.addActivity(activity);
-    sampleShift = learner.chooseSampleShift(cut, activity);
-    learner.beginRound(cut, schema, activity);
+    CutSummary trainedCut = cut.adaptToConfig(config);
+    JoinActivity trainedActivity = windows.selectActivity(activity);
+    gate.addActivity(trainedActivity);
+    sampleShift = learner.chooseSampleShift(trainedCut, trainedActivity);
+    learner.beginRound(trainedCut, schema, trainedActivity);
     roundChangedExamples = Arrays.stream(activity.exampleCounts()).anyMatch(count -> count > 0);
-    Arrays.setAll(
-        exampleCounts, window -> exampleCounts[window] + activity.exampleCounts()[window]);
+    for (int window = 0; window < activity.exampleCounts().length; window++) {
+      exampleCounts[window] += activity.exampleCounts()[window];
+    }
     return sampleShift;
   }
 
   /** Trains on {@code chunk}. Positives are never sampled out, so counting them here is exact. */
   void train(CutSummary cut, List<TrainingChange> chunk, Schema schema) {
-    gate.addChanges(cut, chunk, schema, sampleShift);
+    List<TrainingChange> trainedChunk = windows.selectChanges(chunk);
+    gate.addChanges(cut.adaptToConfig(config), trainedChunk, schema, sampleShift);
     for (TrainingChange change : chunk) {
       firstEventTime = Math.min(firstEventTime, change.eventTime());
       for (int window = 0; window < positiveCounts.length; window++) {
@@ -130,7 +156,7 @@ final class TrainingState {
       }
     }
     roundChangedExamples = true;
-    learner.train(chunk);
+    learner.train(trainedChunk);
   }
 
   Result finishRound(TrainingRound round, Schema schema) {
@@ -141,7 +167,7 @@ final class TrainingState {
     RoundResult result = learner.finishRound();
     Verdict verdict =
         gate.reviewRound(
-            round.cut(),
+            round.cut().adaptToConfig(config),
             schema,
             round.acceptedCut(),
             round.resolutions(),
@@ -165,7 +191,8 @@ final class TrainingState {
             round.cut().frontiers(),
             exampleCounts.clone(),
             positiveCounts.clone(),
-            firstEventTime);
+            firstEventTime,
+            round.cut().configVersion());
     return new Result(result, verdict, learner.collectRecentPayments());
   }
 

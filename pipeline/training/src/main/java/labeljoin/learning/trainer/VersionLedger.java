@@ -127,7 +127,7 @@ final class VersionLedger {
 
   /**
    * Returns the event time between two steps of expiry, which is the length of a {@link
-   * ModelFiles#period}.
+   * ModelFiles#period}. Files are named by their period, so it follows the initial retention.
    */
   static long getPeriodLength(NodeContext context) {
     return Math.max(

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import labeljoin.control.cut.CutStore;
 import labeljoin.control.membership.MemberRegistry;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.control.source.SourceRegistry;
@@ -16,6 +17,8 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
+import labeljoin.core.config.ConfigChange;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Policy;
@@ -43,6 +46,9 @@ public final class AdminService {
   /** Sets the policy, or clears it. */
   public record PolicyChange(@Nullable Policy policy) {}
 
+  /** Sets the retention. */
+  public record NewRetention(long lengthMillis) {}
+
   /** Starts or cancels a drain. */
   public record Drain(String nodeId, boolean draining) {}
 
@@ -64,6 +70,15 @@ public final class AdminService {
           "admin.retire-feature", 1, Retirement.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<PolicyChange, Empty> SET_POLICY =
       new Endpoint<>("admin.set-policy", 1, PolicyChange.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<ConfigChange.NewSource, Empty> ADD_SOURCE =
+      new Endpoint<>(
+          "admin.add-source", 1, ConfigChange.NewSource.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<PipelineConfig.Window, Empty> ADD_WINDOW =
+      new Endpoint<>(
+          "admin.add-window", 1, PipelineConfig.Window.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<NewRetention, Empty> SET_RETENTION =
+      new Endpoint<>(
+          "admin.set-retention", 1, NewRetention.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<NewToken, Empty> ADD_TOKEN =
       new Endpoint<>("admin.add-token", 1, NewToken.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<Target, Empty> REVOKE_TOKEN =
@@ -80,6 +95,7 @@ public final class AdminService {
       SchemaRegistry schema,
       SourceRegistry sources,
       TokenRegistry tokens,
+      CutStore cuts,
       List<ControllerModule> modules) {
     Function<CompletableFuture<?>, CompletableFuture<Empty>> deliver =
         change ->
@@ -113,6 +129,17 @@ public final class AdminService {
             deliver.apply(schema.retireFeature(feature.name(), feature.immediate())));
     TimedCommand.serveEndpoint(
         term, SET_POLICY, (_, change) -> deliver.apply(schema.setPolicy(change.policy())));
+    TimedCommand.serveEndpoint(
+        term,
+        ADD_SOURCE,
+        (_, source) ->
+            deliver.apply(term.confirmLeadership().thenCompose(_ -> schema.addSource(source))));
+    TimedCommand.serveEndpoint(
+        term, ADD_WINDOW, (_, window) -> deliver.apply(schema.addWindow(window)));
+    TimedCommand.serveEndpoint(
+        term,
+        SET_RETENTION,
+        (_, retention) -> deliver.apply(schema.setRetention(retention.lengthMillis(), cuts)));
     term.serve(
         SchemaProtocol.FINISH_RETIREMENT,
         (_, request) -> deliver.apply(schema.finishRetirement(request.featureIndex())));

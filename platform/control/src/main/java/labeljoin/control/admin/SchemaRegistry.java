@@ -9,15 +9,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.control.agent.AgentProtocol;
+import labeljoin.control.cut.CutStore;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -38,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A retirement, a restoration or a policy takes effect at an event time of which the scorers
  * learn beforehand, as a model version does, so that it does not change the answer to a retry. If
  * the term ends before any scorer has learned of it, the next term undoes it.
+ *
+ * <p>A {@link ConfigChange} takes effect with the next cut that is planned. Writes are committed in
+ * order, so that cut is committed and published after the change.
  */
 public final class SchemaRegistry {
   private static final String KEY = "control.schema";
@@ -61,25 +68,35 @@ public final class SchemaRegistry {
   private final List<Schema.Feature> features = new ArrayList<>();
 
   private PolicySchedule policies = PolicySchedule.EMPTY;
+  private List<ConfigChange> configChanges = List.of();
+  private PipelineConfig config;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
   public SchemaRegistry(ControllerTerm term) {
     this.term = term;
+    config = term.getContext().getCluster().config();
   }
 
   /**
-   * Stores {@code later} if it has more features, since a copy of the data directories may have
-   * logged records with them. Call it before the term's modules start.
+   * Stores {@code later} if it has more features or sources, since a copy of the data directories
+   * may have logged records and labels with them. Call it before the term's modules start.
    */
   public static CompletableFuture<?> adoptLaterSchema(ControllerTerm term, @Nullable Schema later) {
     return term.read(KEY)
         .thenCompose(
             values ->
-                later != null
-                        && later.features().size() > decodeSchema(term, values).features().size()
+                later != null && later.extendsSchema(decodeSchema(term, values))
                     ? term.write(Map.of(KEY, ENVELOPE.encode(later)), Set.of(PREVIOUS_KEY))
                         .thenApply(_ -> true)
                     : CompletableFuture.completedFuture(true));
+  }
+
+  /** Returns the newest configuration in {@code metadata}, such as that of a backup. */
+  public static PipelineConfig decodeConfig(PipelineConfig initial, Map<String, byte[]> metadata) {
+    byte[] value = metadata.get(KEY);
+    return value == null
+        ? initial
+        : initial.applyChanges(ENVELOPE.decode(value, Schema.class).configChanges());
   }
 
   private static Schema decodeSchema(ControllerTerm term, Map<String, byte[]> values) {
@@ -127,7 +144,8 @@ public final class SchemaRegistry {
     }
     return new Schema(
         result,
-        new PolicySchedule(previous.policies().entries(), changed.policies().changeCount() + 1));
+        new PolicySchedule(previous.policies().entries(), changed.policies().changeCount() + 1),
+        previous.configChanges());
   }
 
   /**
@@ -175,7 +193,49 @@ public final class SchemaRegistry {
                     : createDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> isUnannounced(schema)));
   }
 
-  /** Adds a feature, or restores a retired one of the same type. */
+    /** Returns the configuration after every started change, committed or not. */
+  public PipelineConfig getConfig() {
+    return config;
+  }
+
+  CompletableFuture<?> addSource(ConfigChange.NewSource request) {
+    PipelineConfig.LabelSource source = request.source();
+    return changeConfig(
+        time ->
+            ConfigChange.addSource(
+                new PipelineConfig.LabelSource(
+                    source.name(), source.partitionCount(), source.minDelayMillis(), time),
+                request.before()));
+  }
+
+  CompletableFuture<?> addWindow(PipelineConfig.Window window) {
+    return changeConfig(
+        time ->
+            ConfigChange.addWindow(
+                new PipelineConfig.Window(window.name(), window.lengthMillis(), time)));
+  }
+
+  /** The earlier retention ends with the last cut that {@code cuts} has begun to commit. */
+  CompletableFuture<?> setRetention(long retentionMillis, CutStore cuts) {
+    return changeConfig(
+        _ -> ConfigChange.setRetention(retentionMillis, cuts.getPlannedTime()));
+  }
+
+  /** {@code createChange} is given the event time at which the change starts. */
+  private CompletableFuture<?> changeConfig(LongFunction<ConfigChange> createChange) {
+    return enqueueChange(
+        () -> {
+          requireKnownTime("the configuration");
+          ConfigChange change = createChange.apply(term.getEventTime());
+          if (ConfigRules.checkChange(config, getSchema(), change)) {
+            configChanges = Stream.concat(configChanges.stream(), Stream.of(change)).toList();
+            config = config.applyChange(change);
+          }
+          return commitSchema();
+        });
+  }
+
+/** Adds a feature, or restores a retired one of the same type. */
   CompletableFuture<?> addFeature(String name, FeatureType type, boolean logOnly) {
     return enqueueChange(() -> startAddition(name, type, logOnly));
   }
@@ -292,7 +352,7 @@ public final class SchemaRegistry {
     if (cut.number() > 0) {
       policies =
           policies.dropSupersededAt(
-              cut.time() - term.getContext().getCluster().config().retentionMillis());
+              config.getRetainedTime(cut.time()));
     }
     return commitTimedChange(time -> policies = policies.appendPolicy(policy, time));
   }
@@ -361,13 +421,15 @@ public final class SchemaRegistry {
   }
 
   private Schema getSchema() {
-    return new Schema(List.copyOf(features), policies);
+    return new Schema(List.copyOf(features), policies, configChanges);
   }
 
   private void setSchema(Schema schema) {
     features.clear();
     features.addAll(schema.features());
     policies = schema.policies();
+    configChanges = schema.configChanges();
+    config = config.applyChanges(configChanges);
   }
 
   private CompletableFuture<Boolean> createDelay(long delayMillis) {

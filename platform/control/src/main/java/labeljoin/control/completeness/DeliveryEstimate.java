@@ -44,10 +44,19 @@ record DeliveryEstimate(long frontier, double completeness) {
    * if the history is too short. An imported history, or that of an earlier release, fills the
    * oldest cohorts with events whose partitions are unknown. The cohorts after those give a second
    * estimate.
+   *
+   * @param fromTime earlier cohorts are no evidence
    */
   static @Nullable DeliveryEstimate compute(
-      WindowHistory history, Watermarks watermarks, long targetFrontier, double threshold) {
-    List<Cohort> cohorts = history.getCompleteCohorts();
+      WindowHistory history,
+      long fromTime,
+      Watermarks watermarks,
+      long targetFrontier,
+      double threshold) {
+    List<Cohort> cohorts =
+        history.getCompleteCohorts().stream()
+            .filter(cohort -> cohort.getStartTime() >= fromTime)
+            .toList();
     List<Cohort> attributedCohorts =
         cohorts.stream()
             .dropWhile(

@@ -1,5 +1,6 @@
 package labeljoin.control.completeness;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,21 +19,30 @@ public final class DeliveryHistory {
   /** Format 1 does not say which events named their partition, so none counts as attributed. */
   private static final Envelope ENVELOPE = new Envelope("LJDH", 2, 1);
 
-  private final PipelineConfig config;
+  private PipelineConfig config;
   private final WatermarkPlanner watermarkPlanner;
-  private final List<WindowHistory> windows;
+  private final List<WindowHistory> windows = new ArrayList<>();
 
   /** By feed index: bit w is set if the feed counts for window w. */
-  private final int[] countedWindowMasks;
+  private int[] countedWindowMasks;
 
   private long cut;
 
   public DeliveryHistory(PipelineConfig config) {
-    this.config = config;
     watermarkPlanner = new WatermarkPlanner(config);
+    setConfig(config);
+  }
 
-    windows =
-        config.windows().stream().map(window -> new WindowHistory(window.lengthMillis())).toList();
+  /** Adds the windows and feeds of a later version. */
+  void setConfig(PipelineConfig config) {
+    this.config = config;
+    watermarkPlanner.setConfig(config);
+    for (PipelineConfig.Window window :
+        config.windows().subList(windows.size(), config.windows().size())) {
+      windows.add(new WindowHistory(window.lengthMillis()));
+      // The join recorded no effects for a window before it was added.
+      windows.getLast().skipTo(window.startTime());
+    }
     countedWindowMasks =
         config.labelSources().stream()
             .flatMapToInt(
@@ -64,13 +74,14 @@ public final class DeliveryHistory {
 
   /** Adds {@code batch}, which holds all effects after {@link #getCut} up to {@code end}. */
   public void append(DeliveryHistory batch, CutSummary end) {
-    for (int window = 0; window < windows.size(); window++) {
+    long[] watermarks = end.adaptToConfig(config).watermarks();
+    for (int window = 0; window < batch.windows.size(); window++) {
       windows.get(window).merge(batch.windows.get(window));
       windows
           .get(window)
           .advance(
               watermarkPlanner.computeFrontier(
-                  window, end.time(), end.watermarks(), end.sourceProgress()));
+                  window, end.time(), watermarks, end.sourceProgress()));
     }
 
     cut = end.number();
@@ -97,7 +108,7 @@ public final class DeliveryHistory {
               cells -> Arrays.setAll(cells, index -> DelayCells.markUnattributed(cells[index])));
     }
     cut = saved.cut();
-    for (int window = 0; window < windows.size(); window++) {
+    for (int window = 0; window < saved.windows().size(); window++) {
       windows.get(window).restore(saved.windows().get(window));
     }
   }

@@ -20,7 +20,7 @@ public final class DeliveryPlanner implements FrontierPlanner {
    */
   private static final long LAG_WALL_MILLIS = 1000;
 
-  private final PipelineConfig config;
+  private PipelineConfig config;
   private final WatermarkPlanner watermarkPlanner;
   private final DeliveryHistory history;
 
@@ -35,6 +35,15 @@ public final class DeliveryPlanner implements FrontierPlanner {
     watermarkPlanner = new WatermarkPlanner(config);
     lagMillis =
         Math.max(config.trainingIntervalMillis(), (long) (LAG_WALL_MILLIS * config.clockSpeed()));
+  }
+
+  @Override
+  public void setConfig(PipelineConfig config) {
+    if (config.version() != this.config.version()) {
+      this.config = config;
+      watermarkPlanner.setConfig(config);
+      history.setConfig(config);
+    }
   }
 
   @Override
@@ -77,11 +86,34 @@ public final class DeliveryPlanner implements FrontierPlanner {
       Arrays.fill(lowest, fromIndex, toIndex, range.getMin());
       Arrays.fill(highest, fromIndex, toIndex, range.getMax());
     }
-    return DeliveryEstimate.compute(
-        history.getWindow(window),
-        new DeliveryEstimate.Watermarks(watermarks, lowest, highest),
-        targetFrontier,
-        config.completenessThreshold());
+    DeliveryEstimate.Watermarks ranges =
+        new DeliveryEstimate.Watermarks(watermarks, lowest, highest);
+    WindowHistory windowHistory = history.getWindow(window);
+    long windowMillis = config.windows().get(window).lengthMillis();
+    // A cohort says nothing of a source that was added after its start. So either that source
+    // counts by its watermarks, or only the later cohorts are evidence.
+    DeliveryEstimate best = null;
+    long maxFrontier = targetFrontier;
+    for (int sourceIndex = config.labelSources().size() - 1; sourceIndex >= 0; sourceIndex--) {
+      PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
+      DeliveryEstimate estimate =
+          DeliveryEstimate.compute(
+              windowHistory,
+              source.startTime(),
+              ranges,
+              maxFrontier,
+              config.completenessThreshold());
+      if (estimate != null && (best == null || estimate.frontier() > best.frontier())) {
+        best = estimate;
+      }
+      if (source.startTime() == Times.NONE) {
+        break;
+      } else if (source.minDelayMillis() < windowMillis) {
+        maxFrontier =
+            Math.min(maxFrontier, lowest[config.getFeedIndex(sourceIndex, 0)] - windowMillis);
+      }
+    }
+    return best;
   }
 
   /**

@@ -17,12 +17,15 @@ public interface FrontierPlanner {
 
   /** Creates the planner of a term. It must be usable at once, since cuts do not wait for it. */
   static FrontierPlanner create(ControllerTerm term, JoinReader joinReader, Archive archive) {
-    PipelineConfig config = term.getContext().getCluster().config();
+    PipelineConfig config = PipelineConfig.getCurrent(term);
     DeliveryHistory history = new DeliveryHistory(config);
     DeliveryPlanner planner = new DeliveryPlanner(config, history);
     new HistoryTracker(term, joinReader, archive, history, planner::isLagging).start();
     return planner;
   }
+
+  /** Makes the next plans follow a later version of the configuration. */
+  void setConfig(PipelineConfig config);
 
   /**
    * Plans the cut after {@code previous}. No frontier may move back. The caller may discard a plan.

@@ -9,9 +9,14 @@ import labeljoin.core.cut.SourceProgress;
  * Plans frontiers from watermarks alone: a window closes when every feed that counts is past it.
  */
 public final class WatermarkPlanner implements FrontierPlanner {
-  private final PipelineConfig config;
+  private PipelineConfig config;
 
   public WatermarkPlanner(PipelineConfig config) {
+    this.config = config;
+  }
+
+  @Override
+  public void setConfig(PipelineConfig config) {
     this.config = config;
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.storage.Archive;
@@ -98,8 +99,8 @@ public final class CutArchiver {
                   oldestPageEndTime =
                       summaries.stream().mapToLong(CutSummary::time).max().orElseThrow());
     }
-    long retentionMillis = term.getContext().getCluster().config().retentionMillis();
-    if (oldestPageEndTime >= store.getNewestSummary().time() - retentionMillis) {
+    
+    if (oldestPageEndTime >= PipelineConfig.getCurrent(term).getRetainedTime(store.getNewestSummary().time())) {
       return null;
     }
     oldestPageEndTime = null;

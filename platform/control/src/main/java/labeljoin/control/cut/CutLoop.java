@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import labeljoin.control.completeness.FrontierPlanner;
 import labeljoin.control.source.SourceRegistry;
 import labeljoin.control.term.AgreedClock;
@@ -76,6 +77,7 @@ public final class CutLoop {
   private final CutStore store;
   private final LogCollector collector;
   private final SourceRegistry sources;
+  private final Supplier<PipelineConfig> configSupplier;
   private final FrontierPlanner planner;
   private final ExpiryPlanner expiryPlanner;
   private final Clock clock;
@@ -97,14 +99,16 @@ public final class CutLoop {
       CutStore store,
       LogCollector collector,
       SourceRegistry sources,
+      Supplier<PipelineConfig> configSupplier,
       FrontierPlanner planner) {
     this.term = term;
     this.agreedClock = agreedClock;
     this.store = store;
     this.collector = collector;
     this.sources = sources;
+    this.configSupplier = configSupplier;
     this.planner = planner;
-    expiryPlanner = new ExpiryPlanner(term.getContext().getCluster().config());
+    expiryPlanner = new ExpiryPlanner(configSupplier);
     snapshots = new SnapshotGate(store.getNewestSummary());
     clock = term.getContext().getClock();
     Metrics metrics = term.getContext().getMetrics();
@@ -117,6 +121,7 @@ public final class CutLoop {
     lastCutMillis = clock.getMonotonicMillis() - MAX_IDLE_CUT_MILLIS;
     term.publish(StateKeys.CUTS_IDLE, false);
     term.subscribe(StateKeys.MEMBERSHIP, _ -> wakeUp());
+    term.subscribe(StateKeys.SCHEMA, _ -> wakeUp());
     term.subscribe(StateKeys.HEALTH, _ -> rescheduleRound());
     term.subscribe(
         StateKeys.JOIN_PROGRESS,
@@ -183,13 +188,13 @@ public final class CutLoop {
       term.getLoop().scheduleMillis(CLOCK_RETRY_MILLIS, () -> commitProposal(proposal));
       return;
     }
-    CutSummary previous = store.getNewestSummary();
+    PipelineConfig config = configSupplier.get();
+planner.setConfig(config);
+CutSummary previous = store.getNewestSummary().adaptToConfig(config);
     long time = term.getEventTime();
     SourceRegistry.Snapshot snapshot = snapshots.release(proposal.coveredRound());
     WatermarkClamp clamp =
-        store
-            .getWatermarkClamp()
-            .addReport(proposal.watermarks(), getMaxWatermark())
+        store.getWatermarkClamp().extendFeeds(config.getFeedCount()).addReport(proposal.watermarks(), getMaxWatermark())
             .addDerived(snapshot.watermarks());
     // The aliases limit the windows from their first watermark on, before a cut can show it.
     SourceProgress progress =
@@ -204,7 +209,7 @@ public final class CutLoop {
         planner.planFrontiers(previous, time, watermarks, progress, !dueFlushes.isEmpty());
     checkFrontiers(previous, plan, time);
     boolean changed =
-        !proposal.segments().isEmpty()
+        !proposal.segments().isEmpty() || config.version() != previous.configVersion()
             || !Arrays.equals(clamp.reported(), store.getWatermarkClamp().reported())
             || !Arrays.equals(watermarks, previous.watermarks())
             || !progress.equals(previous.sourceProgress())
@@ -224,7 +229,7 @@ public final class CutLoop {
               watermarks,
               0,
               progress,
-              expiryPlanner.planExpiry(previous, time));
+              expiryPlanner.planExpiry(previous, time), config.version());
       commit =
           store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));
     } else if (hasWrites) {
@@ -247,7 +252,7 @@ public final class CutLoop {
   }
 
   private void checkFrontiers(CutSummary previous, FrontierPlanner.Plan plan, long time) {
-    List<PipelineConfig.Window> windows = term.getContext().getCluster().config().windows();
+    List<PipelineConfig.Window> windows = configSupplier.get().windows();
     for (int window = 0; window < windows.size(); window++) {
       long frontier = plan.frontiers()[window];
       if (frontier < previous.frontiers()[window]
@@ -356,10 +361,13 @@ public final class CutLoop {
   }
 
   private void reportHealth() {
-    PipelineConfig config = term.getContext().getCluster().config();
+    PipelineConfig config = configSupplier.get();
     List<WaitReason> reasons =
         new ArrayList<>(
-            store.getWatermarkClamp().describeStalledFeeds(config, term.getEventTime()));
+            store
+                .getWatermarkClamp()
+                .extendFeeds(config.getFeedCount())
+                .describeStalledFeeds(config, term.getEventTime()));
     agreedClock.describeDisagreement().ifPresent(reasons::add);
     agreedClock.describeUnverifiedStep().ifPresent(reasons::add);
     if (store.isFull()) {

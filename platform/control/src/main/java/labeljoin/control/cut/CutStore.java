@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
@@ -39,6 +40,7 @@ public final class CutStore {
   private CutIndex index;
   private CutSummary newestSummary;
   private long newestHash;
+  private long plannedTime = Times.NONE;
   private WatermarkClamp watermarkClamp;
 
   public CutStore(ControllerTerm term) {
@@ -112,6 +114,11 @@ public final class CutStore {
     return newestSummary;
   }
 
+  /** Returns the deletion time of the newest cut whose commit has begun, or {@link Times#NONE}. */
+  public long getPlannedTime() {
+    return plannedTime;
+  }
+
   long getNextNumber() {
     return index.getNumbering().getNextCut(newestSummary.number());
   }
@@ -143,7 +150,8 @@ public final class CutStore {
   /** Commits the next cut atomically with the collector's state, and publishes it. */
   CompletableFuture<?> commitCut(
       CutSummary summary, LogCollector.Proposal proposal, WatermarkClamp clamp) {
-    Cut cut = new Cut(summary, proposal.segments(), newestHash);
+    plannedTime = summary.getDeletionTime();
+Cut cut = new Cut(summary, proposal.segments(), newestHash);
     byte[] encoded = CutFiles.encodeCut(cut);
     Map<String, byte[]> puts = new TreeMap<>(proposal.puts());
     puts.put(getCutKey(summary.number()), encoded);
@@ -198,6 +206,7 @@ public final class CutStore {
   private void setNewestCut(Cut cut) {
     newestSummary = cut.summary();
     newestHash = cut.computeHash();
+    plannedTime = newestSummary.getDeletionTime();
   }
 
   private static String getCutKey(long number) {

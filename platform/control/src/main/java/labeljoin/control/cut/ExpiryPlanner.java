@@ -2,6 +2,7 @@ package labeljoin.control.cut;
 
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.Supplier;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -23,8 +24,7 @@ final class ExpiryPlanner {
 
   private record JoinedCut(long releaseMillis, long completeTime) {}
 
-  private final long retentionMillis;
-  private final long graceMillis;
+  private final Supplier<PipelineConfig> configSupplier;
   private final ArrayDeque<UnjoinedCut> unjoinedCuts = new ArrayDeque<>();
   private final ArrayDeque<JoinedCut> joinedCuts = new ArrayDeque<>();
   private long completeTime = Times.NONE;
@@ -34,20 +34,19 @@ final class ExpiryPlanner {
   /** The wall time for which the join has been readable. */
   private long readableMillis;
 
-  ExpiryPlanner(PipelineConfig config) {
-    retentionMillis = config.retentionMillis();
-    graceMillis =
-        Math.min(MAX_GRACE_WALL_MILLIS, (long) (retentionMillis / 4.0 / config.clockSpeed()));
+  ExpiryPlanner(Supplier<PipelineConfig> configSupplier) {
+    this.configSupplier = configSupplier;
   }
 
   /** Returns the expiry of the cut after {@code previous}. */
-  Expiry planExpiry(CutSummary previous, long time) {
+  Expiry planExpiry(CutSummary previous, long time) { PipelineConfig config = configSupplier.get();
     if (unjoinedCuts.size() < MAX_UNJOINED_COUNT) {
       unjoinedCuts.add(
-          new UnjoinedCut(previous.number(), Expiry.computeCompleteTime(previous.frontiers())));
+          new UnjoinedCut(
+              previous.number(), Expiry.computeCompleteTime(config, previous.frontiers())));
     }
     return Objects.requireNonNullElse(previous.expiry(), Expiry.NONE)
-        .advance(time - retentionMillis, completeTime);
+        .advance(config.getRetainedTime(time), completeTime);
   }
 
   /** Call it only while the join is current, since reads may fail otherwise. */
@@ -55,6 +54,10 @@ final class ExpiryPlanner {
     if (cut <= lastJoinedCut) {
       return;
     }
+    PipelineConfig config = configSupplier.get();
+    long graceMillis =
+        Math.min(
+            MAX_GRACE_WALL_MILLIS, (long) (config.retentionMillis() / 4.0 / config.clockSpeed()));
     // An outage between two advances takes at most half of the grace period.
     readableMillis += Math.clamp(monotonicMillis - lastAdvanceMillis, 0, (graceMillis + 1) / 2);
     lastAdvanceMillis = monotonicMillis;

@@ -22,10 +22,17 @@ import labeljoin.core.cut.WatermarkGenerations;
  * @param accepted what counts of them
  */
 record WatermarkClamp(long[] reported, long[] accepted) {
+  /** Adds the feeds of new sources. */
+  WatermarkClamp extendFeeds(int feedCount) {
+    return new WatermarkClamp(
+        Times.extendArray(reported, feedCount), Times.extendArray(accepted, feedCount));
+  }
+
   WatermarkClamp addReport(long[] watermarks, long upperBound) {
     long[] nextReported = reported.clone();
     long[] nextAccepted = accepted.clone();
-    for (int feed = 0; feed < watermarks.length; feed++) {
+    // A copy of the data directories may have logged for a source that its metadata lacks.
+    for (int feed = 0; feed < Math.min(watermarks.length, reported.length); feed++) {
       if (watermarks[feed] > reported[feed]) {
         nextReported[feed] = watermarks[feed];
         long time = WatermarkGenerations.decodeTime(watermarks[feed]);

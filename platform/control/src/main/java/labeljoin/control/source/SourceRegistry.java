@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import labeljoin.control.source.PartitionFacts.Position;
@@ -60,7 +61,8 @@ public final class SourceRegistry {
   private static final int MAX_NAMED_HOLD_COUNT = 4;
 
   private final ControllerTerm term;
-  private final PipelineConfig config;
+  private final Supplier<PipelineConfig> configSupplier;
+  private PipelineConfig config;
 
   /** By source index: the facts after every requested change, committed or not. */
   private final List<SourceFacts> sources = new ArrayList<>();
@@ -69,18 +71,31 @@ public final class SourceRegistry {
    * By feed index: the highest that the facts have proved, since a later event may come before the
    * next snapshot and lower it.
    */
-  private final long[] feedWatermarks;
+  private long[] feedWatermarks = new long[0];
 
   private final StreamReaders readers = new StreamReaders();
   private long aliasWatermark = Times.NONE;
   private Runnable changeListener = () -> {};
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
-  public SourceRegistry(ControllerTerm term) {
+  public SourceRegistry(ControllerTerm term, Supplier<PipelineConfig> configSupplier) {
     this.term = term;
-    config = term.getContext().getCluster().config();
-    feedWatermarks = new long[config.getFeedCount()];
-    Arrays.fill(feedWatermarks, Times.NONE);
+    this.configSupplier = configSupplier;
+    config = configSupplier.get();
+  }
+
+  /** Follows the configuration, and takes the facts of each new source from {@code stored}. */
+  private void addMissingSources(Map<String, byte[]> stored) {
+    config = configSupplier.get();
+    feedWatermarks = Times.extendArray(feedWatermarks, config.getFeedCount());
+    while (sources.size() < config.labelSources().size()) {
+      sources.add(SourceStorage.decodeSource(stored, config, sources.size()));
+    }
+  }
+
+  private SourceFacts getSource(int sourceIndex) {
+    addMissingSources(Map.of());
+    return sources.get(sourceIndex);
   }
 
   public CompletableFuture<?> loadSources() {
@@ -90,9 +105,7 @@ public final class SourceRegistry {
               Map<String, byte[]> converted = LegacySources.convertValues(stored, config);
               Map<String, byte[]> values = new TreeMap<>(stored);
               values.putAll(converted);
-              while (sources.size() < config.labelSources().size()) {
-                sources.add(SourceStorage.decodeSource(values, config, sources.size()));
-              }
+              addMissingSources(values);
               aliasWatermark = SourceStorage.decodeAliasWatermark(values);
               term.publish(StateKeys.SOURCES, getStates());
               return commit(converted);
@@ -104,10 +117,11 @@ public final class SourceRegistry {
     term.serve(SourceProtocol.REPORT, (_, report) -> applyReport(report));
     term.serve(
         SourceProtocol.ALIAS_USE,
-        (_, use) -> putSource(use.sourceIndex(), sources.get(use.sourceIndex()).markAliasUse()));
+        (_, use) -> putSource(use.sourceIndex(), getSource(use.sourceIndex()).markAliasUse()));
     term.serve(
         SourceProtocol.ALIAS_WATERMARK,
         (_, report) -> putAliasWatermark(Math.max(aliasWatermark, report.watermark())));
+
     term.getLoop().repeatMillis(HEALTH_INTERVAL_MILLIS, this::reportHealth);
     term.getLoop()
         .repeatMillis(
@@ -120,13 +134,13 @@ public final class SourceRegistry {
 
   /** Sets a source's partition count, which cannot be below the configured one. */
   public CompletableFuture<?> resizeSource(int sourceIndex, int partitionCount) {
-    return putSource(sourceIndex, sources.get(sourceIndex).resize(partitionCount, getNextCut()));
+    return putSource(sourceIndex, getSource(sourceIndex).resize(partitionCount, getNextCut()));
   }
 
   /** Ends a source's holds, or only its wait for {@code retiredStream} if that is set. */
   public CompletableFuture<?> resumeSource(
       int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {
-    SourceFacts source = sources.get(sourceIndex);
+    SourceFacts source = getSource(sourceIndex);
     if (retiredStream != null) {
       return putSource(sourceIndex, source.retireStream(retiredStream, getNextCut()));
     } else if (source.header().awaitsResend() && source.getState().isHeld() && !acceptsRejected) {
@@ -143,6 +157,7 @@ public final class SourceRegistry {
    * would advance it if each cut lowered it to the clock.
    */
   public Snapshot takeSnapshot(long maxWatermark) {
+    addMissingSources(Map.of());
     Map<Integer, List<Long>> partitionWatermarks = new TreeMap<>();
     Map<Integer, Long> rejectedCounts = new TreeMap<>();
     var _ = putAliasWatermark(Math.min(aliasWatermark, maxWatermark));
@@ -173,7 +188,7 @@ public final class SourceRegistry {
   }
 
   private CompletableFuture<Outcome> applyReport(Report report) {
-    SourceFacts source = sources.get(report.sourceIndex());
+    SourceFacts source = getSource(report.sourceIndex());
     StreamRange range = report.range();
     String otherGroup =
         range == null || range.streamId().isEmpty()

@@ -15,7 +15,7 @@ class ExpiryPlannerTest {
       ConfigParser.parse(
           "{features: [{name: a, type: bool}], label_sources: [{name: s}], windows: [1h, 1d], retention: 10d}");
 
-  private ExpiryPlanner planner = new ExpiryPlanner(CONFIG);
+  private ExpiryPlanner planner = new ExpiryPlanner(() -> CONFIG);
   private long time = 100 * DAY;
   private long frontier = Times.NONE;
   private CutSummary cut = createCut(0);
@@ -54,7 +54,7 @@ class ExpiryPlannerTest {
   void aNewControllerExpiresAtOnceWhatWasCompleteBeforeAnOutage() {
     frontier = time - DAY;
     runSeconds(20, true);
-    planner = new ExpiryPlanner(CONFIG);
+    planner = new ExpiryPlanner(() -> CONFIG);
     time += 5 * DAY;
     runSeconds(1, false);
     assertThat(cut.expiry().time()).isEqualTo(time - RETENTION);

@@ -2,6 +2,7 @@ package labeljoin.core.cluster;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,21 @@ public record SourceStates(List<SourceState> sources) {
   }
 
   public static SourceStates createInitial(PipelineConfig config) {
-    return new SourceStates(
+    return new SourceStates(List.of()).addMissingSources(config);
+  }
+
+  /**
+   * Returns the newest states that {@code state} knows, of at least the sources of {@code config}.
+   */
+  public static SourceStates getCurrent(ClusterState state, PipelineConfig config) {
+    SourceStates published = state.get(StateKeys.SOURCES);
+    return published == null ? createInitial(config) : published.addMissingSources(config);
+  }
+
+  private SourceStates addMissingSources(PipelineConfig config) {
+    Stream<SourceState> missing =
         config.labelSources().stream()
+            .skip(sources.size())
             .map(
                 source ->
                     new SourceState(
@@ -64,14 +78,8 @@ public record SourceStates(List<SourceState> sources) {
                         0,
                         List.of(),
                         false,
-                        false))
-            .toList());
-  }
-
-  /** Returns the newest states that {@code state} knows. */
-  public static SourceStates getCurrent(ClusterState state, PipelineConfig config) {
-    SourceStates published = state.get(StateKeys.SOURCES);
-    return published == null ? createInitial(config) : published;
+                        false));
+    return new SourceStates(Stream.concat(sources.stream(), missing).toList());
   }
 
   public SourceState getSource(int sourceIndex) {

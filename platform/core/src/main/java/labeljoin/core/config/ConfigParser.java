@@ -125,14 +125,7 @@ public final class ConfigParser {
     List<LabelSource> sources = new ArrayList<>();
     for (YamlField item : field.getList(1, PipelineConfig.MAX_SOURCE_COUNT)) {
       item.checkKeys("name", "partitions", "min_delay");
-      YamlField partitions = item.get("partitions");
-      sources.add(
-          new LabelSource(
-              item.get("name").getUniqueName(names),
-              partitions.isPresent()
-                  ? partitions.getInteger(1, PipelineConfig.MAX_PARTITIONS_PER_SOURCE)
-                  : 1,
-              parseDuration(item.get("min_delay"), "0s")));
+      sources.add(parseSource(item, names));
     }
     int feedCount = sources.stream().mapToInt(LabelSource::partitionCount).sum();
     if (feedCount > PipelineConfig.MAX_FEED_COUNT) {
@@ -145,6 +138,22 @@ public final class ConfigParser {
     return List.copyOf(sources);
   }
 
+  /** Parses an item of {@code label_sources}, or a request's body with the same fields. */
+  public static LabelSource parseSource(YamlField item, Set<String> usedNames) {
+    YamlField partitions = item.get("partitions");
+    return new LabelSource(
+        item.get("name").getUniqueName(usedNames),
+        partitions.isPresent()
+            ? partitions.getInteger(1, PipelineConfig.MAX_PARTITIONS_PER_SOURCE)
+            : 1,
+        parseDuration(item.get("min_delay"), "0s"));
+  }
+
+  /** Parses a required duration, such as a window or the retention. */
+  public static long parsePositiveDuration(YamlField field) {
+    return parsePositiveDuration(field, field.getText());
+  }
+
   private static List<Window> parseWindows(YamlField field) {
     if (!field.isPresent()) {
       return DEFAULT_WINDOWS.stream()
@@ -153,7 +162,7 @@ public final class ConfigParser {
     }
     TreeMap<Long, Window> windows = new TreeMap<>();
     for (YamlField item : field.getList(1, PipelineConfig.MAX_WINDOW_COUNT)) {
-      Window window = new Window(item.getText(), parsePositiveDuration(item, item.getText()));
+      Window window = new Window(item.getText(), parsePositiveDuration(item));
       Window duplicate = windows.put(window.lengthMillis(), window);
       if (duplicate != null) {
         throw item.createError("has the same length as window " + duplicate.name());

@@ -1,18 +1,33 @@
 package labeljoin.core.config;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.record.Schema;
+import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The user's configuration. Times and durations are milliseconds of event time.
+ * One version of the user's configuration. Times and durations are milliseconds of event time.
+ *
+ * <p>{@link ClusterSpec#config} is version 0, and {@link Schema#configChanges} leads to the later
+ * ones. The lists of sources and windows only grow, so an index is a permanent id, and the newest
+ * version decodes all data.
  *
  * @param clockOrigin null for the wall clock
  * @param initialSchema the features at creation; {@link StateKeys#SCHEMA} has the current ones
- * @param labelSources in ascending precedence; a source is identified by its index
- * @param windows in ascending length; a window is identified by its index
+ * @param labelSources by index; {@code sourcePrecedence} orders them
+ * @param windows by index: those of version 0 in ascending length, and then the added ones
  * @param initialColdStorage what the first controller commits; null for none
+ * @param version the number of changes since the cluster's creation
+ * @param sourcePrecedence the source indexes in ascending precedence
+ * @param minRetainedTime earlier event times had left the retention of an earlier version
  */
 public record PipelineConfig(
     @Nullable Long clockOrigin,
@@ -25,7 +40,10 @@ public record PipelineConfig(
     long trainingIntervalMillis,
     double completenessThreshold,
     DelayPrior delayPrior,
-    @Nullable ColdStorage initialColdStorage) {
+    @Nullable ColdStorage initialColdStorage,
+    int version,
+    List<Integer> sourcePrecedence,
+    long minRetainedTime) {
   public static final int MAX_WINDOW_COUNT = 16;
   public static final int MAX_SOURCE_COUNT = 32;
   public static final int MAX_PARTITIONS_PER_SOURCE = 1024;
@@ -33,13 +51,60 @@ public record PipelineConfig(
   /** Each cut commits four watermarks per feed to ZooKeeper, and the archive keeps one. */
   public static final int MAX_FEED_COUNT = 2048;
 
-  /** A stream of labels. */
-  public record LabelSource(String name, int partitionCount, long minDelayMillis) {}
+  /**
+   * A stream of labels.
+   *
+   * @param startTime when it was added; {@link Times#NONE} in version 0
+   */
+  public record LabelSource(String name, int partitionCount, long minDelayMillis, long startTime) {
+    public LabelSource(String name, int partitionCount, long minDelayMillis) {
+      this(name, partitionCount, minDelayMillis, Times.NONE);
+    }
+  }
 
-  /** An attribution window; {@code name} is as the user wrote it. */
-  public record Window(String name, long lengthMillis) {}
+  /**
+   * An attribution window.
+   *
+   * @param name as the user wrote it
+   * @param startTime only later predictions have its examples; {@link Times#NONE} in version 0
+   */
+  public record Window(String name, long lengthMillis, long startTime) {
+    public Window(String name, long lengthMillis) {
+      this(name, lengthMillis, Times.NONE);
+    }
+  }
 
-  /** Creates a configuration without cold storage. */
+  /** Creates version 0, whose {@code labelSources} are in ascending precedence. */
+  public PipelineConfig(
+      @Nullable Long clockOrigin,
+      double clockSpeed,
+      Schema initialSchema,
+      List<LabelSource> labelSources,
+      List<Window> windows,
+      long retentionMillis,
+      long dedupeWindowMillis,
+      long trainingIntervalMillis,
+      double completenessThreshold,
+      DelayPrior delayPrior,
+      @Nullable ColdStorage initialColdStorage) {
+    this(
+        clockOrigin,
+        clockSpeed,
+        initialSchema,
+        labelSources,
+        windows,
+        retentionMillis,
+        dedupeWindowMillis,
+        trainingIntervalMillis,
+        completenessThreshold,
+        delayPrior,
+        initialColdStorage,
+        0,
+        IntStream.range(0, labelSources.size()).boxed().toList(),
+        Times.NONE);
+  }
+
+  /** Creates version 0 without cold storage. */
   public PipelineConfig(
       @Nullable Long clockOrigin,
       double clockSpeed,
@@ -63,6 +128,100 @@ public record PipelineConfig(
         completenessThreshold,
         delayPrior,
         null);
+  }
+
+  /** Returns the newest version that {@code state} knows. */
+  public static PipelineConfig getCurrent(NodeContext context, ClusterState state) {
+    return context.getCluster().config().applyChanges(state.getSchema().configChanges());
+  }
+
+  /** Returns the newest version that {@code term} has committed. */
+  public static PipelineConfig getCurrent(ControllerTerm term) {
+    Schema schema = Objects.requireNonNull(term.get(StateKeys.SCHEMA));
+    return term.getContext().getCluster().config().applyChanges(schema.configChanges());
+  }
+
+  /** Applies those of the cluster's {@code changes} that are after this version, if any. */
+  public PipelineConfig applyChanges(List<ConfigChange> changes) {
+    PipelineConfig config = this;
+    while (config.version < changes.size()) {
+      config = config.applyChange(changes.get(config.version));
+    }
+    return config;
+  }
+
+  /** Returns the next version. */
+  public PipelineConfig applyChange(ConfigChange change) {
+    List<LabelSource> sources = new ArrayList<>(labelSources);
+    List<Integer> precedence = new ArrayList<>(sourcePrecedence);
+    if (change.source() != null) {
+      String before = change.source().before();
+      precedence.add(
+          before == null ? precedence.size() : precedence.indexOf(findSourceIndex(before)),
+          sources.size());
+      sources.add(change.source().source());
+    }
+    ConfigChange.Retention retention = change.retention();
+    return new PipelineConfig(
+        clockOrigin,
+        clockSpeed,
+        initialSchema,
+        List.copyOf(sources),
+        Stream.concat(windows.stream(), Stream.ofNullable(change.window())).toList(),
+        retention == null ? retentionMillis : retention.lengthMillis(),
+        dedupeWindowMillis,
+        trainingIntervalMillis,
+        completenessThreshold,
+        delayPrior,
+        initialColdStorage,
+        version + 1,
+        List.copyOf(precedence),
+        retention == null ? minRetainedTime : getRetainedTime(retention.deletionTime()));
+  }
+
+  /** Returns this version with only the windows of version 0, which are in ascending length. */
+  public PipelineConfig omitAddedWindows() {
+    return new PipelineConfig(
+        clockOrigin,
+        clockSpeed,
+        initialSchema,
+        labelSources,
+        windows.stream().filter(window -> window.startTime == Times.NONE).toList(),
+        retentionMillis,
+        dedupeWindowMillis,
+        trainingIntervalMillis,
+        completenessThreshold,
+        delayPrior,
+        initialColdStorage,
+        version,
+        sourcePrecedence,
+        minRetainedTime);
+  }
+
+  /**
+   * Returns the earliest event time that is within the retention at {@code time}. A longer
+   * retention does not lower it.
+   */
+  public long getRetainedTime(long time) {
+    return time == Times.NONE ? Times.NONE : Math.max(minRetainedTime, time - retentionMillis);
+  }
+
+  /** Returns the index of the source {@code name}, or -1. */
+  public int findSourceIndex(String name) {
+    return labelSources.stream().map(LabelSource::name).toList().indexOf(name);
+  }
+
+  /** Returns the window indexes in ascending length. */
+  public List<Integer> listWindowsByLength() {
+    return IntStream.range(0, windows.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(index -> windows.get(index).lengthMillis))
+        .toList();
+  }
+
+  /** Returns the longest window, which is the same in every version. */
+  public Window getLongestWindow() {
+    return windows.get(listWindowsByLength().getLast());
   }
 
   /** Returns the number of feeds. A feed is one configured partition of one source. */

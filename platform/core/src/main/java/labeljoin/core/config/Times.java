@@ -1,6 +1,7 @@
 package labeljoin.core.config;
 
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -24,6 +25,16 @@ public final class Times {
   /** Parses an RFC 3339 time, truncated to the millisecond. An error names {@code field}. */
   public static long parseTime(String field, String text) {
     return TimeParser.parseTime(field, text.toCharArray(), 0, text.length());
+  }
+
+  /** Returns {@code times}, or a copy that {@link #NONE} extends to {@code length}. */
+  public static long[] extendArray(long[] times, int length) {
+    if (times.length >= length) {
+      return times;
+    }
+    long[] extended = Arrays.copyOf(times, length);
+    Arrays.fill(extended, times.length, length, NONE);
+    return extended;
   }
 
   public static String formatTime(long time) {

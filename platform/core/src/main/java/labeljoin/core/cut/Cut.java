@@ -30,6 +30,9 @@ public record Cut(CutSummary summary, List<Segment> segments, long previousHash)
     if (summary.expiry() != null) {
       stream.putLong(summary.expiry().time()).putLong(summary.expiry().completeTime());
     }
+    if (summary.configVersion() != 0) {
+      stream.putInt(summary.configVersion());
+    }
     for (Segment segment : segments) {
       stream
           .putString(segment.streamId())

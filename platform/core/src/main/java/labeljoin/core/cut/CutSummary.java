@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiryLag how far deletion was behind {@code time} in releases up to 0.3.1; 0 since
  * @param sourceProgress absent in the cuts of releases up to 0.3.1
  * @param expiry null in cut 0 and in the cuts of releases up to 0.3.1
+ * @param configVersion the {@link PipelineConfig#version} by which it was planned, and is joined
  */
 public record CutSummary(
     long number,
@@ -26,9 +27,23 @@ public record CutSummary(
     long[] watermarks,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long expiryLag,
     SourceProgress sourceProgress,
-    @Nullable Expiry expiry) {
+    @Nullable Expiry expiry,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int configVersion) {
   public CutSummary {
     sourceProgress = Objects.requireNonNullElse(sourceProgress, SourceProgress.NONE);
+  }
+
+  /** Creates a summary of configuration version 0. */
+  public CutSummary(
+      long number,
+      long time,
+      long[] frontiers,
+      double[] completeness,
+      long[] watermarks,
+      long expiryLag,
+      SourceProgress sourceProgress,
+      @Nullable Expiry expiry) {
+    this(number, time, frontiers, completeness, watermarks, expiryLag, sourceProgress, expiry, 0);
   }
 
   /** Creates a summary without source progress or an expiry. */
@@ -58,7 +73,33 @@ public record CutSummary(
 
   public CutSummary withExpiry(@Nullable Expiry newExpiry) {
     return new CutSummary(
-        number, time, frontiers, completeness, watermarks, expiryLag, sourceProgress, newExpiry);
+        number,
+        time,
+        frontiers,
+        completeness,
+        watermarks,
+        expiryLag,
+        sourceProgress,
+        newExpiry,
+        configVersion);
+  }
+
+  /**
+   * Returns this cut with the windows and feeds of {@code config}. Those that were added later have
+   * no progress.
+   */
+  public CutSummary adaptToConfig(PipelineConfig config) {
+    int windowCount = config.windows().size();
+    return new CutSummary(
+        number,
+        time,
+        Arrays.copyOf(Times.extendArray(frontiers, windowCount), windowCount),
+        Arrays.copyOf(completeness, windowCount),
+        Times.extendArray(watermarks, config.getFeedCount()),
+        expiryLag,
+        sourceProgress,
+        expiry,
+        configVersion);
   }
 
   /** Returns {@link Expiry#time}, or {@link Times#NONE}. */

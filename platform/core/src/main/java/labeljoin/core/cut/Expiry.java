@@ -1,6 +1,7 @@
 package labeljoin.core.cut;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 
 /**
@@ -16,8 +17,13 @@ public record Expiry(long time, long completeTime) {
   public static final Expiry NONE = new Expiry(Times.NONE, Times.NONE);
 
   /** Returns the event time before which predictions have the examples of all windows. */
-  public static long computeCompleteTime(long[] frontiers) {
-    long frontier = Arrays.stream(frontiers).min().orElseThrow();
+  public static long computeCompleteTime(PipelineConfig config, long[] frontiers) {
+    long frontier =
+        IntStream.range(0, frontiers.length)
+            .mapToLong(
+                window -> Math.max(frontiers[window], config.windows().get(window).startTime()))
+            .min()
+            .orElseThrow();
     return frontier == Times.NONE ? Times.NONE : frontier + 1;
   }
 

@@ -17,6 +17,11 @@ public record WatermarkGenerations(int[] generations) {
 
   public static final int MAX_GENERATION = (1 << (Long.SIZE - 1 - TIME_BITS)) - 1;
 
+  /** Returns 0 for a feed that no cut has yet. */
+  public int getGeneration(int feedIndex) {
+    return feedIndex < generations.length ? generations[feedIndex] : 0;
+  }
+
   public static long encodeValue(int generation, long time) {
     return time == Times.NONE ? time : time + ((long) generation << TIME_BITS);
   }

@@ -3,6 +3,9 @@ package labeljoin.core.record;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import labeljoin.core.ServiceException;
+import labeljoin.core.config.ConfigChange;
+import labeljoin.core.config.PipelineConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param policies are part of the schema because they change in the same way as retirements: at an
  *     event time of which every scorer has learned beforehand
+ * @param configChanges only grow, as the features do; version n of the configuration has the first
+ *     n
  */
-public record Schema(List<Feature> features, PolicySchedule policies) {
+public record Schema(
+    List<Feature> features, PolicySchedule policies, List<ConfigChange> configChanges) {
   /** Applies to the caller's features. */
   public static final int MAX_FEATURE_COUNT = 2000;
 
@@ -22,10 +28,11 @@ public record Schema(List<Feature> features, PolicySchedule policies) {
 
   public Schema {
     policies = policies == null ? PolicySchedule.EMPTY : policies;
+    configChanges = configChanges == null ? List.of() : configChanges;
   }
 
   public Schema(List<Feature> features) {
-    this(features, PolicySchedule.EMPTY);
+    this(features, PolicySchedule.EMPTY, List.of());
   }
 
   /**
@@ -95,6 +102,27 @@ public record Schema(List<Feature> features, PolicySchedule policies) {
   /** Returns whether a feature or a label source may have {@code name}. */
   public static boolean isValidName(String name) {
     return NAME.matcher(name).matches();
+  }
+
+  /** Returns whether it has a feature or a configuration version that {@code other} lacks. */
+  public boolean extendsSchema(Schema other) {
+    return features.size() > other.features.size()
+        || configChanges.size() > other.configChanges.size();
+  }
+
+  /** Returns a version of the configuration, after {@link #checkConfigVersion}. */
+  public PipelineConfig getConfig(PipelineConfig initial, int version) {
+    checkConfigVersion(version);
+    return initial.applyChanges(configChanges.subList(0, version));
+  }
+
+  /** Throws {@code UNAVAILABLE} if this schema is older than {@code version}. */
+  public void checkConfigVersion(int version) {
+    if (version > configChanges.size()) {
+      throw ServiceException.unavailable(
+          "configuration version %d is after version %d, which this node knows"
+              .formatted(version, configChanges.size()));
+    }
   }
 
   /** Returns the number of retirements, restorations and policy changes, which never falls. */

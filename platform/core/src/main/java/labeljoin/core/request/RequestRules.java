@@ -7,6 +7,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.model.ServedModels;
@@ -37,13 +38,15 @@ public final class RequestRules {
   private final ClusterState state;
 
   private final long maxLeadMillis;
-  private final long retentionMillis;
+
+  /** The newest version that a check has seen. */
+  private volatile PipelineConfig config;
 
   public RequestRules(NodeContext context, ClusterState state) {
     this.state = state;
     clock = context.getClusterClock();
     maxLeadMillis = clock.toEventDuration(MAX_LEAD_WALL_MILLIS);
-    retentionMillis = context.getCluster().config().retentionMillis();
+    config = context.getCluster().config();
   }
 
   public static void checkIdLength(String field, int byteCount) {
@@ -144,10 +147,11 @@ public final class RequestRules {
     long now = clock.getEventTime();
     checkTime("event_time", eventTime, now);
 
-    boolean expired = eventTime < now - retentionMillis;
+    PipelineConfig current = getConfig();
+boolean expired = eventTime < current.getRetainedTime(now);
     if (expired
         ? clock.getStepVerifier().getState() == null
-        : cut != null && cut.number() > 0 && eventTime < cut.time() - retentionMillis) {
+        : cut != null && cut.number() > 0 && eventTime < current.getRetainedTime(cut.time())) {
       throw ServiceException.unavailable(
           "event_time %s may be older than the retention: this scorer's clock reads %s, which no cut confirms"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
@@ -159,6 +163,32 @@ public final class RequestRules {
           "event_time %s is older than the retention; the cluster clock reads %s"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
     }
+  }
+
+  /**
+   * Completes, on any thread, with the {@code refusal} of an expired {@code eventTime}, or with
+   * {@code UNAVAILABLE} if this node may have missed a longer retention.
+   */
+  public CompletableFuture<ServiceException> confirmExpiry(
+      ServiceException refusal, long eventTime) {
+    return state
+        .confirmCurrent()
+        .handle(
+            (_, failure) ->
+                failure == null && eventTime < getConfig().getRetainedTime(clock.getEventTime())
+                    ? refusal
+                    : ServiceException.unavailable(
+                        refusal.getMessage()
+                            + "; this scorer's retention is not confirmed, so retry on any scorer"));
+  }
+
+  private PipelineConfig getConfig() {
+    PipelineConfig known = config;
+    PipelineConfig current = known.applyChanges(state.getSchema().configChanges());
+    if (current.version() > known.version()) {
+      config = current;
+    }
+    return current;
   }
 
   /** An old request has no aggregates, and may name a version. */

@@ -57,6 +57,7 @@ public enum Loop {
   CONTROLLER(Priority.INTERACTIVE),
   ZOOKEEPER(Priority.INTERACTIVE),
   ARCHIVE(Priority.BACKGROUND),
+  CONFIG_METRICS(Priority.BACKGROUND),
   HIGHEST_VERSION(Priority.BACKGROUND);
 
   private enum Priority {

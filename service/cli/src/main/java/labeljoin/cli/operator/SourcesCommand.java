@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import labeljoin.adminclient.OperatorClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -14,9 +15,10 @@ import picocli.CommandLine.Parameters;
 /** Lists and changes the label sources. */
 @Command(
     name = "sources",
-    description = "Lists, resizes and resumes the label sources of a running cluster.",
+    description = "Lists, adds, resizes and resumes the label sources of a running cluster.",
     subcommands = {
       SourcesCommand.ListSources.class,
+      SourcesCommand.AddSource.class,
       DeclarationCommands.DeclareCalendar.class,
       DeclarationCommands.DeclareCoverage.class,
       DeclarationCommands.ListDeclarations.class,
@@ -62,6 +64,46 @@ public final class SourcesCommand {
                           source.path("rejected_count").asText(),
                           describeWatermarks(source))));
       printTable(output, rows);
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Adds a source. The windows that it counts for then wait for its watermarks.")
+  static final class AddSource extends OperatorCommand {
+    @Parameters(paramLabel = "NAME", description = "The source's name.")
+    private String name;
+
+    @Option(
+        names = "--partitions",
+        paramLabel = "N",
+        description = "The number of its partitions. Default: 1.")
+    private int partitionCount = 1;
+
+    @Option(
+        names = "--min-delay",
+        paramLabel = "DURATION",
+        description = "No label is expected sooner after its payment, such as 3d. Default: 0s.")
+    private String minDelay = "0s";
+
+    @Option(
+        names = "--before",
+        paramLabel = "SOURCE",
+        description = "Gives it the precedence directly below this source. Default: the highest.")
+    private @Nullable String before;
+
+    @Override
+    protected void runCommand(OperatorClient client, PrintWriter output) {
+      Map<String, Object> body =
+          new TreeMap<>(Map.of("name", name, "partitions", partitionCount, "min_delay", minDelay));
+      if (before != null) {
+        body.put("before", before);
+      }
+      client.postJson("/v1/admin/sources", body);
+      output.println(
+          "Source "
+              + name
+              + " takes labels. The windows longer than its min_delay wait for a watermark from each of its partitions.");
     }
   }
 

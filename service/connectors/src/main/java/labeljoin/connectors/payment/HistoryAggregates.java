@@ -20,6 +20,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.storage.KeyValueStore;
 import labeljoin.join.store.FraudSpan;
+import labeljoin.join.store.LabelResolver;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,7 +185,8 @@ public final class HistoryAggregates {
       if (change == null) {
         continue;
       } else if (series.isFraud()) {
-        for (FraudSpan span : FraudSpan.computeSpans(record.eventTime, groupLabels)) {
+        for (FraudSpan span :
+            FraudSpan.computeSpans(record.eventTime, groupLabels, LabelResolver.INDEX_ORDER)) {
           span.addRow(change.rows(), series.hashId(record), record.eventTime, CUT, false);
         }
       } else {

@@ -1,8 +1,9 @@
 package labeljoin.node.api;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import labeljoin.control.source.SourceProtocol;
@@ -83,7 +84,7 @@ public final class LabelService {
   private static final long REPORT_TIMEOUT_MILLIS = 5000;
   private static final int TYPICAL_ENTRY_BYTES = 72;
 
-  private final PipelineConfig config;
+  private final NodeContext context;
   private final ClusterClock clock;
   private final ClusterState state;
   private final EventLoop loop;
@@ -91,7 +92,7 @@ public final class LabelService {
   private final @Nullable RestorePoint restorePoint;
   private final RequestRules rules;
   private final IdHasher hasher;
-  private final List<LongConsumer> acceptedCounts = new ArrayList<>();
+  private final Map<String, LongConsumer> acceptedCountsBySource = new ConcurrentHashMap<>();
   private final LongConsumer acceptedAliasCount;
 
   public LabelService(NodeContext context, ClusterState state, LogWriter log) {
@@ -99,7 +100,7 @@ public final class LabelService {
     loop = context.createLoop(Loop.LABELS);
     this.log = log;
     restorePoint = context.getCluster().restorePoint();
-    config = context.getCluster().config();
+    this.context = context;
     clock = context.getClusterClock();
     rules = new RequestRules(context, state);
     hasher = new IdHasher(context.getCluster().idHashKey());
@@ -108,16 +109,24 @@ public final class LabelService {
             .getMetrics()
             .addCounter(
                 "aliases_accepted_total", "Aliases acknowledged, redelivered ones included.");
-    for (PipelineConfig.LabelSource source : config.labelSources()) {
-      acceptedCounts.add(
-          context
-              .getMetrics()
-              .addCounter(
-                  "labels_accepted_total",
-                  "Label events acknowledged, redelivered ones included.",
-                  "source",
-                  source.name()));
-    }
+    getConfig().labelSources().forEach(source -> getAcceptedCount(source.name()));
+  }
+
+  private PipelineConfig getConfig() {
+    return PipelineConfig.getCurrent(context, state);
+  }
+
+  private LongConsumer getAcceptedCount(String source) {
+    return acceptedCountsBySource.computeIfAbsent(
+        source,
+        _ ->
+            context
+                .getMetrics()
+                .addCounter(
+                    "labels_accepted_total",
+                    "Label events acknowledged, redelivered ones included.",
+                    "source",
+                    source));
   }
 
   /**
@@ -202,12 +211,14 @@ public final class LabelService {
 
   /**
    * The source's partition count decides whether a watermark holds for a whole feed, and whether an
-   * added partition exists. For a batch with a range the controller decides.
+   * added partition or source exists. For a batch with a range the controller decides.
    */
   private boolean needsCurrentSources(Batch batch) {
+    PipelineConfig config = getConfig();
+    int sourceIndex = config.findSourceIndex(batch.source());
     return (batch.watermark() != Times.NONE && batch.range() == null)
-        || batch.partition()
-            >= config.labelSources().get(getSourceIndex(config, batch.source())).partitionCount();
+        || sourceIndex < 0
+        || batch.partition() >= config.labelSources().get(sourceIndex).partitionCount();
   }
 
   private CompletableFuture<Integer> encodeAndAppend(AliasBatch batch) {
@@ -254,6 +265,7 @@ public final class LabelService {
   }
 
   private CompletableFuture<Receipt> encodeAndAppend(Batch batch) {
+    PipelineConfig config = getConfig();
     int sourceIndex = getSourceIndex(config, batch.source());
     SourceStates.SourceState source = SourceStates.getCurrent(state, config).getSource(sourceIndex);
     int partitionCount = source.getPartitionCount();
@@ -302,7 +314,7 @@ public final class LabelService {
                 ? refusal
                 : Failures.toUnconfirmed(failure);
           }
-          acceptedCounts.get(sourceIndex).accept(labelCount);
+          getAcceptedCount(batch.source()).accept(labelCount);
           return new Receipt(labelCount, result);
         });
   }
@@ -316,11 +328,10 @@ public final class LabelService {
     if (restorePoint == null) {
       return;
     }
-    SourceStates sources = state.get(StateKeys.SOURCES);
-    if (sources == null) {
+    if (state.get(StateKeys.SOURCES) == null) {
       throw ServiceException.unavailable(
           "watermark cannot be checked until this scorer knows the sources' states; retry on any scorer");
-    } else if (sources.getSource(sourceIndex).awaitsResend()) {
+    } else if (SourceStates.getCurrent(state, getConfig()).getSource(sourceIndex).awaitsResend()) {
       throw new ServiceException(
           ErrorCode.CONFLICT,
           "watermark is refused, since the cluster was restored to cut %d. Send the later labels of source %s again, without a watermark, and run `labeljoin sources resume %s`"
@@ -339,7 +350,7 @@ public final class LabelService {
 
   private int getGeneration(int feedIndex) {
     WatermarkGenerations current = state.get(StateKeys.WATERMARK_GENERATIONS);
-    return current == null ? 0 : current.generations()[feedIndex];
+    return current == null ? 0 : current.getGeneration(feedIndex);
   }
 
   private static void checkRange(StreamRange range) {

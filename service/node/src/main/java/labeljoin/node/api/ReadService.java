@@ -3,6 +3,7 @@ package labeljoin.node.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ToIntBiFunction;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -42,7 +43,7 @@ public final class ReadService {
   public record ExampleFilter(
       @Nullable String window, @Nullable Long cut, long fromTime, long toTime, Shard shard) {}
 
-  private final PipelineConfig config;
+  private final NodeContext context;
 
   private final ClusterClock clock;
   private final ClusterState state;
@@ -53,7 +54,7 @@ public final class ReadService {
   public ReadService(
       NodeContext context, ClusterState state, Cuts cuts, JoinReader join, StatusService status) {
     this.status = status;
-    this.config = context.getCluster().config();
+    this.context = context;
 
     clock = context.getClusterClock();
     this.state = state;
@@ -108,9 +109,12 @@ public final class ReadService {
   public CompletableFuture<Snapshot<ExampleColumns>> readExamples(
       ExampleFilter filter, boolean omitFeatures) {
     String window = filter.window();
-    int windowIndex =
-        window == null ? JoinReader.ExampleQuery.ALL_PREDICTIONS : getWindowIndex(window);
+    return findIndex(window, JoinReader.ExampleQuery.ALL_PREDICTIONS, ReadService::getWindowIndex)
+        .thenCompose(windowIndex -> readExamples(filter, windowIndex, omitFeatures));
+  }
 
+  private CompletableFuture<Snapshot<ExampleColumns>> readExamples(
+      ExampleFilter filter, int windowIndex, boolean omitFeatures) {
     return readCut(filter.cut())
         .thenApply(
             cut ->
@@ -137,11 +141,23 @@ public final class ReadService {
       @Nullable String window,
       Shard shard,
       boolean omitFeatures) {
-    ChangeFilter filter = new ChangeFilter(shard, window == null ? null : getWindowIndex(window));
+
     RequestRules.checkNotNegative("after_cut", afterCut);
     if (cut != null && afterCut > cut) {
       throw ServiceException.invalid("after_cut " + afterCut + " is greater than cut " + cut);
     }
+    return findIndex(window, -1, ReadService::getWindowIndex)
+        .thenCompose(
+            index ->
+                readExampleChanges(
+                    afterCut,
+                    cut,
+                    new ChangeFilter(shard, window == null ? null : index),
+                    omitFeatures));
+  }
+
+  private CompletableFuture<Snapshot<ExampleColumns>> readExampleChanges(
+      long afterCut, @Nullable Long cut, ChangeFilter filter, boolean omitFeatures) {
     return readCut(cut)
         .thenCompose(
             last -> {
@@ -168,7 +184,7 @@ public final class ReadService {
       throw ServiceException.invalid("from_time must not be after to_time");
     }
     // A long period is sampled in equal parts, so it must not reach far beyond the predictions.
-    long minTime = now - 2 * config.retentionMillis();
+    long minTime = now - 2 * getConfig().retentionMillis();
     long maxTime = now + clock.toEventDuration(RequestRules.MAX_LEAD_WALL_MILLIS);
     long endTime = Math.clamp(toTime == null ? maxTime : toTime, minTime, maxTime);
     long startTime =
@@ -195,20 +211,49 @@ public final class ReadService {
 
   /** Reads the held events of the source named {@code source}, or of all if it is null. */
   public CompletableFuture<Snapshot<LabelEvent>> readHeldLabels(@Nullable String source) {
-    int sourceIndex = source == null ? -1 : LabelService.getSourceIndex(config, source);
-    return observe(cuts.readJoinedCut())
-        .thenApply(
-            cut ->
-                new Snapshot<>(
-                    cut.number(),
-                    new FilteredPages<>(
-                        join.readHeldLabels(cut.number()),
-                        event -> source == null || event.sourceIndex() == sourceIndex)));
+    return findIndex(source, -1, LabelService::getSourceIndex)
+        .thenCompose(
+            sourceIndex ->
+                observe(cuts.readJoinedCut())
+                    .thenApply(
+                        cut ->
+                            new Snapshot<>(
+                                cut.number(),
+                                new FilteredPages<>(
+                                    join.readHeldLabels(cut.number()),
+                                    event ->
+                                        source == null || event.sourceIndex() == sourceIndex))));
+  }
+
+  /**
+   * Looks up a window or a source. It refuses {@code name} only once this node has every finished
+   * change of the configuration.
+   */
+  private CompletableFuture<Integer> findIndex(
+      @Nullable String name, int indexOfNull, ToIntBiFunction<PipelineConfig, String> getIndex) {
+    if (name == null) {
+      return CompletableFuture.completedFuture(indexOfNull);
+    }
+    boolean isCurrent = state.isCurrent();
+    try {
+      return CompletableFuture.completedFuture(getIndex.applyAsInt(getConfig(), name));
+    } catch (ServiceException unknown) {
+      if (isCurrent) {
+        throw unknown;
+      }
+      return state.confirmCurrent().thenApply(_ -> getIndex.applyAsInt(getConfig(), name));
+    }
+  }
+
+  private PipelineConfig getConfig() {
+    return PipelineConfig.getCurrent(context, state);
   }
 
   private CompletableFuture<CutSummary> observe(CompletableFuture<CutSummary> joinedCut) {
     return joinedCut.thenApply(
         cut -> {
+          // The reply names the cut's sources and windows, so this node must know them.
+          state.getSchema().checkConfigVersion(cut.configVersion());
           status.observeJoinedCut(cut);
           return cut;
         });
@@ -223,7 +268,7 @@ public final class ReadService {
     }
   }
 
-  private int getWindowIndex(String name) {
+  private static int getWindowIndex(PipelineConfig config, String name) {
     List<String> names = config.windows().stream().map(PipelineConfig.Window::name).toList();
     int index = names.indexOf(name);
     if (index < 0) {

@@ -144,7 +144,7 @@ public final class StatusService {
 
   public List<Stages.Stage> listStages(Status status) {
     return Stages.listStages(
-        context.getCluster().config(),
+        PipelineConfig.getCurrent(context, state),
         status,
         Objects.requireNonNullElseGet(
             state.get(StateKeys.REPLICA_GROUPS),
@@ -332,11 +332,10 @@ public final class StatusService {
     Health health = Objects.requireNonNullElse(state.get(StateKeys.HEALTH), NO_HEALTH_REPORT);
     List<WaitReason> waitReasons = new ArrayList<>(health.waitReasons());
     if (cut != null) {
-      PipelineConfig config = context.getCluster().config();
-      SourceStates sources =
-          Objects.requireNonNullElseGet(
-              state.get(StateKeys.SOURCES), () -> SourceStates.createInitial(config));
-      waitReasons.addAll(WatermarkWaits.listReasons(config, sources, cut));
+      PipelineConfig config = PipelineConfig.getCurrent(context, state);
+      waitReasons.addAll(
+          WatermarkWaits.listReasons(
+              config, SourceStates.getCurrent(state, config), cut.adaptToConfig(config)));
     }
     ServedModels.Version served = models.getNewest();
     return new Status(

@@ -29,8 +29,9 @@ public final class WatermarkWaits {
   }
 
   static boolean hasCurrentWindow(PipelineConfig config, CutSummary cut) {
+    CutSummary adapted = cut.adaptToConfig(config);
     return IntStream.range(0, config.windows().size())
-        .anyMatch(index -> !isWindowLagging(config, cut, index));
+        .anyMatch(index -> !isWindowLagging(config, adapted, index));
   }
 
   private static boolean isWindowLagging(PipelineConfig config, CutSummary cut, int index) {
@@ -98,9 +99,9 @@ public final class WatermarkWaits {
 
   private static List<String> listLaggingWindows(
       PipelineConfig config, CutSummary cut, IntPredicate isSelected) {
-    return IntStream.range(0, config.windows().size())
+    return config.listWindowsByLength().stream()
         .filter(index -> isSelected.test(index) && isWindowLagging(config, cut, index))
-        .mapToObj(index -> config.windows().get(index).name())
+        .map(index -> config.windows().get(index).name())
         .toList();
   }
 

@@ -58,13 +58,15 @@ public final class BackupProtocol {
    *
    * @param restorePoint null unless {@code labeljoin restore} created the cluster, and in a backup
    *     of release 0.3.0
+   * @param retentionMillis the present one; null in a backup before release 0.4
    */
   public record Constants(
       String clusterId,
       long idHashKey,
       long clockAnchorWallMillis,
       String configYaml,
-      @Nullable RestorePoint restorePoint) {}
+      @Nullable RestorePoint restorePoint,
+      @Nullable Long retentionMillis) {}
 
   public static final Endpoint<Update, Status> UPDATE =
       new Endpoint<>("backup.update", 1, Update.class, Status.class, Endpoint.TrafficClass.CONTROL);

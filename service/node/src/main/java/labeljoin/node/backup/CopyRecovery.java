@@ -124,9 +124,10 @@ public final class CopyRecovery {
   private static boolean hasLaterEntry(ControllerTerm term, List<StateEntry> entries) {
     Schema schema = findNewestValue(entries, StateKeys.SCHEMA);
     ReplicaGroups groups = findNewestValue(entries, StateKeys.REPLICA_GROUPS);
-    int featureCount = Objects.requireNonNull(term.get(StateKeys.SCHEMA)).features().size();
+
     long nextGroupId = Objects.requireNonNull(term.get(StateKeys.REPLICA_GROUPS)).nextGroupId();
-    return (schema != null && schema.features().size() > featureCount)
+    return (schema != null
+            && schema.extendsSchema(Objects.requireNonNull(term.get(StateKeys.SCHEMA))))
         || (groups != null && groups.nextGroupId() > nextGroupId);
   }
 

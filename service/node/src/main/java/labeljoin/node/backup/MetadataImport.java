@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.control.admin.SchemaRegistry;
 import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.StoredHistory;
 import labeljoin.control.cut.CutStore;
@@ -138,7 +139,7 @@ public final class MetadataImport {
     Map<String, byte[]> values = new TreeMap<>(snapshot.metadata());
     CutStore.skipCuts(values, context, snapshot.cut(), nextCut);
     TrainingRestore.skipVersions(values, Math.toIntExact(highestVersion));
-    SourceStorage.requireResend(values, cluster.config());
+    SourceStorage.requireResend(values, SchemaRegistry.decodeConfig(cluster.config(), values));
     JoinBackup.restorePartitions(values, snapshot.partitions(), cluster.initialNodes());
     LOG.info("restoring the metadata of cut {}; the next cut is {}", snapshot.cut(), nextCut);
     // Writes are committed in order, and a failed one ends the term.

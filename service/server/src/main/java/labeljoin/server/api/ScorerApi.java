@@ -13,6 +13,7 @@ import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
@@ -88,7 +89,15 @@ public final class ScorerApi {
   }
 
   public PipelineConfig getConfig() {
-    return services.context().getCluster().config();
+    return PipelineConfig.getCurrent(services.context(), services.state());
+  }
+
+  /** Returns the configuration that {@code cut} names. */
+  public PipelineConfig getConfig(CutSummary cut) {
+    return services
+        .state()
+        .getSchema()
+        .getConfig(services.context().getCluster().config(), cut.configVersion());
   }
 
   /**

@@ -1,6 +1,7 @@
 package labeljoin.server.backup;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
@@ -27,6 +28,8 @@ record BackupManifest(
   /** Returns the wall time after which every prediction in a backup has expired. */
   static long getRetentionWallMillis(BackupProtocol.Constants constants) {
     PipelineConfig config = ConfigParser.parse(constants.configYaml());
-    return (long) (config.retentionMillis() / config.clockSpeed());
+    return (long)
+        (Objects.requireNonNullElse(constants.retentionMillis(), config.retentionMillis())
+            / config.clockSpeed());
   }
 }

@@ -36,20 +36,25 @@ public final class ClusterMessages {
   private ClusterMessages() {}
 
   static Cut toCut(ScorerApi api, CutSummary summary) {
-    PipelineConfig config = api.getConfig();
-    Cut.Builder cut = Cut.newBuilder().setNumber(summary.number());
+    return toCut(api, api.getConfig(summary), summary);
+  }
+
+  private static Cut toCut(ScorerApi api, PipelineConfig config, CutSummary summary) {
+    Cut.Builder cut =
+        Cut.newBuilder().setNumber(summary.number()).setConfigVersion(config.version());
     setTime(summary.time(), cut::setTimeMs);
     setTime(summary.getExpiryTime(), cut::setExpiryTimeMs);
     setTime(summary.sourceProgress().aliasWatermark(), cut::setAliasWatermarkMs);
-    for (int index = 0; index < config.windows().size(); index++) {
+    for (int index : config.listWindowsByLength()) {
       WindowState.Builder window =
           cut.addWindowsBuilder()
               .setName(config.windows().get(index).name())
               .setLengthMs(config.windows().get(index).lengthMillis())
               .setCompleteness(summary.completeness()[index]);
       setTime(summary.frontiers()[index], window::setFrontierMs);
+      setTime(config.windows().get(index).startTime(), window::setStartTimeMs);
     }
-    for (int index = 0; index < config.labelSources().size(); index++) {
+    for (int index : config.sourcePrecedence()) {
       SourceState.Builder state =
           cut.addSourcesBuilder()
               .setName(config.labelSources().get(index).name())
@@ -90,7 +95,9 @@ public final class ClusterMessages {
                     .setLow(interval.low())
                     .setHigh(interval.high())
                     .setPriorShare(interval.priorShare()));
-    Optional.ofNullable(status.cut()).ifPresent(cut -> message.setCut(toCut(api, cut)));
+    PipelineConfig config = api.getConfig();
+    Optional.ofNullable(status.cut())
+        .ifPresent(cut -> message.setCut(toCut(api, config, cut.adaptToConfig(config))));
     Optional.ofNullable(status.findTrainerId()).ifPresent(message::setTrainerNode);
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);
     status.membership().members().forEach(member -> message.addNodes(toNodeInfo(api, member)));
@@ -121,15 +128,16 @@ public final class ClusterMessages {
       // A client needs no confirmation to score. One that needs it asks again.
       var _ = api.services.state().confirmCurrent();
     }
+    long now = api.services.context().getClusterClock().getEventTime();
     Discovery.Builder discovery =
         Discovery.newBuilder()
             .setStateUnconfirmed(!isCurrent)
             .setClockUnconfirmed(!api.services.context().getClusterClock().isConfirmed())
-            .setNowMs(api.services.context().getClusterClock().getEventTime())
+            .setNowMs(now)
             .setUsesWallClock(
                 api.getConfig().clockOrigin() == null && api.getConfig().clockSpeed() == 1)
             .setDedupeWindowMs(api.getConfig().dedupeWindowMillis())
-            .setRetentionMs(api.getConfig().retentionMillis())
+            .setRetentionMs(now - api.getConfig().getRetainedTime(now))
             .setRetryHorizonMs(
                 ServedModels.getRetryHorizon(api.services.context().getClusterClock()))
             .setSpeed(api.getConfig().clockSpeed());
@@ -149,7 +157,7 @@ public final class ClusterMessages {
           .setKind(toKind(feature.type()))
           .setRetired(feature.retired());
     }
-    for (int index = 0; index < api.getConfig().labelSources().size(); index++) {
+    for (int index : api.getConfig().sourcePrecedence()) {
       discovery
           .addSourcesBuilder()
           .setName(api.getConfig().labelSources().get(index).name())

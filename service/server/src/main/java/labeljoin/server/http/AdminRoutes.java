@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
@@ -43,7 +44,7 @@ final class AdminRoutes {
   private static final Duration RETIREMENT_POLL_PERIOD = Duration.ofMillis(50);
   private static final int RETIREMENT_POLL_COUNT = 160;
 
-  private final PipelineConfig config;
+  private final Supplier<PipelineConfig> configSupplier;
   private final ClusterState state;
   private final ClusterClock clock;
   private final AdminClient admin;
@@ -57,7 +58,7 @@ final class AdminRoutes {
 
   AdminRoutes(ScorerApi api) {
     NodeServices services = api.services;
-    config = api.getConfig();
+    configSupplier = api::getConfig;
     state = services.state();
     clock = services.context().getClusterClock();
     admin = new AdminClient(services.context(), services.state());
@@ -117,6 +118,10 @@ final class AdminRoutes {
         createRoute("features/{name}/retire", this::retireFeature),
         createCommand("policy", this::setPolicy),
         createCommand("policy/clear", request -> getAdmin(request).setPolicy(null)),
+        createCommand("sources", request -> ConfigCommands.addSource(getAdmin(request), request)),
+        createCommand("windows", request -> ConfigCommands.addWindow(getAdmin(request), request)),
+        createCommand(
+            "retention", request -> ConfigCommands.setRetention(getAdmin(request), request)),
         createCommand(
             "sources/{name}/resize",
             request ->
@@ -177,7 +182,7 @@ final class AdminRoutes {
   }
 
   private int getSourceIndex(Request request) {
-    return LabelService.getSourceIndex(config, request.getPathString("name"));
+    return LabelService.getSourceIndex(configSupplier.get(), request.getPathString("name"));
   }
 
   private static int readPartitionCount(JsonInput input) throws IOException {

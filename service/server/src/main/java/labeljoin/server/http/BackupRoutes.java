@@ -10,6 +10,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.config.ClusterSpec;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Endpoint;
@@ -61,7 +62,8 @@ final class BackupRoutes {
               cluster.idHashKey(),
               cluster.clockAnchorWallMillis(),
               cluster.configYaml(),
-              cluster.restorePoint());
+              cluster.restorePoint(),
+              PipelineConfig.getCurrent(context, state).retentionMillis());
       case "update" -> callController(BackupProtocol.UPDATE, request);
       case "snapshot" -> callController(BackupProtocol.READ_SNAPSHOT, request);
       case "file" -> readFile(decodeBody(request, BackupProtocol.FileRead.class));

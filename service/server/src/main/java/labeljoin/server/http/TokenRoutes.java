@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.request.RequestRules;
@@ -31,13 +33,14 @@ final class TokenRoutes {
 
   private final ScorerApi api;
   private final AdminClient admin;
-  private final List<String> knownScopes;
+  
 
   TokenRoutes(ScorerApi api, AdminClient admin) {
     this.api = api;
     this.admin = admin;
-    knownScopes =
-        Stream.concat(
+    }
+
+private List<String> listKnownScopes() { return Stream.concat(
                 Stream.of(
                     Authorizer.SCORE,
                     Authorizer.READ,
@@ -127,12 +130,12 @@ final class TokenRoutes {
     Set<String> scopes = new TreeSet<>();
     while (input.nextElement()) {
       String scope = input.readString("each element of scopes");
-      if (!knownScopes.contains(scope)) {
+      if (!listKnownScopes().contains(scope)) {
         throw ServiceException.invalid(
             "scope "
                 + RequestRules.quoteName(scope)
                 + " is unknown; the scopes are "
-                + knownScopes);
+                + listKnownScopes());
       }
       scopes.add(scope);
     }

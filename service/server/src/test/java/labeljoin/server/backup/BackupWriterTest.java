@@ -367,7 +367,8 @@ class BackupWriterTest {
                           1,
                           nowMillis - 100 * DAY,
                           CONFIG,
-                          restorePoint);
+                          restorePoint,
+                          null);
                   case "update" -> {
                     if (!hasLease.getAsBoolean()) {
                       throw new ServiceException(ErrorCode.NOT_FOUND, "the backup has ended");

@@ -102,7 +102,7 @@ public final class BlockStore {
             // every row once more, so it waits until the partition has many; see
             // journal/disk-contention.md.
             new RunSet.Policy(
-                12, maxBytes >> 10, maxBytes / 2, 32, BlockTiering.getMaxSpanMillis(options)),
+                12, maxBytes >> 10, maxBytes / 2, 32, () -> BlockTiering.getMaxSpanMillis(options)),
             new BlockMerger());
     fileIndex = new BlockFileIndex(files);
     coldReader = new ColdReader(options);

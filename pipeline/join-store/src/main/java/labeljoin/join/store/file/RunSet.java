@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -21,7 +22,7 @@ public final class RunSet<R extends Run> {
    * @param maxGrowthFactor how many times {@code maxBytes} an output may have in a large set
    */
   public record Policy(
-      int fanIn, long floorBytes, long maxBytes, int maxGrowthFactor, long maxSpanMillis) {
+      int fanIn, long floorBytes, long maxBytes, int maxGrowthFactor, LongSupplier maxSpanMillis) {
     private static final int OLDER_BYTES_PER_OUTPUT_BYTE = 64;
 
     /**
@@ -216,7 +217,7 @@ public final class RunSet<R extends Run> {
       if (isMerging(run) || totalBytes > maxBytes) {
         break;
       }
-      if (run.getHeader().lastWriteTime() - firstWriteTime > policy.maxSpanMillis) {
+      if (run.getHeader().lastWriteTime() - firstWriteTime > policy.maxSpanMillis.getAsLong()) {
         // No later run can join these, so they are merged whatever their sizes.
         int closedEnd = end - 1;
         return closedEnd - start > 1 && merger.allowsMerge(runs.subList(start, closedEnd))

@@ -94,7 +94,11 @@ public final class HashIndex {
     buffer = new IndexBuffer(range);
     var policy =
         new RunSet.Policy(
-            4, 16 << 10, 8 * options.maxFileBytes(), 1, options.config().retentionMillis() / 4);
+            4,
+            16 << 10,
+            8 * options.maxFileBytes(),
+            1,
+            () -> options.config().retentionMillis() / 4);
     runs = new RunSet<>(directory, policy, new IndexMerger());
     for (IndexRun.Descriptor run : state.runs) {
       runs.restoreRun(new IndexRun(run, directory.attachFile(run.header().file()), budget, null));

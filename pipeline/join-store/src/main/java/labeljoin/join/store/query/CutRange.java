@@ -2,6 +2,8 @@ package labeljoin.join.store.query;
 
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.join.store.block.Extent;
 import labeljoin.join.store.state.StoreState;
 
@@ -16,6 +18,10 @@ final class CutRange {
 
   private final StoreState state;
   private final long endExpiryTime;
+
+  /** By window index: predictions up to this time have no example. */
+  private final long[] startTimes;
+
   private final long[] startFrontiers;
   private final long[] endFrontiers;
 
@@ -26,7 +32,9 @@ final class CutRange {
     checkCutIsKept(state, afterCut);
     startFrontiers = state.cuts.getFrontiers(afterCut);
     endFrontiers = state.cuts.getFrontiers(cut);
-    windowCount = endFrontiers.length;
+    startTimes =
+        state.getWindows(cut).stream().mapToLong(PipelineConfig.Window::startTime).toArray();
+    windowCount = startTimes.length;
     startExpiryTime = state.expiry.getTimeAfter(afterCut);
     endExpiryTime = Math.max(startExpiryTime, state.expiry.getTime(cut));
   }
@@ -50,7 +58,8 @@ final class CutRange {
     long earliestTime = earliestPlannedTime;
     for (int window = 0; window < windowCount; window++) {
       if (endFrontiers[window] > startFrontiers[window]) {
-        earliestTime = Math.min(earliestTime, startFrontiers[window] + 1);
+        earliestTime =
+            Math.min(earliestTime, Math.max(startFrontiers[window], startTimes[window]) + 1);
       }
     }
     if (afterCut < state.blocks.getDroppedCut()
@@ -62,12 +71,15 @@ final class CutRange {
   }
 
   boolean wasEmittedBefore(int window, long eventTime, long arrivalCut) {
-    return arrivalCut <= afterCut && eventTime <= startFrontiers[window];
+    return arrivalCut <= afterCut
+        && eventTime <= startFrontiers[window]
+        && eventTime > startTimes[window];
   }
 
   /** A prediction gets no example only if it arrives expired and behind every frontier. */
   boolean emitsExample(int window, long eventTime, long arrivalCut) {
     return eventTime <= endFrontiers[window]
+        && eventTime > startTimes[window]
         && arrivalCut <= cut
         && !wasEmittedBefore(window, eventTime, arrivalCut)
         && (eventTime >= endExpiryTime || wasLiveAtEmission(window, eventTime, arrivalCut));
@@ -86,6 +98,7 @@ final class CutRange {
   boolean mayEmitFor(int window, Extent rows) {
     return rows.minCut() <= cut
         && rows.minTime() <= endFrontiers[window]
+        && rows.maxTime() > startTimes[window]
         && rows.maxTime() >= startExpiryTime
         && (rows.maxCut() > afterCut
             || (rows.maxTime() > startFrontiers[window]
@@ -105,6 +118,7 @@ final class CutRange {
   boolean emitsForAll(int window, Extent rows) {
     return rows.maxCut() <= cut
         && rows.maxTime() <= endFrontiers[window]
+        && rows.minTime() > startTimes[window]
         && rows.minTime() >= endExpiryTime
         && (rows.minCut() > afterCut || rows.minTime() > startFrontiers[window]);
   }
@@ -129,9 +143,12 @@ final class CutRange {
 
   /** Returns how many rows get an example of the window, if it {@link #canCountExamples}. */
   int countExamples(int window, Miniblock miniblock) {
-    int earlierCount =
-        miniblock.extent.minCut() > afterCut ? 0 : miniblock.countRowsUpTo(startFrontiers[window]);
-    return Math.max(0, miniblock.countRowsUpTo(endFrontiers[window]) - earlierCount);
+    long excludedTime =
+        Math.max(
+            startTimes[window],
+            miniblock.extent.minCut() > afterCut ? Times.NONE : startFrontiers[window]);
+    return Math.max(
+        0, miniblock.countRowsUpTo(endFrontiers[window]) - miniblock.countRowsUpTo(excludedTime));
   }
 
   private boolean wasLiveAtEmission(int window, long eventTime, long arrivalCut) {

@@ -11,6 +11,7 @@ import labeljoin.join.store.state.StoreState;
 public final class ExampleCursor implements Cursor<ExampleColumns> {
   private final StoreState state;
   private final ExampleQuery query;
+  private final long fromTime;
   private final long maxTime;
   private final ScanExpiry expiry;
   private final RowScanner rows;
@@ -23,10 +24,15 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
     this.query = query;
     expiry = new ScanExpiry(state);
     CutRange.checkCutIsKept(state, query.cut());
-    long frontier =
-        query.windowIndex() == ExampleQuery.ALL_PREDICTIONS
-            ? Long.MAX_VALUE
-            : state.cuts.getFrontiers(query.cut())[query.windowIndex()];
+    long startTime = Times.NONE;
+    long frontier = Long.MAX_VALUE;
+    if (query.windowIndex() >= state.getWindows(query.cut()).size()) {
+      frontier = Times.NONE;
+    } else if (query.windowIndex() != ExampleQuery.ALL_PREDICTIONS) {
+      startTime = state.getWindows(query.cut()).get(query.windowIndex()).startTime();
+      frontier = state.cuts.getFrontiers(query.cut())[query.windowIndex()];
+    }
+    fromTime = Math.max(query.fromTime(), startTime + 1);
     maxTime = frontier < query.toTime() ? frontier : Math.max(Times.NONE + 1, query.toTime()) - 1;
     long minTime = getMinTime();
     rows = new RowScanner(state, RowScanner.Mode.ALL_ROWS);
@@ -54,7 +60,7 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
   }
 
   private long getMinTime() {
-    return Math.max(query.fromTime(), expiry.getMinTime());
+    return Math.max(fromTime, expiry.getMinTime());
   }
 
   private boolean isSelected(ScannedRow row) {

@@ -86,7 +86,11 @@ final class SeriesChanges {
   }
 
   private void addFrauds(ScannedRow row, Timeline timeline, long cut, boolean removed) {
-    List<FraudSpan> spans = FraudSpan.computeSpans(row.eventTime, timeline.listLabelEvents(cut));
+    List<FraudSpan> spans =
+        FraudSpan.computeSpans(
+            row.eventTime,
+            timeline.listLabelEvents(cut),
+            state.options.config().sourcePrecedence());
     if (spans.isEmpty()) {
       return;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.HeldEvent;
+import labeljoin.join.store.state.HeldLabels;
 import labeljoin.join.store.state.StoreState;
 
 /**
@@ -46,11 +47,11 @@ public final class UnclaimedLabelCursor implements Cursor<LabelEvent> {
       readInlineEvents(page);
     }
     boolean remaining = position < endPosition || overflowEvents.readPage(page);
-    long retentionMillis = state.options.config().retentionMillis();
+    HeldLabels.Limits limits = state.expiry.getLabelLimits(state.getAppliedCut());
     for (HeldEvent held : page) {
       if (held.arrivalCut() <= cut
           && (held.event().labelTime() < heldFromTime) == unmatched
-          && held.getExpiryTime(retentionMillis) >= state.getAppliedTime()) {
+          && state.held.isListed(held, limits)) {
         output.add(held.event());
       }
     }

@@ -37,7 +37,7 @@ final class AliasResolver {
   }
 
   void applyLabel(LabelEvent event, long aliasHash) {
-    if (state.held.containsEvent(aliasHash, event, state.getAppliedTime())) {
+    if (state.held.containsEvent(aliasHash, event)) {
       return;
     }
     String requestId = state.aliases.findRequestId(aliasHash, event.requestId());

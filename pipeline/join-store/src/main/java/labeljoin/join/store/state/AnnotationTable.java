@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.LabelEvent;
@@ -47,7 +49,7 @@ final class AnnotationTable {
   private final OverflowAnnotations overflow;
   private final SummaryTable summaries;
   private final LabelIdTree labelIds;
-  private final long[] windowLengths;
+  private final Supplier<PipelineConfig> configSupplier;
   private final int maxInlineCount;
 
   /** The overflowed predictions in use in the current cut, whose summaries are not yet written. */
@@ -59,7 +61,6 @@ final class AnnotationTable {
   AnnotationTable(
       StoreDirectory directory,
       StoreOptions options,
-      long[] windowLengths,
       SortedTable.State state,
       OverflowState overflowState) {
     table =
@@ -71,7 +72,7 @@ final class AnnotationTable {
             directory,
             options,
             Objects.requireNonNullElse(overflowState.labelIds, SortedTable.State.EMPTY));
-    this.windowLengths = windowLengths;
+    configSupplier = options.configSupplier();
     maxInlineCount = options.getMaxInlineCount();
   }
 
@@ -188,7 +189,7 @@ final class AnnotationTable {
     boolean overflowed =
         !annotations.isEmpty() && annotations.getLast() instanceof Annotation.Overflow;
     return new Timeline(
-        windowLengths,
+        configSupplier.get(),
         eventTime,
         annotations,
         overflowed ? cut -> summaries.findSummary(rowId, cut) : Timeline.NO_SUMMARIES);
@@ -284,7 +285,7 @@ final class AnnotationTable {
 
   private void writeSummary(Row row, Prediction prediction, long cut) {
     List<Timeline.Changes> changes =
-        readTimeline(row).computeChanges(prediction.createSnapshot(cut, windowLengths));
+        readTimeline(row).computeChanges(prediction.createSnapshot(cut, configSupplier.get()));
     List<LabelEvent> events = new ArrayList<>(prediction.getResolver().listSharedEvents());
     events.addAll(prediction.getResolver().listDecisiveIdEvents());
     summaries.addSummary(

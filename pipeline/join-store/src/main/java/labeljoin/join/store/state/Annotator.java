@@ -71,16 +71,16 @@ final class Annotator {
     }
     boolean wasFlagged = prediction.flagged;
     LabelEvent oldAttribution = prediction.getResolver().getFraudAttribution(event.sourceIndex());
-    Outcome[] before = prediction.resolveOutcomes(state.windowLengths);
+    Outcome[] before = prediction.resolveOutcomes(config);
     state.annotations.addLabel(row, prediction, new Annotation.Label(cut, arrivalCut, event));
-    Outcome[] after = prediction.resolveOutcomes(state.windowLengths);
+    Outcome[] after = prediction.resolveOutcomes(config);
 
     int windowMask = 0;
     boolean revised = prediction.flagged != wasFlagged;
     for (int window = 0; window < after.length; window++) {
       revised |=
           row.eventTime() <= previousFrontiers[window] && !before[window].equals(after[window]);
-      if (event.labelTime() <= row.eventTime() + state.windowLengths[window]
+      if (event.labelTime() <= row.eventTime() + config.windows().get(window).lengthMillis()
           && (before[window].label() != after[window].label()
               || before[window].weight() != after[window].weight())) {
         windowMask |= 1 << window;
@@ -119,7 +119,7 @@ final class Annotator {
   void moveLabels(Row row, Row targetRow, Prediction target) {
     Prediction prediction = state.annotations.loadPrediction(row, cut);
     LabelResolver before = prediction.getResolver();
-    Outcome[] outcomesBefore = prediction.resolveOutcomes(state.windowLengths);
+    Outcome[] outcomesBefore = prediction.resolveOutcomes(config);
     Predicate<Annotation.Label> moveIfPreferred =
         label -> {
           boolean preferred =
@@ -139,7 +139,7 @@ final class Annotator {
           before.getFraudAttribution(source),
           prediction.getResolver().getFraudAttribution(source));
     }
-    recordWindowLabels(row, outcomesBefore, prediction.resolveOutcomes(state.windowLengths));
+    recordWindowLabels(row, outcomesBefore, prediction.resolveOutcomes(config));
     recordRevision(row, prediction);
     recordAnnotation(row);
   }

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteReader;
@@ -39,6 +40,7 @@ public final class CutApplier {
   private final StoreState state;
   private final Annotator annotator;
   private final AliasResolver aliasResolver;
+
   private final HashRange range;
 
   private final long cut;
@@ -60,8 +62,11 @@ public final class CutApplier {
   private boolean readsUsed = true;
 
   /** Begins the cut. */
-  public CutApplier(StoreState state, CutSummary summary) {
+  public CutApplier(StoreState state, CutSummary summary, List<ConfigChange> configChanges) {
     this.state = state;
+
+    state.configs.appendCut(summary.number(), summary.configVersion(), configChanges);
+    state.cuts.addWindowColumns();
     range = state.options.range();
 
     cut = summary.number();
@@ -86,7 +91,7 @@ public final class CutApplier {
     state.expiry.appendCut(state.getAppliedCut(), summary);
     expiryTime = state.expiry.getTime(cut);
     state.directory.setTime(time);
-    state.held.advanceTime(time);
+    state.held.advanceLimits(state.expiry.getLabelLimits(cut));
     state.journal.beginCut(cut);
   }
 
@@ -293,8 +298,7 @@ public final class CutApplier {
             : early && event.labelTime() < findMinLabelTime(owner))) {
       owner = null;
     }
-    if ((owner == null || early)
-        && state.held.containsEvent(idHash, event, state.getAppliedTime())) {
+    if ((owner == null || early) && state.held.containsEvent(idHash, event)) {
       return;
     }
     if (owner == null) {

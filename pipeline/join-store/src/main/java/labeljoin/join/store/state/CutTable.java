@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The deletion time and frontiers of each applied cut, on disk in delta-encoded chunks. A number
- * that a restore skipped has the values of the cut before it.
+ * that a restore skipped has the values of the cut before it. A stored chunk has a column for each
+ * window of its last cut, and one in memory for each of the newest cut.
  */
 public final class CutTable {
   /**
@@ -44,7 +46,8 @@ public final class CutTable {
   private static final int TIME_COLUMN = 0;
 
   private final SortedTable chunks;
-  private final int columnCount;
+  private final ConfigHistory configs;
+  private int columnCount;
 
   /** Each change of {@link CutSummary#expiryLag}, by cut. There is at most one an hour. */
   private final NavigableMap<Long, Long> expiryLags;
@@ -52,9 +55,9 @@ public final class CutTable {
   private final Long2ObjectLinkedOpenHashMap<long[]> cache = new Long2ObjectLinkedOpenHashMap<>();
 
   /** By column, the last search's result and its argument. */
-  private final long[] hintIndexes;
+  private final long[] hintIndexes = new long[1 + PipelineConfig.MAX_WINDOW_COUNT];
 
-  private final long[] hintValues;
+  private final long[] hintValues = new long[1 + PipelineConfig.MAX_WINDOW_COUNT];
 
   /** The mean rate of cuts, as of {@code rateIndex}. */
   private double cutsPerMilli;
@@ -66,13 +69,13 @@ public final class CutTable {
   private long firstCut;
   private long lastCut;
 
-  CutTable(StoreDirectory directory, StoreOptions options, State state) {
+  CutTable(StoreDirectory directory, StoreOptions options, ConfigHistory configs, State state) {
+    this.configs = configs;
     chunks =
         new SortedTable(directory, options, "cuts", 4096, SortedTable.Compactor.NONE, state.chunks);
     columnCount = 1 + options.config().windows().size();
-    hintIndexes = new long[columnCount];
-    hintValues = new long[columnCount];
-    openChunk = decodeChunk(new ByteReader(state.openChunk));
+
+    openChunk = decodeChunk(new ByteReader(state.openChunk), columnCount);
     expiryLags = new TreeMap<>(Objects.requireNonNullElse(state.expiryLags, Map.of()));
     numbering = Objects.requireNonNullElse(state.numbering, CutNumbering.CONSECUTIVE);
     firstCut = state.firstCut;
@@ -138,11 +141,24 @@ public final class CutTable {
 
   /** Returns the cut that emits a prediction's example, or one past the last cut. */
   public long findEmissionCut(int windowIndex, long eventTime, long arrivalCut) {
-    return Math.max(arrivalCut, findFirstCut(1 + windowIndex, eventTime));
+    return eventTime <= configs.getCurrent().windows().get(windowIndex).startTime()
+        ? lastCut + 1
+        : Math.max(arrivalCut, findFirstCut(1 + windowIndex, eventTime));
   }
 
   RunSet<?> getRuns() {
     return chunks.getRuns();
+  }
+
+  /** Gives the windows that the {@link ConfigHistory} has gained a column, without frontiers. */
+  void addWindowColumns() {
+    int storedColumnCount = columnCount;
+    if (storedColumnCount < 1 + configs.getCurrent().windows().size()) {
+      byte[] encoded = encodeOpenChunk();
+      columnCount = 1 + configs.getCurrent().windows().size();
+      openChunk = decodeChunk(new ByteReader(encoded), storedColumnCount);
+      cache.clear();
+    }
   }
 
   void appendCut(CutSummary summary) {
@@ -178,7 +194,7 @@ public final class CutTable {
     if ((index + 1) % CHUNK_CUT_COUNT == 0) {
       chunks.appendPart(index / CHUNK_CUT_COUNT, encodeChunk(openChunk.length), lastCut);
       cacheChunk(index / CHUNK_CUT_COUNT, openChunk);
-      openChunk = decodeChunk(new ByteReader(new byte[0]));
+      openChunk = decodeChunk(new ByteReader(new byte[0]), columnCount);
     }
   }
 
@@ -190,9 +206,13 @@ public final class CutTable {
   }
 
   State saveState(List<PagedFile> files) {
-    byte[] encoded = encodeChunk(getOffset(numbering.getIndex(lastCut) + 1)).toByteArray();
     return new State(
-        chunks.saveState(files), encoded, firstCut, lastCut, new TreeMap<>(expiryLags), numbering);
+        chunks.saveState(files),
+        encodeOpenChunk(),
+        firstCut,
+        lastCut,
+        new TreeMap<>(expiryLags),
+        numbering);
   }
 
   /** An exponential search from an estimate, and then a binary search. */
@@ -260,7 +280,11 @@ public final class CutTable {
     if (chunk == null) {
       ByteWriter value = new ByteWriter(0);
       chunks.readValue(chunkIndex, value);
-      chunk = decodeChunk(new ByteReader(value.getArray(), 0, value.getSize()));
+      long endCut = numbering.getCut((chunkIndex + 1) * CHUNK_CUT_COUNT - 1);
+      chunk =
+          decodeChunk(
+              new ByteReader(value.getArray(), 0, value.getSize()),
+              1 + configs.getConfigAt(endCut).windows().size());
       cacheChunk(chunkIndex, chunk);
     }
     return chunk;
@@ -273,6 +297,10 @@ public final class CutTable {
     cache.put(chunkIndex, chunk);
   }
 
+  private byte[] encodeOpenChunk() {
+    return encodeChunk(getOffset(numbering.getIndex(lastCut) + 1)).toByteArray();
+  }
+
   private ByteWriter encodeChunk(int valueCount) {
     ByteWriter writer = new ByteWriter(2 * valueCount);
     for (int index = 0; index < valueCount; index++) {
@@ -283,10 +311,11 @@ public final class CutTable {
   }
 
   /** Values that were never written, such as those of cut 0, are {@link Times#NONE}. */
-  private long[] decodeChunk(ByteReader reader) {
+  private long[] decodeChunk(ByteReader reader, int storedColumnCount) {
     long[] chunk = new long[CHUNK_CUT_COUNT * columnCount];
     Arrays.fill(chunk, Times.NONE);
-    for (int index = 0; reader.getRemaining() > 0; index++) {
+    for (int count = 0; reader.getRemaining() > 0; count++) {
+      int index = count / storedColumnCount * columnCount + count % storedColumnCount;
       chunk[index] =
           Varints.readSigned(reader) + (index < columnCount ? 0 : chunk[index - columnCount]);
     }

@@ -41,7 +41,7 @@ public final class ExpiryTable {
   long minRetainedTime;
 
   private final CutTable cuts;
-  private final PipelineConfig config;
+  private final ConfigHistory configs;
   private final ByteWriter value = new ByteWriter(16);
   private long firstCut;
   private long completeTime;
@@ -51,6 +51,7 @@ public final class ExpiryTable {
   ExpiryTable(
       StoreDirectory directory,
       StoreOptions options,
+      ConfigHistory configs,
       CutTable cuts,
       State state,
       @Nullable Long minRetainedTime,
@@ -59,7 +60,7 @@ public final class ExpiryTable {
         new SortedTable(
             directory, options, "expiry", 1024, SortedTable.Compactor.NONE, state.times);
     this.cuts = cuts;
-    config = options.config();
+    this.configs = configs;
     firstCut = state.firstCut;
     completeTime = state.completeTime;
     this.minRetainedTime =
@@ -84,8 +85,12 @@ public final class ExpiryTable {
 
   /** Returns the earliest event time that is within the retention in {@code cut}. */
   public long getRetainedTime(long cut) {
-    long time = cuts.getDeletionTime(cut);
-    return time == Times.NONE ? Times.NONE : time - config.retentionMillis();
+    return configs.getConfigAt(cut).getRetainedTime(cuts.getDeletionTime(cut));
+  }
+
+  public HeldLabels.Limits getLabelLimits(long cut) {
+    return new HeldLabels.Limits(
+        getRetainedTime(cut), configs.getTwiceRetainedTime(cut, cuts.getDeletionTime(cut)));
   }
 
   /** Adds the cut that follows {@code previousCut}, once the {@link CutTable} has it. */
@@ -133,6 +138,7 @@ public final class ExpiryTable {
     if (retainedTime == Times.NONE) {
       return Times.NONE;
     }
+    PipelineConfig config = configs.getInitial();
     long retention = config.retentionMillis();
     long dedupeWindow = config.dedupeWindowMillis();
     long deadlineMillis = Math.max(retention / 8, dedupeWindow + retention / 10);
@@ -140,10 +146,11 @@ public final class ExpiryTable {
         LongStream.of(
                 deadlineMillis - dedupeWindow - retention / 20 - retention / 40,
                 (long) (60_000 * config.clockSpeed()),
-                config.windows().getLast().lengthMillis() / 2 * 3 - retention)
+                config.getLongestWindow().lengthMillis() / 2 * 3 - retention)
             .max()
             .orElseThrow();
-    long frontierTime = Expiry.computeCompleteTime(cuts.getFrontiers(frontierCut));
+    long frontierTime =
+        Expiry.computeCompleteTime(configs.getCurrent(), cuts.getFrontiers(frontierCut));
     return Math.clamp(
         Math.max(frontierTime, minRetainedTime), retainedTime - maxWaitMillis, retainedTime);
   }

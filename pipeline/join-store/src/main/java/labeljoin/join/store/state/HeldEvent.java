@@ -8,7 +8,12 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.file.Varints;
 
-/** A label event that found no live prediction, or no alias, when it arrived. */
+/**
+ * A label event that found no live prediction, or no alias, when it arrived.
+ *
+ * @param arrivalTime the retained time at its arrival plus the initial retention; the deletion
+ *     time, unless the retention has changed
+ */
 public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime) {
   private static final int CLAIMED = 1;
   private static final int ALIASED = 2;
@@ -16,9 +21,10 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime) {
   /** Only release 0.3.1 set it, and wrote an unused event time after the event. */
   private static final int MATCHED = 4;
 
-  /** Returns the time until which it is listed: one retention after it became unmatched. */
-  public long getExpiryTime(long retentionMillis) {
-    return Math.max(event.labelTime() + retentionMillis, arrivalTime) + retentionMillis;
+  /** Returns the retained time at which it becomes unmatched, plus twice the initial retention. */
+  long getExpiryTime(long initialRetentionMillis) {
+    return Math.max(event.labelTime() + initialRetentionMillis, arrivalTime)
+        + initialRetentionMillis;
   }
 
   void encode(ByteWriter writer, boolean claimed) {

@@ -53,6 +53,14 @@ public final class HeldLabels {
   }
 
   /**
+   * What decides the state of events in one cut. Neither time ever decreases.
+   *
+   * @param retainedTime an event with an earlier label time is unmatched
+   * @param listedTime an event that became unmatched at an earlier retained time has expired
+   */
+  public record Limits(long retainedTime, long listedTime) {}
+
+  /**
    * After a claim, the id's claimable events name one of {@code eventTimes}, or name none and have
    * a label time before {@code endTime}.
    */
@@ -73,7 +81,9 @@ public final class HeldLabels {
 
   private final HashRange range;
 
-  private final long retentionMillis;
+  /** The stored times are relative to it, so they stay valid when the retention changes. */
+  private final long initialRetentionMillis;
+
   private final SortedTable events;
   private final HashIndex index;
 
@@ -90,18 +100,23 @@ public final class HeldLabels {
 
   private final ByteWriter value = new ByteWriter(256);
   private long heldCount;
-  private long deletionTime;
+  private Limits limits;
+  private Limits previousLimits;
 
   HeldLabels(
       StoreDirectory directory,
       StoreOptions options,
+      long initialRetentionMillis,
+      Limits limits,
       FilterBudget budget,
       State state,
       OverflowTable.State overflowState) {
 
     range = options.range();
 
-    retentionMillis = options.config().retentionMillis();
+    this.initialRetentionMillis = initialRetentionMillis;
+    this.limits = limits;
+    previousLimits = limits;
     events = new SortedTable(directory, options, "held", 4096, this::compactEvents, state.events);
     index =
         new HashIndex(
@@ -111,8 +126,7 @@ public final class HeldLabels {
     deadlines = new DeadlineTable(directory, options, overflow::isUsed, state.deadlines);
     maxInlineCount = options.getMaxInlineCount();
     heldCount = state.heldCount;
-    deletionTime = directory.getTime();
-    if (state.time != null && state.time != deletionTime) {
+    if (state.time != null && state.time != directory.getTime()) {
       recountEvents();
     }
   }
@@ -159,30 +173,40 @@ public final class HeldLabels {
 
   /** Counts the held events again, since a split has taken some away. */
   void recountEvents() {
-    heldCount = sumDeadlines(deletionTime, DeadlineTable.TIME_LIMIT);
+    heldCount = sumDeadlines(DeadlineTable.TIME_LIMIT);
   }
 
-  void advanceTime(long newDeletionTime) {
+  void advanceLimits(Limits newLimits) {
     if (heldCount > 0) {
-      heldCount -= sumDeadlines(deletionTime, newDeletionTime);
+      heldCount -= sumDeadlines(newLimits.retainedTime);
     }
-    deletionTime = newDeletionTime;
+    previousLimits = limits;
+    limits = newLimits;
+  }
+
+  /** Returns whether {@code held} has not expired by {@code cutLimits}. */
+  public boolean isListed(HeldEvent held, Limits cutLimits) {
+    return held.getExpiryTime(initialRetentionMillis) >= getMinExpiryTime(cutLimits);
+  }
+
+  private long getMinExpiryTime(Limits cutLimits) {
+    return cutLimits.listedTime + 2 * initialRetentionMillis;
   }
 
   boolean mayHaveEvents(long idHash) {
     return !index.findFiltered(idHash, 0, 0).isEmpty();
   }
 
-  /** Visits the id's held and unmatched events that have not expired by {@code nowTime}. */
-  void visitEvents(long idHash, String requestId, long nowTime, Consumer<HeldEvent> visitor) {
-    scanEvents(idHash, requestId, nowTime, (held, _) -> visitor.accept(held));
+  /** Visits the id's held and unmatched events that have not expired by {@code cutLimits}. */
+  void visitEvents(long idHash, String requestId, Limits cutLimits, Consumer<HeldEvent> visitor) {
+    scanEvents(idHash, requestId, cutLimits, (held, _) -> visitor.accept(held));
   }
 
   /**
-   * Returns whether the event had not expired at {@code appliedTime}, that of the previous cut.
-   * Queries as of that cut may still list it, so the current cut must not replace it.
+   * Returns whether the event had not expired in the previous cut. Queries as of that cut may still
+   * list it, so the current cut must not replace it.
    */
-  boolean containsEvent(long idHash, LabelEvent event, long appliedTime) {
+  boolean containsEvent(long idHash, LabelEvent event) {
     if (!mayHaveEvents(idHash)) {
       return false;
     }
@@ -190,7 +214,7 @@ public final class HeldLabels {
     Predicate<Map<LabelEvent, HeldEvent>> hasEvent =
         unclaimed -> {
           HeldEvent held = unclaimed.get(key);
-          return held != null && held.getExpiryTime(retentionMillis) >= appliedTime;
+          return held != null && isListed(held, previousLimits);
         };
     return hasEvent.test(loadEvents(idHash))
         || overflow.containsEntry(
@@ -201,8 +225,8 @@ public final class HeldLabels {
 
   void holdEvent(long idHash, LabelEvent event, long cut) {
     lastClaims.remove(idHash);
-    HeldEvent held = new HeldEvent(event, cut, deletionTime);
-    long expiryTime = held.getExpiryTime(retentionMillis);
+    HeldEvent held = new HeldEvent(event, cut, limits.retainedTime + initialRetentionMillis);
+    long expiryTime = held.getExpiryTime(initialRetentionMillis);
     if (mayHaveEvents(idHash) && loadEvents(idHash).size() >= maxInlineCount) {
       overflow.addEntry(
           idHash, LabelCodec.hashEvent(idHash, event), encodeEvent(held, false), expiryTime);
@@ -218,9 +242,9 @@ public final class HeldLabels {
   }
 
   /**
-   * Removes and passes on the id's events that had not become unmatched by {@code deletionTime} in
-   * an earlier cut: those that name {@code eventTime}, and those from {@code minLabelTime} that
-   * name none. An alias, whose {@code eventTime} is {@link Times#NONE}, takes all.
+   * Removes and passes on the id's events that had not become unmatched in an earlier cut: those
+   * that name {@code eventTime}, and those from {@code minLabelTime} that name none. An alias,
+   * whose {@code eventTime} is {@link Times#NONE}, takes all.
    */
   void claimEvents(
       long idHash,
@@ -238,7 +262,7 @@ public final class HeldLabels {
         scanEvents(
             idHash,
             requestId,
-            deletionTime,
+            limits,
             (held, overflowKey) -> {
               Long namedTime = held.event().eventTime();
               if ((!isHeld(held) && held.arrivalCut() != cut)
@@ -262,7 +286,7 @@ public final class HeldLabels {
   }
 
   private void removeEvent(long idHash, HeldEvent held, @Nullable Long overflowKey) {
-    long expiryTime = held.getExpiryTime(retentionMillis);
+    long expiryTime = held.getExpiryTime(initialRetentionMillis);
     if (overflowKey == null) {
       events.appendPart(getEventsKey(idHash), encodeEvent(held, true), expiryTime);
     } else {
@@ -279,11 +303,12 @@ public final class HeldLabels {
     return ((long) range.endSlot() << SLOT_SHIFT) - 1;
   }
 
-  void expireEvents(long nowTime) {
-    events.getRuns().expireRuns(nowTime);
-    index.getRuns().expireRuns(nowTime);
-    overflow.expireEntries(nowTime);
-    deadlines.table.getRuns().expireRuns(nowTime - retentionMillis);
+  void expireEvents(Limits appliedLimits) {
+    long minExpiryTime = getMinExpiryTime(appliedLimits);
+    events.getRuns().expireRuns(minExpiryTime);
+    index.getRuns().expireRuns(minExpiryTime);
+    overflow.expireEntries(minExpiryTime);
+    deadlines.table.getRuns().expireRuns(appliedLimits.retainedTime);
   }
 
   State saveState(List<PagedFile> files) {
@@ -300,7 +325,7 @@ public final class HeldLabels {
   }
 
   private boolean isHeld(HeldEvent held) {
-    return held.event().labelTime() >= deletionTime - retentionMillis;
+    return held.event().labelTime() >= limits.retainedTime;
   }
 
   /**
@@ -309,11 +334,12 @@ public final class HeldLabels {
    * entries that it read.
    */
   private long scanEvents(
-      long idHash, String requestId, long nowTime, BiConsumer<HeldEvent, @Nullable Long> visitor) {
+      long idHash,
+      String requestId,
+      Limits cutLimits,
+      BiConsumer<HeldEvent, @Nullable Long> visitor) {
     Predicate<HeldEvent> isSelected =
-        held ->
-            held.event().requestId().equals(requestId)
-                && held.getExpiryTime(retentionMillis) >= nowTime;
+        held -> held.event().requestId().equals(requestId) && isListed(held, cutLimits);
     Queue<HeldEvent> inline =
         loadEvents(idHash).values().stream()
             .filter(isSelected)
@@ -370,10 +396,9 @@ public final class HeldLabels {
     return loaded;
   }
 
-  /** Counts the events that are held at {@code fromTime} and unmatched at {@code toTime}. */
-  private long sumDeadlines(long fromTime, long toTime) {
-    return deadlines.countEvents(
-        Math.max(fromTime, -DeadlineTable.TIME_LIMIT) - retentionMillis, toTime - retentionMillis);
+  /** Counts the held events whose label time is before {@code endTime}. */
+  private long sumDeadlines(long endTime) {
+    return deadlines.countEvents(Math.max(limits.retainedTime, -DeadlineTable.TIME_LIMIT), endTime);
   }
 
   /** Drops other partitions' events, and each claim together with its hold. */

@@ -86,7 +86,7 @@ public final class HistoryReader {
     state.held.visitEvents(
         idHash,
         requestId,
-        state.getAppliedTime(),
+        state.expiry.getLabelLimits(state.getAppliedCut()),
         held -> addLabel.accept(held.event(), held.arrivalCut()));
     return new History(records, List.copyOf(labels.values()), examples);
   }
@@ -135,7 +135,7 @@ public final class HistoryReader {
         Objects.requireNonNullElseGet(
             state.readAttemptRecord(timeline.getSnapshot(cut)), () -> finder.readFirstRecord(row));
     List<Example> examples = new ArrayList<>();
-    for (int window = 0; window < state.windowLengths.length; window++) {
+    for (int window = 0; window < state.getWindows(cut).size(); window++) {
       long emissionCut = state.cuts.findEmissionCut(window, row.eventTime(), row.arrivalCut());
       if (emissionCut <= cut) {
         examples.add(timeline.createExample(record, row.eventTime(), window, emissionCut, cut));

@@ -27,13 +27,20 @@ final class LabeledUses {
   final SortedTable table;
 
   private final HashRange range;
+
+  /** That of configuration version 0, since the stored values are compacted by it. */
   private final long retentionMillis;
+
   private final ByteWriter value = new ByteWriter(16);
   private long lastRowId = -1;
 
-  LabeledUses(StoreDirectory directory, StoreOptions options, SortedTable.State state) {
+  LabeledUses(
+      StoreDirectory directory,
+      StoreOptions options,
+      long retentionMillis,
+      SortedTable.State state) {
     range = options.range();
-    retentionMillis = options.config().retentionMillis();
+    this.retentionMillis = retentionMillis;
     table = new SortedTable(directory, options, "uses", 4096, this::compactValue, state);
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
@@ -93,15 +94,11 @@ final class Prediction {
     this.resolver = resolver;
   }
 
-  Outcome[] resolveOutcomes(long[] windowLengths) {
-    Outcome[] outcomes = new Outcome[windowLengths.length];
-    for (int window = 0; window < outcomes.length; window++) {
-      outcomes[window] = getResolver().getOutcome(eventTime, windowLengths[window]);
-    }
-    return outcomes;
+  Outcome[] resolveOutcomes(PipelineConfig config) {
+    return getResolver().getOutcomes(config, eventTime);
   }
 
-  Timeline.Snapshot createSnapshot(long cut, long[] windowLengths) {
-    return new Timeline.Snapshot(cut, resolveOutcomes(windowLengths), highestAttempt, flagged);
+  Timeline.Snapshot createSnapshot(long cut, PipelineConfig config) {
+    return new Timeline.Snapshot(cut, resolveOutcomes(config), highestAttempt, flagged);
   }
 }

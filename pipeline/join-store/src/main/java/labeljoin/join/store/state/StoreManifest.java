@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import java.util.List;
 import labeljoin.core.format.Envelope;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.StoreOptions;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateLabels null before format version 7
  * @param minRetainedTime see {@link ExpiryTable#minRetainedTime}; null before format version 7
  * @param expiry null before format version 8
+ * @param configVersions null before format version 8
  */
 record StoreManifest(
     HashRange range,
@@ -34,7 +36,8 @@ record StoreManifest(
     SortedTable.@Nullable State labeledUses,
     OverflowTable.@Nullable State lateLabels,
     @Nullable Long minRetainedTime,
-    ExpiryTable.@Nullable State expiry) {
+    ExpiryTable.@Nullable State expiry,
+    @Nullable List<ConfigHistory.Version> configVersions) {
   /**
    * The aliases, and the label events that they have resolved.
    *
@@ -73,6 +76,7 @@ record StoreManifest(
         Long.MIN_VALUE,
         HeldLabels.State.EMPTY,
         SortedTable.State.EMPTY,
+        null,
         null,
         null,
         null,

@@ -3,7 +3,6 @@ package labeljoin.join.store.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Expiry;
@@ -39,7 +38,7 @@ public final class StoreState {
   /** Shared by all cursors, each of which uses it only within one page. */
   public final BlockAnnotations blockAnnotations;
 
-  final long[] windowLengths;
+  final ConfigHistory configs;
 
   /** Id hash to row id. */
   final HashIndex ids;
@@ -73,13 +72,17 @@ public final class StoreState {
   private long lastRetainedCut = -1;
   private int nextRunSetIndex;
 
-  private StoreState(StoreOptions options, StoreDirectory directory, StoreManifest manifest) {
-    this.options = options;
+  private StoreState(
+      StoreOptions initialOptions, StoreDirectory directory, StoreManifest manifest) {
+    configs =
+        new ConfigHistory(
+            initialOptions.config(),
+            Objects.requireNonNullElse(manifest.configVersions(), List.of()));
+    options = initialOptions.withConfig(configs::getCurrent);
     this.directory = directory;
     PipelineConfig config = options.config();
-    windowLengths =
-        config.windows().stream().mapToLong(PipelineConfig.Window::lengthMillis).toArray();
-    cuts = new CutTable(directory, options, manifest.cuts());
+
+    cuts = new CutTable(directory, options, configs, manifest.cuts());
 
     appliedCut = manifest.cuts().lastCut();
     appliedTime = cuts.getDeletionTime(appliedCut);
@@ -88,6 +91,7 @@ public final class StoreState {
         new ExpiryTable(
             directory,
             options,
+            configs,
             cuts,
             Objects.requireNonNullElse(manifest.expiry(), ExpiryTable.State.EMPTY),
             manifest.minRetainedTime(),
@@ -103,11 +107,18 @@ public final class StoreState {
     StoreManifest.Overflow overflow =
         Objects.requireNonNullElse(manifest.overflow(), StoreManifest.Overflow.EMPTY);
     annotations =
-        new AnnotationTable(
-            directory, options, windowLengths, manifest.annotations(), overflow.predictions());
+        new AnnotationTable(directory, options, manifest.annotations(), overflow.predictions());
     attempts = new AttemptRecords(directory, options, manifest.attempts());
     droppedAnnotationTime = manifest.droppedAnnotationTime();
-    held = new HeldLabels(directory, options, budget, manifest.held(), overflow.heldEvents());
+    held =
+        new HeldLabels(
+            directory,
+            options,
+            configs.getInitial().retentionMillis(),
+            expiry.getLabelLimits(appliedCut),
+            budget,
+            manifest.held(),
+            overflow.heldEvents());
     if (!manifest.range().equals(options.range())) {
       held.recountEvents();
     }
@@ -125,6 +136,7 @@ public final class StoreState {
         new LabeledUses(
             directory,
             options,
+            configs.getInitial().retentionMillis(),
             Objects.requireNonNullElse(manifest.labeledUses(), SortedTable.State.EMPTY));
     lateLabels =
         new LateLabels(
@@ -172,6 +184,11 @@ public final class StoreState {
     return appliedTime;
   }
 
+  /** Returns the windows that {@code cut} has. */
+  public List<PipelineConfig.Window> getWindows(long cut) {
+    return configs.getConfigAt(cut).windows();
+  }
+
   public long getHeldLabelCount() {
     return appliedHeldCount;
   }
@@ -186,8 +203,8 @@ public final class StoreState {
     if (appliedTime == Times.NONE || clockTime <= appliedTime) {
       return Times.NONE;
     }
-    long completeTime = Expiry.computeCompleteTime(cuts.getFrontiers(appliedCut));
-    return Math.min(clockTime - options.config().retentionMillis(), completeTime);
+    long completeTime = Expiry.computeCompleteTime(options.config(), cuts.getFrontiers(appliedCut));
+    return Math.min(options.config().getRetainedTime(clockTime), completeTime);
   }
 
   /** See {@link PartitionStore#findPostponingWindow}. */
@@ -196,18 +213,19 @@ public final class StoreState {
       return null;
     }
     long[] frontiers = cuts.getFrontiers(appliedCut);
-    long fromTime = Math.max(Expiry.computeCompleteTime(frontiers), appliedExpiryTime);
+    long fromTime =
+        Math.max(Expiry.computeCompleteTime(options.config(), frontiers), appliedExpiryTime);
     // A frontier may always trail its watermarks by one training interval.
     long toTime = expiry.getRetainedTime(appliedCut) - options.config().trainingIntervalMillis();
     if (fromTime >= toTime || !blocks.mayHaveRecords(fromTime, toTime)) {
       return null;
     }
-    int window =
-        IntStream.range(0, frontiers.length)
-            .filter(index -> frontiers[index] < toTime)
-            .max()
-            .orElseThrow();
-    return options.config().windows().get(window).name();
+    List<PipelineConfig.Window> windows = options.config().windows();
+    return options.config().listWindowsByLength().reversed().stream()
+        .filter(index -> Math.max(frontiers[index], windows.get(index).startTime()) < toTime)
+        .map(index -> windows.get(index).name())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the highest event time of a row whose record or annotations have been dropped. */
@@ -252,7 +270,8 @@ public final class StoreState {
             labeledUses.table.saveState(files),
             lateLabels.table.saveState(files),
             expiry.minRetainedTime,
-            expiry.saveState(files));
+            expiry.saveState(files),
+            configs.saveState());
     List<StoreFile> identities = new ArrayList<>();
     for (PagedFile file : files) {
       file.sync();
@@ -309,7 +328,7 @@ public final class StoreState {
     labeledUses.expireUses(expiryTime);
     lateLabels.table.expireEntries(expiryTime);
     movableLabels.getRuns().expireRuns(expiryTime);
-    held.expireEvents(appliedTime);
+    held.expireEvents(expiry.getLabelLimits(appliedCut));
     blocks.sealBlocksBefore(cuts.findFirstCutAt(appliedTime - config.retentionMillis() / 48));
   }
 

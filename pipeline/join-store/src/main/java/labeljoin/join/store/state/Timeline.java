@@ -3,6 +3,7 @@ package labeljoin.join.store.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
@@ -40,7 +41,7 @@ public final class Timeline {
 
   private static final Changes NO_CHANGES = new Changes(0, 0);
 
-  private final long[] windowLengths;
+  private final PipelineConfig config;
   private final long eventTime;
   private final List<Annotation> annotations;
   private final List<Snapshot> snapshots = new ArrayList<>();
@@ -49,8 +50,8 @@ public final class Timeline {
   private final Summaries summaries;
 
   Timeline(
-      long[] windowLengths, long eventTime, List<Annotation> annotations, Summaries summaries) {
-    this.windowLengths = windowLengths;
+      PipelineConfig config, long eventTime, List<Annotation> annotations, Summaries summaries) {
+    this.config = config;
     this.eventTime = eventTime;
     this.annotations = annotations;
     this.summaries = summaries;
@@ -58,12 +59,12 @@ public final class Timeline {
     long cut = Long.MIN_VALUE;
     for (Annotation annotation : annotations) {
       if (annotation.cut() != cut) {
-        snapshots.add(prediction.createSnapshot(cut, windowLengths));
+        snapshots.add(prediction.createSnapshot(cut, config));
         cut = annotation.cut();
       }
       prediction.applyAnnotation(annotation);
     }
-    snapshots.add(prediction.createSnapshot(cut, windowLengths));
+    snapshots.add(prediction.createSnapshot(cut, config));
   }
 
   public Snapshot getSnapshot(long cut) {
@@ -71,7 +72,7 @@ public final class Timeline {
     if (summary != null) {
       Prediction prediction = new Prediction(eventTime);
       prediction.restoreSummary(summary);
-      return prediction.createSnapshot(summary.cut(), windowLengths);
+      return prediction.createSnapshot(summary.cut(), config);
     }
     int index = snapshots.size() - 1;
     while (snapshots.get(index).cut > cut) {
@@ -123,7 +124,7 @@ public final class Timeline {
   List<Changes> computeChanges(Snapshot next) {
     Snapshot previous = getSnapshot(next.cut - 1);
     List<Changes> changes = new ArrayList<>();
-    for (int window = 0; window < windowLengths.length; window++) {
+    for (int window = 0; window < config.windows().size(); window++) {
       Changes earlier = countChanges(window, next.cut - 1);
       changes.add(
           previous.hasSameExample(next, window)
@@ -136,7 +137,10 @@ public final class Timeline {
   private Changes countChanges(int windowIndex, long cut) {
     SummaryTable.Summary summary = summaries.findSummary(cut);
     if (summary != null) {
-      return summary.changes().get(windowIndex);
+      // A window that was added later had emitted no example, and only later changes are revisions.
+      return windowIndex < summary.changes().size()
+          ? summary.changes().get(windowIndex)
+          : NO_CHANGES;
     }
     int count = 0;
     long lastCut = 0;

@@ -111,7 +111,8 @@ public final class SortedTable {
     this.compactor = compactor;
     maxBufferBytes = options.getBufferBytes() / 8;
     var policy =
-        new RunSet.Policy(4, 16 << 10, maxRunBytes, 1, options.config().retentionMillis() / 4);
+        new RunSet.Policy(
+            4, 16 << 10, maxRunBytes, 1, () -> options.config().retentionMillis() / 4);
     runs =
         new RunSet<>(
             directory,

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.WaitReason;
@@ -29,15 +30,19 @@ import org.jspecify.annotations.Nullable;
 /** Writes the members of cuts, manifests and the status. Thread-safe. */
 public final class ClusterWriter {
   private final ScorerApi api;
-  private final PipelineConfig config;
 
   public ClusterWriter(ScorerApi api) {
     this.api = api;
-    config = api.getConfig();
   }
 
-  /** Writes a cut, with the configuration of its windows and sources. Null has no progress. */
-  public void writeCut(JsonGenerator json, @Nullable CutSummary cut) throws IOException {
+  /** Writes a cut, with the configuration of its windows and sources. */
+  public void writeCut(JsonGenerator json, CutSummary cut) throws IOException {
+    writeCut(json, api.getConfig(cut), cut);
+  }
+
+  /** A null {@code cut} has no progress. */
+  private void writeCut(JsonGenerator json, PipelineConfig config, @Nullable CutSummary cut)
+      throws IOException {
     if (cut == null) {
       json.writeNullField("cut");
     } else {
@@ -47,24 +52,29 @@ public final class ClusterWriter {
     if (cut != null && cut.expiry() != null) {
       JsonOutput.writeTime(json, "expiry_time", cut.getExpiryTime());
     }
+    json.writeNumberField("config_version", config.version());
     json.writeObjectFieldStart("windows");
-    for (int index = 0; index < config.windows().size(); index++) {
+    for (int index : config.listWindowsByLength()) {
       json.writeObjectFieldStart(config.windows().get(index).name());
       JsonOutput.writeTime(json, "frontier", cut == null ? Times.NONE : cut.frontiers()[index]);
       json.writeNumberField("completeness", cut == null ? 0 : cut.completeness()[index]);
       json.writeNumberField("length_ms", config.windows().get(index).lengthMillis());
+      if (config.windows().get(index).startTime() != Times.NONE) {
+        JsonOutput.writeTime(json, "start_time", config.windows().get(index).startTime());
+      }
       json.writeEndObject();
     }
     json.writeEndObject();
-    writeSources(json, cut);
+    writeSources(json, config, cut);
     if (cut != null && cut.sourceProgress().aliasWatermark() != Times.NONE) {
       JsonOutput.writeTime(json, "alias_watermark", cut.sourceProgress().aliasWatermark());
     }
   }
 
-  private void writeSources(JsonGenerator json, @Nullable CutSummary cut) throws IOException {
+  private void writeSources(JsonGenerator json, PipelineConfig config, @Nullable CutSummary cut)
+      throws IOException {
     json.writeObjectFieldStart("sources");
-    for (int index = 0; index < config.labelSources().size(); index++) {
+    for (int index : config.sourcePrecedence()) {
       PipelineConfig.LabelSource source = config.labelSources().get(index);
       int partitionCount =
           api.getSources()
@@ -97,6 +107,10 @@ public final class ClusterWriter {
   }
 
   public void writeManifest(JsonGenerator json, Manifest manifest) throws IOException {
+    if (manifest.windows().size() > api.getConfig().windows().size()) {
+      throw ServiceException.unavailable(
+          "version " + manifest.version() + " has a window that this scorer does not know yet");
+    }
     json.writeNumberField("version", manifest.version());
     json.writeNumberField("parent_version", manifest.parentVersion());
     json.writeNumberField("cut", manifest.cut());
@@ -104,7 +118,11 @@ public final class ClusterWriter {
     json.writeStringField("sha256", manifest.sha256());
     json.writeNumberField("completeness_threshold", manifest.completenessThreshold());
     json.writeObjectFieldStart("windows");
-    for (int index = 0; index < manifest.windows().size(); index++) {
+    PipelineConfig config = api.getConfig();
+    for (int index : config.listWindowsByLength()) {
+      if (index >= manifest.windows().size()) {
+        continue;
+      }
       Manifest.WindowSummary window = manifest.windows().get(index);
       json.writeObjectFieldStart(config.windows().get(index).name());
       JsonOutput.writeTime(json, "frontier", window.frontier());
@@ -125,7 +143,10 @@ public final class ClusterWriter {
   }
 
   public void writeStatus(JsonGenerator json, StatusService.Status status) throws IOException {
-    writeCut(json, status.cut());
+    // It lists a new source or window before a joined cut has that.
+    PipelineConfig config = api.getConfig();
+    CutSummary cut = status.cut() == null ? null : status.cut().adaptToConfig(config);
+    writeCut(json, config, cut);
     json.writeBooleanField("stale", status.stale());
     JsonOutput.writeTime(json, "now", status.now());
     json.writeNumberField("speed", config.clockSpeed());
@@ -139,13 +160,13 @@ public final class ClusterWriter {
     JsonOutput.writeStrings(json, "wait_reasons", WaitReason.formatTexts(status.waitReasons()));
     JsonOutput.writeStrings(json, "wait_reason_codes", status.listWaitCodes());
     writeStages(json, status);
-    writeTraining(json, status.training());
+    writeTraining(json, config, status.training());
     PolicyJson.writePolicy(json, status.schema(), api.services.models().getNewest().threshold());
     json.writeNumberField("retention_ms", config.retentionMillis());
     json.writeNumberField("dedupe_window_ms", config.dedupeWindowMillis());
     json.writeNumberField("training_interval_ms", config.trainingIntervalMillis());
     json.writeNumberField("completeness_threshold", config.completenessThreshold());
-    writeSourceStates(json, status.cut());
+    writeSourceStates(json, config, cut);
     writeFeatures(json, status.schema());
     JsonOutput.writeObjects(json, "nodes", status.membership().members(), this::writeNode);
   }
@@ -161,9 +182,10 @@ public final class ClusterWriter {
     json.writeEndObject();
   }
 
-  private void writeSourceStates(JsonGenerator json, @Nullable CutSummary cut) throws IOException {
+  private void writeSourceStates(
+      JsonGenerator json, PipelineConfig config, @Nullable CutSummary cut) throws IOException {
     json.writeObjectFieldStart("source_states");
-    for (int index = 0; index < config.labelSources().size(); index++) {
+    for (int index : config.sourcePrecedence()) {
       SourceStates.SourceState source = api.getSources().getSource(index);
       json.writeObjectFieldStart(config.labelSources().get(index).name());
       json.writeNumberField("partitions", source.getPartitionCount());
@@ -220,7 +242,8 @@ public final class ClusterWriter {
     json.writeNumberField("window_ms", aggregate.windowMillis());
   }
 
-  private void writeTraining(JsonGenerator json, TrainingProgress training) throws IOException {
+  private void writeTraining(JsonGenerator json, PipelineConfig config, TrainingProgress training)
+      throws IOException {
     json.writeBooleanField("training_paused", training.paused());
     if (training.pinned()) {
       json.writeNumberField("pinned_version", training.modelVersion());
@@ -235,7 +258,7 @@ public final class ClusterWriter {
     }
     json.writeEndArray();
     json.writeObjectFieldStart("match_rates");
-    for (int index = 0; index < config.labelSources().size(); index++) {
+    for (int index : config.sourcePrecedence()) {
       JsonOutput.writeOptionalNumber(
           json, config.labelSources().get(index).name(), training.getMatchRate(index));
     }

@@ -129,7 +129,7 @@ public final class JsonInput {
     parser.skipChildren();
   }
 
-  boolean isNull() {
+  public boolean isNull() {
     return parser.currentToken() == JsonToken.VALUE_NULL;
   }
 
