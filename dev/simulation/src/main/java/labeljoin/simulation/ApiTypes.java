@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -29,21 +28,28 @@ import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.api.SourcedLabel;
 
-/** Converts between the product's types and the auditor's, as JSON does on a real cluster. */
+/**
+ * Converts between the product's types and the auditor's, as JSON does on a real cluster. {@code
+ * config} is the run's last version: earlier cuts and manifests get its sources and windows too.
+ */
 record ApiTypes(PipelineConfig config) {
   Pipeline toPipeline() {
     return new Pipeline(
         config.initialSchema().listCallerFeatures().stream()
             .map(feature -> new Pipeline.Feature(feature.name(), feature.type().getPublicName()))
             .toList(),
-        config.labelSources().stream()
+        config.sourcePrecedence().stream()
+            .map(config.labelSources()::get)
             .map(
                 source ->
                     new Pipeline.Source(
                         source.name(), source.partitionCount(), source.minDelayMillis()))
             .toList(),
-        config.windows().stream()
-            .map(window -> new Pipeline.Window(window.name(), window.lengthMillis()))
+        config.listWindowsByLength().stream()
+            .map(config.windows()::get)
+            .map(
+                window ->
+                    new Pipeline.Window(window.name(), window.lengthMillis(), window.startTime()))
             .toList(),
         config.retentionMillis(),
         config.dedupeWindowMillis(),
@@ -193,10 +199,11 @@ record ApiTypes(PipelineConfig config) {
             event.dateOnly()));
   }
 
-  CutInfo toCut(CutSummary cut) {
+  CutInfo toCut(CutSummary summary) {
+    CutSummary cut = summary.adaptToConfig(config);
     List<List<Long>> watermarks =
-        IntStream.range(0, config.labelSources().size())
-            .mapToObj(
+        config.sourcePrecedence().stream()
+            .map(
                 source ->
                     Arrays.stream(
                             cut.watermarks(),
@@ -206,10 +213,13 @@ record ApiTypes(PipelineConfig config) {
                         .toList())
             .toList();
     return new CutInfo(
-        cut.number(), cut.time(), Arrays.stream(cut.frontiers()).boxed().toList(), watermarks);
+        cut.number(),
+        cut.time(),
+        config.listWindowsByLength().stream().map(window -> cut.frontiers()[window]).toList(),
+        watermarks);
   }
 
-  static ModelManifest toManifest(Manifest manifest) {
+  ModelManifest toManifest(Manifest manifest) {
     return new ModelManifest(
         manifest.version(),
         manifest.parentVersion(),
@@ -217,7 +227,12 @@ record ApiTypes(PipelineConfig config) {
         manifest.effectiveFrom(),
         manifest.sha256(),
         manifest.completenessThreshold(),
-        manifest.windows().stream()
+        config.listWindowsByLength().stream()
+            .map(
+                index ->
+                    index < manifest.windows().size()
+                        ? manifest.windows().get(index)
+                        : new Manifest.WindowSummary(Times.NONE, 0, 0, 0))
             .map(
                 window ->
                     new ModelManifest.WindowSummary(

@@ -58,10 +58,10 @@ public final class SimulatedClients {
   public SimulatedClients(SimulatedCluster cluster) {
     this.cluster = cluster;
     simulator = cluster.getSimulator();
-    config = simulator.getCluster().config();
+    config = cluster.getTypes().config();
     random = simulator.getRandom().split();
     history = new History(simulator::getEventTime);
-    for (PipelineConfig.LabelSource source : config.labelSources()) {
+    for (PipelineConfig.LabelSource source : simulator.getCluster().config().labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
         feeds.add(new Feed(source, partition));
       }
@@ -73,6 +73,16 @@ public final class SimulatedClients {
 
   public History getHistory() {
     return history;
+  }
+
+  /** Starts the feeds of a source that was added. They label some earlier payments too. */
+  void addSource(PipelineConfig.LabelSource source) {
+    for (int partition = 0; partition < source.partitionCount(); partition++) {
+      Feed feed = new Feed(source, partition);
+      feeds.add(feed);
+      requests.stream().filter(_ -> random.nextInt(10) == 0).forEach(feed::addLabel);
+      feed.poll();
+    }
   }
 
   /** From now on, a third of the label batches name aliases. */

@@ -14,6 +14,7 @@ import labeljoin.control.AdminClient;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.Pages;
@@ -43,7 +44,7 @@ public final class SimulatedCluster {
   private static final long RETRY_DELAY_MILLIS = 200;
 
   private final Simulator simulator;
-  private final ApiTypes types;
+  private ApiTypes types;
   private final Map<String, Node> nodes = new TreeMap<>();
   private final Map<String, SimulatedScorer> scorers = new TreeMap<>();
 
@@ -58,6 +59,11 @@ public final class SimulatedCluster {
 
   public Simulator getSimulator() {
     return simulator;
+  }
+
+  /** Sets the configuration that the run will end with. */
+  void setFinalConfig(PipelineConfig config) {
+    types = new ApiTypes(config);
   }
 
   ApiTypes getTypes() {

@@ -93,7 +93,7 @@ public final class SimulatedReader implements ClusterReader {
             scorer ->
                 SimulatedCluster.readAll(scorer.services().models().readManifests(afterVersion)))
         .stream()
-        .map(ApiTypes::toManifest)
+        .map(types::toManifest)
         .toList();
   }
 

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *       rebooted get {@code nodes confirm} first, here alone;
  *   <li>VALID_INPUT: no valid payment, label or watermark is refused for good;
  *   <li>ALIAS_CONFLICTS: exactly the aliases that were sent later with another id are reported;
+ *   <li>CONFIGURATION: each change takes effect once, during its command;
  *   <li>REPRODUCIBLE_MODEL: training the newest version again gives the same bytes.
  * </ul>
  */
@@ -66,6 +67,9 @@ public final class Simulation {
 
   /** Seeds from this one on also have aggregates. */
   public static final long FIRST_AGGREGATE_SEED = 3_000_000;
+
+  /** Seeds from this one on also add sources and windows, and change the retention. */
+  public static final long FIRST_CONFIG_SEED = 4_000_000;
 
   private static final String AGGREGATES_YAML =
       """
@@ -166,7 +170,14 @@ public final class Simulation {
   public void run() {
     trace.accept(simulator.getMachines().size() + " nodes, faults " + faults);
     SimulatedCluster cluster = new SimulatedCluster(simulator);
+    ConfigChanges configChanges =
+        seed >= FIRST_CONFIG_SEED
+            ? new ConfigChanges(cluster, simulator.getCluster().config().retentionMillis(), trace)
+            : null;
     SimulatedClients clients = new SimulatedClients(cluster);
+    if (configChanges != null) {
+      configChanges.start(clients);
+    }
     if (seed >= FIRST_ALIAS_SEED) {
       clients.enableAliases();
     }
@@ -191,6 +202,11 @@ public final class Simulation {
         "PROGRESS: the drained nodes are removed",
         injector::areRemovalsDone,
         RECOVERY_TIMEOUT_MILLIS);
+    if (configChanges != null) {
+      simulator.waitUntil(
+          "PROGRESS: the configuration is changed", configChanges::isDone, RECOVERY_TIMEOUT_MILLIS);
+      configChanges.checkFinalConfig();
+    }
     checkProgress(cluster, clients);
     clients.stop();
     trace.accept("auditing");

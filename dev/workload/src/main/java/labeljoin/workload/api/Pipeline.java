@@ -53,8 +53,12 @@ public record Pipeline(
   /** A label source. */
   public record Source(String name, int partitionCount, long minDelayMillis) {}
 
-  /** An attribution window. */
-  public record Window(String name, long lengthMillis) {
+  /** An attribution window, which has examples for the event times after {@code startTime}. */
+  public record Window(String name, long lengthMillis, long startTime) {
+    public Window(String name, long lengthMillis) {
+      this(name, lengthMillis, CutInfo.NO_TIME);
+    }
+
     public static Window ofLength(long lengthMillis) {
       return new Window(formatDuration(lengthMillis), lengthMillis);
     }

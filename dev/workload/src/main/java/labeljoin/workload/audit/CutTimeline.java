@@ -220,6 +220,7 @@ final class CutTimeline {
       report.expect(
           Check.FRONTIERS,
           lowest == NO_TIME
+              || cut.time() <= window.startTime()
               || frontier >= lowest - window.lengthMillis() - pipeline.trainingIntervalMillis(),
           () ->
               "flushed cut %d: frontier %s of %s lags watermark %s"

@@ -224,7 +224,11 @@ final class IdAudit {
       AuditReport report) {
     List<ExampleSummary> examples =
         id.examples.stream().filter(example -> example.hasKey(windowIndex, eventTime)).toList();
-    int expectedCount = eventTime <= timeline.getFinalCut().frontiers().get(windowIndex) ? 1 : 0;
+    int expectedCount =
+        eventTime > pipeline.windows().get(windowIndex).startTime()
+                && eventTime <= timeline.getFinalCut().frontiers().get(windowIndex)
+            ? 1
+            : 0;
     Supplier<String> key = () -> describeKey(windowIndex, eventTime);
     report.expect(
         Check.ONE_EXAMPLE_PER_WINDOW,

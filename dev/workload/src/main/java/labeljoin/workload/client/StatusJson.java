@@ -96,7 +96,12 @@ final class StatusJson {
             .toList(),
         json.required("windows")
             .propertyStream()
-            .map(w -> new Pipeline.Window(w.getKey(), w.getValue().required("length_ms").asLong()))
+            .map(
+                w ->
+                    new Pipeline.Window(
+                        w.getKey(),
+                        w.getValue().required("length_ms").asLong(),
+                        getTime(w.getValue().path("start_time"))))
             .toList(),
         json.required("retention_ms").asLong(),
         json.required("dedupe_window_ms").asLong(),

@@ -101,7 +101,10 @@ class LabelIdTest {
           .extracting(Example::outcome)
           .containsExactlyElementsOf(
               stores.config.windows().stream()
-                  .map(window -> NaiveLabels.computeOutcome(events, ORIGIN, window.lengthMillis()))
+                  .map(
+                      window ->
+                          NaiveLabels.computeOutcome(
+                              events, ORIGIN, window.lengthMillis(), LabelResolver.INDEX_ORDER))
                   .toList());
     }
   }

@@ -38,7 +38,8 @@ class LabelResolverPropertyTest {
       for (long windowMillis = -TICK; windowMillis < TICK_COUNT * TICK; windowMillis += TICK) {
         assertThat(actual.getOutcome(0, windowMillis, LabelResolver.INDEX_ORDER))
             .as("%s", events)
-            .isEqualTo(NaiveLabels.computeOutcome(events, 0, windowMillis));
+            .isEqualTo(
+                NaiveLabels.computeOutcome(events, 0, windowMillis, LabelResolver.INDEX_ORDER));
       }
       for (int source = 0; source < SOURCE_COUNT; source++) {
         assertThat(actual.getFraudAttribution(source))

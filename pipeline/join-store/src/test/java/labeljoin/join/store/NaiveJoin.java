@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
@@ -34,7 +35,7 @@ import labeljoin.core.record.PredictionRecord;
 final class NaiveJoin {
   private record Logged(long cut, long eventTime, int attempt, byte[] bytes) {}
 
-  private record Arrival(long cut, long time, LabelEvent event) {}
+  private record Arrival(long cut, LabelEvent event) {}
 
   private static final class Payment {
     final String requestId;
@@ -68,7 +69,8 @@ final class NaiveJoin {
     }
   }
 
-  private final PipelineConfig config;
+  private final long initialRetentionMillis;
+  private PipelineConfig config;
   private final IdHasher hasher;
   private final List<Payment> payments = new ArrayList<>();
   private final Map<String, List<Payment>> paymentsById = new HashMap<>();
@@ -78,7 +80,14 @@ final class NaiveJoin {
   private final List<Arrival> matchedEvents = new ArrayList<>();
 
   private final List<Arrival> distinctEvents = new ArrayList<>();
-  private final List<Long> cutTimes = new ArrayList<>(List.of(Long.MIN_VALUE / 2));
+
+  /** By cut: an event with an earlier label time is unmatched. */
+  private final List<Long> retainedTimes = new ArrayList<>(List.of(Long.MIN_VALUE / 2));
+
+  /** By cut: an event that became unmatched at an earlier retained time is not listed. */
+  private final List<Long> listedTimes = new ArrayList<>(List.of(Long.MIN_VALUE / 2));
+
+  private final List<Integer> windowCounts = new ArrayList<>();
   private final List<Map<String, Long>> fraudCountsByCut = new ArrayList<>(List.of(Map.of()));
   private final List<List<String>> effectsByCut = new ArrayList<>(List.of(List.of()));
   private final Map<String, String> requestIdsByAlias = new HashMap<>();
@@ -94,13 +103,26 @@ final class NaiveJoin {
 
   NaiveJoin(PipelineConfig config, IdHasher hasher) {
     this.config = config;
+    initialRetentionMillis = config.retentionMillis();
+    windowCounts.add(config.windows().size());
     this.hasher = hasher;
+  }
+
+  void applyChange(ConfigChange change) {
+    config = config.applyChange(change);
+  }
+
+  long getRetainedTime() {
+    return retainedTimes.getLast();
   }
 
   void applyCut(CutSummary cut, List<Object> entries) {
 
     summary = cut;
-    cutTimes.add(cut.time());
+    retainedTimes.add(Math.max(retainedTimes.getLast(), cut.time() - config.retentionMillis()));
+    listedTimes.add(
+        Math.max(listedTimes.getLast(), retainedTimes.getLast() - config.retentionMillis()));
+    windowCounts.add(config.windows().size());
     effectsByCut.add(new ArrayList<>());
     for (Object entry : entries) {
       if (entry instanceof PredictionRecord record) {
@@ -120,7 +142,7 @@ final class NaiveJoin {
     Map<String, Long> fraudCounts = new TreeMap<>();
     for (Payment payment : payments) {
       emitExamples(payment);
-      for (int window = 0; window < config.windows().size(); window++) {
+      for (int window = 0; window < windowCounts.getFirst(); window++) {
         fraudCounts.merge("reported " + window, (long) resolve(payment, window).label(), Long::sum);
       }
       for (int source = 0; source < config.labelSources().size(); source++) {
@@ -199,9 +221,7 @@ final class NaiveJoin {
   List<String> listUnmatched(long cut) {
     return held.stream()
         .filter(arrival -> arrival.cut <= cut && isListed(arrival))
-        .filter(
-            arrival ->
-                arrival.event.labelTime() + config.retentionMillis() < cutTimes.get((int) cut))
+        .filter(arrival -> arrival.event.labelTime() < retainedTimes.get((int) cut))
         .map(arrival -> arrival.event.toString())
         .toList();
   }
@@ -254,8 +274,8 @@ final class NaiveJoin {
     for (Payment payment : payments) {
       long idHash = hasher.hash(payment.requestId);
       boolean flagged = payment.flaggedCut <= query.cut();
-      Outcome[] before = getOutcomes(payment, query.afterCut());
-      Outcome[] after = getOutcomes(payment, query.cut());
+      Outcome[] before = getOutcomes(payment, query.afterCut(), query.cut());
+      Outcome[] after = getOutcomes(payment, query.cut(), query.cut());
       byte[] record = payment.getRecord(query.cut());
       byte[] previous = payment.getRecord(query.afterCut());
       boolean replaced =
@@ -385,8 +405,8 @@ final class NaiveJoin {
             .anyMatch(
                 other ->
                     isLive(other.getTime())
-                        || (other.getTime() + 2 * config.retentionMillis() >= event.labelTime()
-                            && isLive(other.getTime() + 2 * config.retentionMillis())));
+                        || (other.getTime() + 2 * initialRetentionMillis >= event.labelTime()
+                            && isLive(other.getTime() + 2 * initialRetentionMillis)));
   }
 
   private void applyAlias(Alias alias) {
@@ -401,7 +421,7 @@ final class NaiveJoin {
           && (isWithinRetention(arrival.event.labelTime()) || arrival.cut == summary.number())) {
         held.remove(arrival);
         resolved.add(arrival.event);
-        forwarded.add(new Arrival(summary.number(), summary.time(), arrival.event));
+        forwarded.add(new Arrival(summary.number(), arrival.event));
       }
     }
   }
@@ -412,7 +432,7 @@ final class NaiveJoin {
       owner = null;
     }
     boolean matched = owner != null;
-    long previousTime = cutTimes.get(cutTimes.size() - 2);
+    long previousTime = listedTimes.get(listedTimes.size() - 2);
     if (held.stream()
             .anyMatch(
                 arrival -> isListed(arrival, previousTime) && isSameEvent(arrival.event, event))
@@ -424,7 +444,7 @@ final class NaiveJoin {
       resolved.add(event);
       return;
     }
-    Arrival arrival = new Arrival(summary.number(), summary.time(), event);
+    Arrival arrival = new Arrival(summary.number(), event);
     distinctEvents.add(arrival);
     if (!matched) {
       held.add(arrival);
@@ -500,6 +520,7 @@ final class NaiveJoin {
       Outcome outcome = resolve(payment, window);
       byte[] record = payment.getRecord(summary.number());
       if (payment.getTime() <= summary.frontiers()[window]
+          && payment.getTime() > config.windows().get(window).startTime()
           && (last == null
               || !last.outcome().equals(outcome)
               || !Arrays.equals(last.record(), record))) {
@@ -512,15 +533,18 @@ final class NaiveJoin {
 
   private Outcome resolve(Payment payment, int window) {
     return NaiveLabels.computeOutcome(
-        getEvents(payment), payment.getTime(), config.windows().get(window).lengthMillis());
+        getEvents(payment),
+        payment.getTime(),
+        config.windows().get(window).lengthMillis(),
+        config.sourcePrecedence());
   }
 
   private static List<LabelEvent> getEvents(Payment payment) {
     return payment.labels.stream().map(Arrival::event).toList();
   }
 
-  private Outcome[] getOutcomes(Payment payment, long cut) {
-    return IntStream.range(0, config.windows().size())
+  private Outcome[] getOutcomes(Payment payment, long cut, long lastCut) {
+    return IntStream.range(0, windowCounts.get((int) lastCut))
         .mapToObj(window -> payment.getExample(window, cut))
         .map(example -> example == null ? null : example.outcome())
         .toArray(Outcome[]::new);
@@ -543,16 +567,15 @@ final class NaiveJoin {
   }
 
   private boolean isWithinRetention(long time) {
-    return time + config.retentionMillis() >= summary.time();
+    return time >= retainedTimes.getLast();
   }
 
   private boolean isListed(Arrival arrival) {
-    return isListed(arrival, summary.time());
+    return isListed(arrival, listedTimes.getLast());
   }
 
-  private boolean isListed(Arrival arrival, long time) {
-    long retention = config.retentionMillis();
-    return time <= arrival.time + retention || time <= arrival.event.labelTime() + 2 * retention;
+  private boolean isListed(Arrival arrival, long listedTime) {
+    return Math.max(arrival.event.labelTime(), retainedTimes.get((int) arrival.cut)) >= listedTime;
   }
 
   private long getWindowEnd(Payment payment, int window) {

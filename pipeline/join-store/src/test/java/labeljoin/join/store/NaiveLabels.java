@@ -15,9 +15,9 @@ final class NaiveLabels {
 
   private NaiveLabels() {}
 
-  static Outcome computeOutcome(List<LabelEvent> events, long eventTime, long windowMillis) {
-    int lastSource = events.stream().mapToInt(LabelEvent::sourceIndex).max().orElse(-1);
-    for (int source = lastSource; source >= 0; source--) {
+  static Outcome computeOutcome(
+      List<LabelEvent> events, long eventTime, long windowMillis, List<Integer> precedence) {
+    for (int source : precedence.reversed()) {
       List<LabelValue> values =
           groupByLabel(events, source).stream()
               .filter(label -> isInWindow(label, eventTime, windowMillis))

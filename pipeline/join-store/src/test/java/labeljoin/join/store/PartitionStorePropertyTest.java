@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.Example;
@@ -79,6 +81,14 @@ class PartitionStorePropertyTest {
         .runCuts();
   }
 
+  @Property(tries = 30, seed = "5", shrinking = ShrinkingMode.OFF)
+  void everyQueryMatchesTheNaiveJoinWhileTheConfigurationChanges(@ForAll long seed) {
+    RandomRun run = new RandomRun(seed);
+    run.changesConfig = true;
+    run.traffic.hasAliases = run.random.nextInt(4) == 0;
+    run.runCuts();
+  }
+
   /** A cursor that is read a page at a time while later cuts are applied. */
   private record OpenQuery(
       List<Cursor<TrainingChange>> cursors, List<TrainingChange> results, TrainingQuery query) {}
@@ -91,6 +101,7 @@ class PartitionStorePropertyTest {
     private final List<Long> cutTimes = new ArrayList<>(List.of(StoreFixture.ORIGIN));
     private OpenQuery openQuery;
     private long retainedCut;
+    private boolean changesConfig;
 
     RandomRun(long seed) {
       this(seed, CONFIG);
@@ -108,6 +119,11 @@ class PartitionStorePropertyTest {
       int maxEntryCount = 1 + random.nextInt(8000) / cutCount;
       int stallPercent = random.nextInt(4) == 0 ? 97 : 50;
       while (fixture.cut < cutCount) {
+        if (changesConfig && random.nextInt(cutCount) < 10) {
+          ConfigChange change = pickConfigChange();
+          fixture.changeConfig(change);
+          naive.applyChange(change);
+        }
         advanceClock(stallPercent);
         applyCut(
             traffic.createEntries(random.nextInt(4) == 0 ? 0 : random.nextInt(maxEntryCount + 1)));
@@ -120,12 +136,31 @@ class PartitionStorePropertyTest {
       }
     }
 
+    private ConfigChange pickConfigChange() {
+      PipelineConfig config = fixture.getCurrentConfig();
+      String name = "added" + config.version();
+      int kind = random.nextInt(3);
+      if (kind == 0) {
+        int beforeIndex = random.nextInt(-1, config.labelSources().size());
+        return ConfigChange.addSource(
+            new PipelineConfig.LabelSource(name, random.nextInt(1, 4), 0, fixture.time),
+            beforeIndex < 0 ? null : config.labelSources().get(beforeIndex).name());
+      } else if (kind == 1 && config.windows().size() < PipelineConfig.MAX_WINDOW_COUNT) {
+        return ConfigChange.addWindow(
+            new PipelineConfig.Window(name, random.nextInt(1, 40) * TICK / 2, fixture.time));
+      }
+      return ConfigChange.setRetention(
+          random.nextInt(20, 80) * TICK, fixture.cut == 0 ? Times.NONE : fixture.time);
+    }
+
     private void advanceClock(int stallPercent) {
       fixture.time +=
           random.nextInt(60) == 0 ? random.nextInt(30) * TICK : random.nextInt(2) * TICK;
       for (int window = 0; window < fixture.frontiers.length; window++) {
         long frontier =
-            fixture.time - CONFIG.windows().get(window).lengthMillis() - random.nextInt(3) * TICK;
+            fixture.time
+                - fixture.getCurrentConfig().windows().get(window).lengthMillis()
+                - random.nextInt(3) * TICK;
         if (random.nextInt(100) >= stallPercent) {
           fixture.frontiers[window] = Math.max(fixture.frontiers[window], frontier);
         }
@@ -238,7 +273,7 @@ class PartitionStorePropertyTest {
     }
 
     private void checkExamples() {
-      int window = random.nextInt(CONFIG.windows().size());
+      int window = random.nextInt(fixture.getCurrentConfig().windows().size());
       long cut = pickReadableCut();
       long fromTime = pickFromTime();
       long toTime = pickToTime();
@@ -292,9 +327,7 @@ class PartitionStorePropertyTest {
     private long pickReadableCut() {
       int applied = (int) getAppliedCut();
       int cut = random.nextInt(applied + 1);
-      return cutTimes.get(cut) + fixture.config.retentionMillis() >= cutTimes.get(applied)
-          ? cut
-          : applied;
+      return cutTimes.get(cut) >= naive.getRetainedTime() ? cut : applied;
     }
 
     private long getAppliedCut() {

@@ -93,7 +93,7 @@ final class RandomTraffic {
   }
 
   private LabelEvent createLabel() {
-    int source = random.nextInt(fixture.config.labelSources().size());
+    int source = random.nextInt(fixture.getCurrentConfig().labelSources().size());
     String requestId = random.nextInt(8) == 0 ? createId() : pickId();
     Long eventTime = null;
     if (random.nextInt(4) == 0) {
@@ -125,7 +125,7 @@ final class RandomTraffic {
   }
 
   private int pickPartition(int source) {
-    return random.nextInt(fixture.config.labelSources().get(source).partitionCount());
+    return random.nextInt(fixture.getCurrentConfig().labelSources().get(source).partitionCount());
   }
 
   private String createId() {

@@ -11,11 +11,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Expiry;
+import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
@@ -174,18 +177,35 @@ final class StoreFixture {
     return writer.toByteArray();
   }
 
+  PipelineConfig getCurrentConfig() {
+    return config.applyChanges(schema.configChanges());
+  }
+
+  /** Makes the next cut the first of a new version. */
+  void changeConfig(ConfigChange change) {
+    schema =
+        new Schema(
+            schema.features(),
+            schema.policies(),
+            Stream.concat(schema.configChanges().stream(), Stream.of(change)).toList());
+    frontiers = Times.extendArray(frontiers, getCurrentConfig().windows().size());
+  }
+
   CutSummary beginCut() {
-    expiry = expiry.advance(time - expiryLag - config.retentionMillis(), completeTime);
-    completeTime = Expiry.computeCompleteTime(config, frontiers);
+    PipelineConfig current = getCurrentConfig();
+    expiry = expiry.advance(current.getRetainedTime(time - expiryLag), completeTime);
+    completeTime = Expiry.computeCompleteTime(current, frontiers);
     var summary =
         new CutSummary(
-                ++cut,
-                time,
-                frontiers.clone(),
-                new double[frontiers.length],
-                new long[0],
-                expiryLag)
-            .withExpiry(makesLegacyCuts ? null : expiry);
+            ++cut,
+            time,
+            frontiers.clone(),
+            new double[frontiers.length],
+            new long[0],
+            expiryLag,
+            SourceProgress.NONE,
+            makesLegacyCuts ? null : expiry,
+            current.version());
     stores.forEach(store -> store.beginCut(summary, schema));
     return summary;
   }
@@ -232,7 +252,8 @@ final class StoreFixture {
   /** Sets the clock, and the frontiers as if every source had sent a heartbeat. */
   void setTime(long newTime) {
     time = newTime;
-    Arrays.setAll(frontiers, window -> time - config.windows().get(window).lengthMillis());
+    Arrays.setAll(
+        frontiers, window -> time - getCurrentConfig().windows().get(window).lengthMillis());
   }
 
   void advanceTime(long newTime) {

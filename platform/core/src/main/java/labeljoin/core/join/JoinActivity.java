@@ -8,7 +8,8 @@ import java.util.List;
  * @param predictionCount new predictions
  * @param exampleCounts by window index: examples emitted for the first time
  * @param reportedFraudCounts by window index: the net change in the number of predictions whose
- *     label in that window is 1, whether or not the example has been emitted
+ *     label in that window is 1, whether or not the example has been emitted; 0 for a window that
+ *     was added to the running cluster
  * @param labelCounts sorted by feed index and then by bucket
  */
 public record JoinActivity(

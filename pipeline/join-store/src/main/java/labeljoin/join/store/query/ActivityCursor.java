@@ -234,7 +234,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
     }
     if (entry.hasFlag(JournalEntry.WINDOW_LABELS)) {
       int sign = entry.hasFlag(JournalEntry.FRAUD_EVENT) ? 1 : -1;
-      for (int window = 0; window < range.windowCount; window++) {
+      for (int window = 0; window < range.windowCount && !range.isAddedWindow(window); window++) {
         reportedFraudCounts[window] += sign * (entry.windowMask() >> window & 1L);
       }
     }

@@ -70,6 +70,10 @@ final class CutRange {
     }
   }
 
+  boolean isAddedWindow(int window) {
+    return startTimes[window] != Times.NONE;
+  }
+
   boolean wasEmittedBefore(int window, long eventTime, long arrivalCut) {
     return arrivalCut <= afterCut
         && eventTime <= startFrontiers[window]
