@@ -65,6 +65,19 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @Test
+  void keepsEveryInvariantWhileTheConfigurationChanges() {
+    assertThat(
+            LongStream.range(0, 5)
+                .parallel()
+                .mapToObj(
+                    index ->
+                        new Simulation(Simulation.FIRST_CONFIG_SEED + index, message -> {})
+                            .findFailure())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
   /** A copy that was behind for longer than the retention once read a deleted attempt. */
   @Test
   void aScanForAggregatesSkipsRowsWhoseAttemptsAreDeleted() {

@@ -14,7 +14,9 @@ public final class BlockAnnotations {
   private static final int NO_PART = -1;
 
   private final AnnotationTable table;
-  private final Timeline emptyTimeline;
+
+  /** Created at each load, since a window may have been added. */
+  private Timeline emptyTimeline;
 
   /** Each part: the offset of the row's previous part (i32) | length (i32) | annotations. */
   private final ByteWriter parts = new ByteWriter(0);
@@ -32,6 +34,7 @@ public final class BlockAnnotations {
 
   /** Loads the rows in {@code [fromIndex, toIndex)}, and discards the earlier ones. */
   public void loadRows(long blockId, int fromIndex, int toIndex) {
+    emptyTimeline = table.createTimeline(0, 0, List.of());
     if (lastParts.length < toIndex) {
       lastParts = new int[2 * Integer.highestOneBit(toIndex)];
       lastCuts = new long[lastParts.length];
