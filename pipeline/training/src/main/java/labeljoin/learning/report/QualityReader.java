@@ -63,7 +63,7 @@ public final class QualityReader {
     this.join = join;
     this.config = config;
     this.schema = schema;
-    this.cut = cut;
+    this.cut = cut.adaptToConfig(config);
     this.executor = executor;
     windowIndex =
         IntStream.range(0, config.windows().size())

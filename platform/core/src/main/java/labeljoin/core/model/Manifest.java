@@ -25,7 +25,10 @@ public record Manifest(
     List<WindowSummary> windows,
     Map<String, String> notes,
     PolicySchedule.@Nullable VersionThreshold threshold) {
-  /** Returns the latest time that its examples cover, with their windows. No model is trained on an added window. */
+  /**
+   * Returns the latest time that its examples cover, with their windows. No model is trained on an
+   * added window.
+   */
   public long computeTrainedUntil(PipelineConfig config) {
     return computeTrainedUntil(windows, config);
   }
@@ -34,8 +37,7 @@ public record Manifest(
     return IntStream.range(0, Math.min(windows.size(), config.omitAddedWindows().windows().size()))
         .filter(window -> windows.get(window).frontier() != Times.NONE)
         .mapToLong(
-            window ->
-                windows.get(window).frontier() + config.windows().get(window).lengthMillis())
+            window -> windows.get(window).frontier() + config.windows().get(window).lengthMillis())
         .max()
         .orElse(Times.NONE);
   }

@@ -7,14 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.request.RequestRules;
@@ -33,23 +31,23 @@ final class TokenRoutes {
 
   private final ScorerApi api;
   private final AdminClient admin;
-  
 
   TokenRoutes(ScorerApi api, AdminClient admin) {
     this.api = api;
     this.admin = admin;
-    }
+  }
 
-private List<String> listKnownScopes() { return Stream.concat(
-                Stream.of(
-                    Authorizer.SCORE,
-                    Authorizer.READ,
-                    Authorizer.ALIAS,
-                    Authorizer.MODEL,
-                    Authorizer.ADMIN),
-                api.getConfig().labelSources().stream()
-                    .map(source -> Authorizer.getLabelScope(source.name())))
-            .toList();
+  private List<String> listKnownScopes() {
+    return Stream.concat(
+            Stream.of(
+                Authorizer.SCORE,
+                Authorizer.READ,
+                Authorizer.ALIAS,
+                Authorizer.MODEL,
+                Authorizer.ADMIN),
+            api.getConfig().labelSources().stream()
+                .map(source -> Authorizer.getLabelScope(source.name())))
+        .toList();
   }
 
   List<Route> getRoutes() {

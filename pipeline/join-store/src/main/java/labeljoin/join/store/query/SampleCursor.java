@@ -141,7 +141,11 @@ public final class SampleCursor implements Cursor<SampledPrediction> {
     for (LabelEvent event :
         events.stream().sorted(Comparator.comparingLong(this::getDeliveryTime)).toList()) {
       resolver.addEvent(event);
-      if (resolver.getOutcome(eventTime, query.windowMillis()).label() != label) {
+      if (resolver
+              .getOutcome(
+                  eventTime, query.windowMillis(), state.options.config().sourcePrecedence())
+              .label()
+          != label) {
         label = 1 - label;
         times.add(getDeliveryTime(event));
       }
