@@ -200,7 +200,8 @@ public final class CutClient implements Cuts {
         && progress != null
         && summary.number() > 0
         && summary.number() < progress.joinedCut()
-        && summary.time() < PipelineConfig.getCurrent(context, state).getRetainedTime(newest.time())) {
+        && summary.time()
+            < PipelineConfig.getCurrent(context, state).getRetainedTime(newest.time())) {
       throw createExpired(summary.number());
     }
     return summary;

@@ -21,7 +21,6 @@ import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.Manifest;

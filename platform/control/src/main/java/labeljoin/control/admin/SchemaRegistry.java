@@ -193,7 +193,7 @@ public final class SchemaRegistry {
                     : createDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> isUnannounced(schema)));
   }
 
-    /** Returns the configuration after every started change, committed or not. */
+  /** Returns the configuration after every started change, committed or not. */
   public PipelineConfig getConfig() {
     return config;
   }
@@ -217,8 +217,7 @@ public final class SchemaRegistry {
 
   /** The earlier retention ends with the last cut that {@code cuts} has begun to commit. */
   CompletableFuture<?> setRetention(long retentionMillis, CutStore cuts) {
-    return changeConfig(
-        _ -> ConfigChange.setRetention(retentionMillis, cuts.getPlannedTime()));
+    return changeConfig(_ -> ConfigChange.setRetention(retentionMillis, cuts.getPlannedTime()));
   }
 
   /** {@code createChange} is given the event time at which the change starts. */
@@ -235,7 +234,7 @@ public final class SchemaRegistry {
         });
   }
 
-/** Adds a feature, or restores a retired one of the same type. */
+  /** Adds a feature, or restores a retired one of the same type. */
   CompletableFuture<?> addFeature(String name, FeatureType type, boolean logOnly) {
     return enqueueChange(() -> startAddition(name, type, logOnly));
   }
@@ -350,9 +349,7 @@ public final class SchemaRegistry {
     requireKnownTime("the policy");
     CutSummary cut = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
     if (cut.number() > 0) {
-      policies =
-          policies.dropSupersededAt(
-              config.getRetainedTime(cut.time()));
+      policies = policies.dropSupersededAt(config.getRetainedTime(cut.time()));
     }
     return commitTimedChange(time -> policies = policies.appendPolicy(policy, time));
   }

@@ -99,8 +99,9 @@ public final class CutArchiver {
                   oldestPageEndTime =
                       summaries.stream().mapToLong(CutSummary::time).max().orElseThrow());
     }
-    
-    if (oldestPageEndTime >= PipelineConfig.getCurrent(term).getRetainedTime(store.getNewestSummary().time())) {
+
+    if (oldestPageEndTime
+        >= PipelineConfig.getCurrent(term).getRetainedTime(store.getNewestSummary().time())) {
       return null;
     }
     oldestPageEndTime = null;

@@ -189,12 +189,15 @@ public final class CutLoop {
       return;
     }
     PipelineConfig config = configSupplier.get();
-planner.setConfig(config);
-CutSummary previous = store.getNewestSummary().adaptToConfig(config);
+    planner.setConfig(config);
+    CutSummary previous = store.getNewestSummary().adaptToConfig(config);
     long time = term.getEventTime();
     SourceRegistry.Snapshot snapshot = snapshots.release(proposal.coveredRound());
     WatermarkClamp clamp =
-        store.getWatermarkClamp().extendFeeds(config.getFeedCount()).addReport(proposal.watermarks(), getMaxWatermark())
+        store
+            .getWatermarkClamp()
+            .extendFeeds(config.getFeedCount())
+            .addReport(proposal.watermarks(), getMaxWatermark())
             .addDerived(snapshot.watermarks());
     // The aliases limit the windows from their first watermark on, before a cut can show it.
     SourceProgress progress =
@@ -209,7 +212,8 @@ CutSummary previous = store.getNewestSummary().adaptToConfig(config);
         planner.planFrontiers(previous, time, watermarks, progress, !dueFlushes.isEmpty());
     checkFrontiers(previous, plan, time);
     boolean changed =
-        !proposal.segments().isEmpty() || config.version() != previous.configVersion()
+        !proposal.segments().isEmpty()
+            || config.version() != previous.configVersion()
             || !Arrays.equals(clamp.reported(), store.getWatermarkClamp().reported())
             || !Arrays.equals(watermarks, previous.watermarks())
             || !progress.equals(previous.sourceProgress())
@@ -229,7 +233,8 @@ CutSummary previous = store.getNewestSummary().adaptToConfig(config);
               watermarks,
               0,
               progress,
-              expiryPlanner.planExpiry(previous, time), config.version());
+              expiryPlanner.planExpiry(previous, time),
+              config.version());
       commit =
           store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));
     } else if (hasWrites) {

@@ -151,7 +151,7 @@ public final class CutStore {
   CompletableFuture<?> commitCut(
       CutSummary summary, LogCollector.Proposal proposal, WatermarkClamp clamp) {
     plannedTime = summary.getDeletionTime();
-Cut cut = new Cut(summary, proposal.segments(), newestHash);
+    Cut cut = new Cut(summary, proposal.segments(), newestHash);
     byte[] encoded = CutFiles.encodeCut(cut);
     Map<String, byte[]> puts = new TreeMap<>(proposal.puts());
     puts.put(getCutKey(summary.number()), encoded);

@@ -39,7 +39,8 @@ final class ExpiryPlanner {
   }
 
   /** Returns the expiry of the cut after {@code previous}. */
-  Expiry planExpiry(CutSummary previous, long time) { PipelineConfig config = configSupplier.get();
+  Expiry planExpiry(CutSummary previous, long time) {
+    PipelineConfig config = configSupplier.get();
     if (unjoinedCuts.size() < MAX_UNJOINED_COUNT) {
       unjoinedCuts.add(
           new UnjoinedCut(

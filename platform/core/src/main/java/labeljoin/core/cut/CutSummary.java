@@ -1,6 +1,7 @@
 package labeljoin.core.cut;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;

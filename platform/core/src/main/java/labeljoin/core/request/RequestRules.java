@@ -148,7 +148,7 @@ public final class RequestRules {
     checkTime("event_time", eventTime, now);
 
     PipelineConfig current = getConfig();
-boolean expired = eventTime < current.getRetainedTime(now);
+    boolean expired = eventTime < current.getRetainedTime(now);
     if (expired
         ? clock.getStepVerifier().getState() == null
         : cut != null && cut.number() > 0 && eventTime < current.getRetainedTime(cut.time())) {
