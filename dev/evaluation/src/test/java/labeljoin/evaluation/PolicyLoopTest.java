@@ -49,4 +49,12 @@ class PolicyLoopTest {
 
     assertThat(days).allSatisfy(day -> assertThat(day.getDeclineRate()).isBetween(0.045, 0.055));
   }
+
+  @Test
+  void keepsTheDeclineRateOfAModelWithFourDistinctScores() {
+    assertThat(
+            DeclineRateRuns.measureRatios(
+                DeclineRateRuns.Served.TIED, new PolicyStream(4, 15_000, 0, 0), 0.1, 2))
+        .allSatisfy(ratio -> assertThat(ratio).isBetween(0.9, 1.1));
+  }
 }

@@ -61,6 +61,9 @@ final class PolicyRun {
   /** If false, the caller applies the policy itself, so that records have no decision. */
   boolean logsDecisions = true;
 
+  /** Serves in place of the learner's models, unless null. */
+  @Nullable Model pinnedModel;
+
   private final PolicyStream stream;
   private final PipelineConfig config;
   private final OfflineJoin join;
@@ -113,6 +116,7 @@ final class PolicyRun {
   }
 
   private void playRound(long endTime, Day day) {
+    model = pinnedModel == null ? model : pinnedModel;
     Policy servedPolicy = policy;
     if (servedPolicy != null && servedPolicy.hasDeclineRate()) {
       servedPolicy =

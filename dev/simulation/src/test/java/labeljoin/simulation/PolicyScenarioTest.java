@@ -115,6 +115,24 @@ class PolicyScenarioTest {
   }
 
   @Test
+  void aPinnedVersionsThresholdIsRenewedAndRetriesKeepTheirDecisions() {
+    int version = getServingVersion().number();
+    int pinned =
+        cluster.callUntilAvailable(scorer -> createModelAdmin(scorer).pin(version)).version();
+    cluster.callUntilAvailable(scorer -> scorer.admin().setPolicy(new Policy(1, 0.7, 0.05f, null)));
+    scorePayments(20);
+
+    simulator.waitUntil(
+        "the policy has another threshold",
+        () -> Objects.requireNonNull(getPolicy()).threshold() < 1,
+        Scenario.TIMEOUT_MILLIS);
+    scorePayments(20);
+
+    assertThat(getServingVersion().number()).isEqualTo(pinned);
+    assertRetriesAreEqual();
+  }
+
+  @Test
   void aFeatureStaysUntilAModelWithoutItServes() {
     simulator.waitUntil(
         "the model reads amount",

@@ -10,6 +10,7 @@ import labeljoin.core.record.Decisions;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Threshold;
 import labeljoin.learning.model.RetiredFeatures;
 
 /** A weighted sample of the payments of the newest week, declined ones included. Immutable. */
@@ -23,6 +24,9 @@ public final class RecentPayments {
 
   /** In standard errors. */
   private static final double MAX_NEWEST_DAY_DEVIATION = 2.5;
+
+  /** A tie is not split to correct less than this share of the rate. */
+  private static final double MAX_RATE_ERROR = 0.01;
 
   /** With fewer, there is no threshold, and every payment is approved. */
   private static final int MIN_DECLINED_ROW_COUNT = 10;
@@ -61,17 +65,17 @@ public final class RecentPayments {
 
   /**
    * Returns the threshold at which {@code policy} would have declined the share of these payments
-   * that is closest to its rate, had {@code model} scored them. It uses whole days, since traffic
-   * varies by the hour, and as few as give a stable result. It adds no day that the newest
-   * contradicts, so that it follows an attack.
+   * that is its rate, had {@code model} scored them. It uses whole days, since traffic varies by
+   * the hour, and as few as give a stable result. It adds no day that the newest contradicts, so
+   * that it follows an attack.
    *
    * @param schema decodes every record, and has the features as they are served now
    */
-  public float findThreshold(Policy policy, Model model, Schema schema) {
+  public Threshold findThreshold(Policy policy, Model model, Schema schema) {
     PredictionRecord record = new PredictionRecord(schema);
     List<ScoredPayment> scored = new ArrayList<>();
     List<ScoredPayment> newestDay = List.of();
-    float threshold = Policy.NO_THRESHOLD;
+    Threshold threshold = Threshold.NONE;
     for (int day = 0; day < MAX_DAY_COUNT; day++) {
       while (scored.size() < payments.size() && payments.get(scored.size()).dayIndex() == day) {
         Payment payment = payments.get(scored.size());
@@ -81,13 +85,14 @@ public final class RecentPayments {
                 model.score(record), payment.weight(), 1 - policy.getExploreProbability(record)));
       }
       scored.sort(Comparator.comparingDouble(ScoredPayment::score).reversed());
-      int declinedRowCount = countDeclinedRows(scored, policy.declineRate());
+      Threshold candidate = fitThreshold(scored, policy.declineRate());
+      double declinedRowCount =
+          scored.stream().mapToDouble(payment -> candidate.getReachingShare(payment.score())).sum();
       newestDay = day == 0 ? List.copyOf(scored) : newestDay;
       if (declinedRowCount < MIN_DECLINED_ROW_COUNT) {
         continue;
       }
-      float candidate = scored.get(declinedRowCount - 1).score();
-      if (threshold != Policy.NO_THRESHOLD
+      if (!threshold.equals(Threshold.NONE)
           && missesRate(newestDay, candidate, policy.declineRate())) {
         break;
       }
@@ -100,11 +105,12 @@ public final class RecentPayments {
   }
 
   private static boolean missesRate(
-      List<ScoredPayment> scored, float threshold, double declineRate) {
+      List<ScoredPayment> scored, Threshold threshold, double declineRate) {
     double excess = 0;
     double variance = 0;
     for (ScoredPayment payment : scored) {
-      double declineProbability = payment.score() >= threshold ? payment.declineProbability() : 0;
+      double declineProbability =
+          threshold.getReachingShare(payment.score()) * payment.declineProbability();
       double term = payment.weight() * (declineProbability - declineRate);
       excess += term;
       variance += term * term;
@@ -112,21 +118,27 @@ public final class RecentPayments {
     return Math.abs(excess) > MAX_NEWEST_DAY_DEVIATION * Math.sqrt(variance);
   }
 
-  /** {@code scored} is in descending order. Payments with equal scores share a decision. */
-  private static int countDeclinedRows(List<ScoredPayment> scored, double declineRate) {
-    double excess = -declineRate * scored.stream().mapToDouble(ScoredPayment::weight).sum();
-    double bestError = -excess;
-    int bestCount = 0;
+  /** {@code scored} is in descending order. */
+  private static Threshold fitThreshold(List<ScoredPayment> scored, double declineRate) {
+    double target = declineRate * scored.stream().mapToDouble(ScoredPayment::weight).sum();
+    double declined = 0;
+    double declinedAboveTie = 0;
     for (int count = 1; count <= scored.size(); count++) {
       ScoredPayment payment = scored.get(count - 1);
-      excess += payment.weight() * payment.declineProbability();
-      boolean endsTie = count == scored.size() || scored.get(count).score() < payment.score();
-      if (endsTie && Math.abs(excess) < bestError) {
-        bestError = Math.abs(excess);
-        bestCount = count;
+      declined += payment.weight() * payment.declineProbability();
+      if (count < scored.size() && scored.get(count).score() == payment.score()) {
+        continue;
       }
+      if (declined > (1 + MAX_RATE_ERROR) * target) {
+        return new Threshold(
+            payment.score(), (float) ((declined - target) / (declined - declinedAboveTie)));
+      }
+      if (declined >= target || count == scored.size()) {
+        return new Threshold(payment.score(), 0);
+      }
+      declinedAboveTie = declined;
     }
-    return bestCount;
+    return Threshold.NONE;
   }
 
   /** Returns a warning if payments of the newest day were declined without a decision. */

@@ -10,9 +10,9 @@ import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
+import labeljoin.core.record.Threshold;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
-import labeljoin.learning.trainer.TrainingProtocol.Threshold;
 import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class DeclineThresholds {
   private static final long TIMEOUT_MILLIS = 10_000;
 
+  /** Each is an entry of the schema for the retention. */
+  private static final int RENEWALS_PER_RETENTION = 512;
+
   private final ControllerTerm term;
   private final ClusterState state;
   private final Supplier<@Nullable String> trainerNodeId;
-  private boolean completing;
+  private boolean renewing;
   private long lastAttemptCut;
 
   DeclineThresholds(
@@ -44,7 +47,7 @@ final class DeclineThresholds {
   /** Version 0, which has no files, gives every payment the same score, and so declines none. */
   CompletableFuture<Threshold> findThreshold(Policy policy, @Nullable ModelFiles files) {
     if (files == null) {
-      return CompletableFuture.completedFuture(new Threshold(Policy.NO_THRESHOLD));
+      return CompletableFuture.completedFuture(Threshold.NONE);
     }
     String nodeId = trainerNodeId.get();
     return nodeId == null
@@ -60,34 +63,46 @@ final class DeclineThresholds {
                 term.getLoop());
   }
 
+  /** While it is true, the newest entry may be replaced, so no version may be committed for it. */
+  boolean isRenewing() {
+    return renewing;
+  }
+
   /**
-   * Tries again after each round if {@code newest} has no threshold. A model that was imported and
-   * pinned before any payment has no successor that would get one.
+   * Gives {@code newest} another threshold after a round, if it has none or an old one. A pinned or
+   * held version has no successor that would follow the traffic. Call it between publications.
    */
-  void completePolicy(@Nullable PublishedVersion newest, long trainedCut) {
-    if (newest == null || completing || trainedCut == lastAttemptCut) {
+  void renewThreshold(@Nullable PublishedVersion newest, long trainedCut) {
+    if (newest == null || renewing || trainedCut == lastAttemptCut) {
       return;
     }
     PolicySchedule.Entry entry = getNewestEntry();
     Policy policy = entry.resolvePolicy(newest.manifest().threshold());
-    if (policy == null || policy.threshold() != Policy.NO_THRESHOLD) {
+    long ageMillis =
+        term.getEventTime() - Math.max(entry.effectiveFrom(), newest.getEffectiveFrom());
+    long maxAgeMillis =
+        term.getContext().getCluster().config().retentionMillis() / RENEWALS_PER_RETENTION;
+    if (policy == null
+        || !policy.hasDeclineRate()
+        || (policy.threshold() != Policy.NO_THRESHOLD && ageMillis < maxAgeMillis)) {
       return;
     }
-    completing = true;
+    renewing = true;
     lastAttemptCut = trainedCut;
     term.getLoop()
         .onComplete(
             findThreshold(policy, newest.files())
                 .thenCompose(
                     threshold ->
-                        threshold.score() == Policy.NO_THRESHOLD
+                        threshold.equals(Threshold.NONE)
+                                || policy.withThreshold(threshold).equals(policy)
                             ? CompletableFuture.completedFuture(null)
                             : state.callController(
                                 SchemaProtocol.SET_THRESHOLD,
-                                new SchemaProtocol.SetThreshold(entry.number(), threshold.score()),
+                                new SchemaProtocol.SetThreshold(entry.number(), threshold),
                                 TIMEOUT_MILLIS,
                                 term.getLoop())),
-            _ -> completing = false,
-            _ -> completing = false);
+            _ -> renewing = false,
+            _ -> renewing = false);
   }
 }

@@ -334,7 +334,7 @@ public final class ModelAdmin {
   public CompletableFuture<Policy> addThreshold(Policy policy) {
     return policy.hasDeclineRate()
         ? runOnLoop(() -> scope.callController(TrainingProtocol.FIND_THRESHOLD, policy))
-            .thenApply(threshold -> policy.withThreshold(threshold.score()))
+            .thenApply(policy::withThreshold)
         : CompletableFuture.completedFuture(policy);
   }
 

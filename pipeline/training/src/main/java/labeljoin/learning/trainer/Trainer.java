@@ -14,6 +14,7 @@ import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Threshold;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
@@ -26,7 +27,6 @@ import labeljoin.learning.serving.VersionReader;
 import labeljoin.learning.trainer.TrainingProtocol.Assignment;
 import labeljoin.learning.trainer.TrainingProtocol.RecoveryQuery;
 import labeljoin.learning.trainer.TrainingProtocol.Report;
-import labeljoin.learning.trainer.TrainingProtocol.Threshold;
 import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,9 +93,7 @@ public final class Trainer {
         .readFile(query.files().period(), query.files().artifactHash())
         .thenApplyAsync(
             artifact ->
-                new Threshold(
-                    payments.findThreshold(
-                        query.policy(), Artifacts.load(artifact, List.of()), schema)),
+                payments.findThreshold(query.policy(), Artifacts.load(artifact, List.of()), schema),
             thresholdLoop);
   }
 

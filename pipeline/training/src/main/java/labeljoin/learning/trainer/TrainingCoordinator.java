@@ -383,7 +383,9 @@ public final class TrainingCoordinator implements ControllerModule {
         runInBackground(assignment.set(assignment.getLatest().withResumedCut(0)));
       }
       publisher.commitIfStaged();
-      thresholds.completePolicy(versions.getSchedule().getNewest(), trainedCut);
+      if (publisher.isIdle()) {
+        thresholds.renewThreshold(versions.getSchedule().getNewest(), trainedCut);
+      }
       retirement.finishRetirements(publisher.listCurrentAndLaterModels());
       rounds.archiveOldRounds();
       versions.archiveOldVersions();

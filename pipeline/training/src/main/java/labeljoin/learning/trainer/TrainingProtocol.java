@@ -10,6 +10,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.model.RateInterval;
 import labeljoin.core.record.Policy;
+import labeljoin.core.record.Threshold;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
@@ -281,8 +282,6 @@ final class TrainingProtocol {
 
   /** Asks from which score the model of {@code files} gives the decline rate of {@code policy}. */
   record ThresholdQuery(Policy policy, ModelFiles files) {}
-
-  record Threshold(float score) {}
 
   /**
    * Asks to publish a model that the operator chose, while training is paused or pinned.

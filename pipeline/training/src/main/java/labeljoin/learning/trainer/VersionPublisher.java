@@ -233,6 +233,10 @@ final class VersionPublisher {
     return CompletableFuture.completedFuture(true);
   }
 
+  boolean isIdle() {
+    return pending == null;
+  }
+
   /** Completes when no version is being committed. */
   CompletableFuture<?> awaitCommit() {
     return pending != null && pending.committing && !pending.waitsForTime
@@ -261,13 +265,15 @@ final class VersionPublisher {
     PolicySchedule.Entry entry = thresholds.getNewestEntry();
     Policy policy = entry.policy();
     boolean resolved =
-        publication.threshold != null && publication.threshold.policyNumber() == entry.number();
+        publication.threshold != null
+            && publication.threshold.policyNumber() == entry.number()
+            && !thresholds.isRenewing();
     return policy != null && policy.hasDeclineRate() && !resolved ? policy : null;
   }
 
   private void requestThreshold(Publication publication) {
     Policy policy = findUnresolvedPolicy(publication);
-    if (policy == null || publication.thresholdRequested) {
+    if (policy == null || publication.thresholdRequested || thresholds.isRenewing()) {
       return;
     }
     int policyNumber = thresholds.getNewestEntry().number();
@@ -277,7 +283,8 @@ final class VersionPublisher {
             thresholds.findThreshold(policy, publication.candidate.files()),
             threshold -> {
               publication.thresholdRequested = false;
-              publication.threshold = new VersionThreshold(policyNumber, threshold.score());
+              publication.threshold =
+                  new VersionThreshold(policyNumber, threshold.score(), threshold.sparedTieShare());
               commitIfStaged();
             },
             _ -> publication.thresholdRequested = false);

@@ -146,7 +146,7 @@ public final class AdminService {
     term.serve(
         SchemaProtocol.SET_THRESHOLD,
         (_, request) ->
-            deliver.apply(schema.setThreshold(request.policyNumber(), request.score())));
+            deliver.apply(schema.setThreshold(request.policyNumber(), request.threshold())));
     TimedCommand.serveEndpoint(
         term,
         SourceProtocol.RESIZE,

@@ -32,6 +32,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Threshold;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -257,7 +258,7 @@ public final class SchemaRegistry {
     return enqueueChange(() -> startPolicyChange(policy));
   }
 
-  CompletableFuture<?> setThreshold(int policyNumber, float threshold) {
+  CompletableFuture<?> setThreshold(int policyNumber, Threshold threshold) {
     return enqueueChange(
         () -> {
           Policy policy = policies.getNewest().policy();

@@ -1,6 +1,6 @@
 package labeljoin.core.cluster;
 
-import labeljoin.core.record.Policy;
+import labeljoin.core.record.Threshold;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
@@ -13,8 +13,8 @@ public final class SchemaProtocol {
   /** Drops a feature that is retiring. */
   public record FinishRetirement(int featureIndex) {}
 
-  /** Repeats the newest policy with a threshold, where it had {@link Policy#NO_THRESHOLD}. */
-  public record SetThreshold(int policyNumber, float score) {}
+  /** Repeats the newest policy with another threshold. */
+  public record SetThreshold(int policyNumber, Threshold threshold) {}
 
   public static final Endpoint<FinishRetirement, Empty> FINISH_RETIREMENT =
       new Endpoint<>(

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *     versions that have none of their own
  * @param declineRate the share of payments to decline, or 0 for a fixed threshold
  * @param exploreShare the probability of approval from the threshold on
+ * @param sparedTieShare see {@link Threshold}; 0 without a {@code declineRate}
  */
 public record Policy(
-    float threshold, double declineRate, float exploreShare, @Nullable ExploreLimit exploreLimit) {
+    float threshold,
+    double declineRate,
+    float exploreShare,
+    @Nullable ExploreLimit exploreLimit,
+    float sparedTieShare) {
   public static final float DEFAULT_EXPLORE_SHARE = 0.05f;
 
   /** The threshold that no score reaches. */
@@ -29,6 +34,14 @@ public record Policy(
     }
   }
 
+  public Policy(
+      float threshold,
+      double declineRate,
+      float exploreShare,
+      @Nullable ExploreLimit exploreLimit) {
+    this(threshold, declineRate, exploreShare, exploreLimit, 0);
+  }
+
   /** Returns the hasher of the draws, which are independent of partitions and training samples. */
   public static IdHasher createDrawHasher(long idHashKey) {
     return new IdHasher(idHashKey ^ DRAW_SALT);
@@ -38,8 +51,13 @@ public record Policy(
     return declineRate > 0;
   }
 
-  public Policy withThreshold(float newThreshold) {
-    return new Policy(newThreshold, declineRate, exploreShare, exploreLimit);
+  public Policy withThreshold(Threshold newThreshold) {
+    return new Policy(
+        newThreshold.score(),
+        declineRate,
+        exploreShare,
+        exploreLimit,
+        newThreshold.sparedTieShare());
   }
 
   /** Returns the probability with which {@code record} is approved if it reaches the threshold. */
@@ -52,8 +70,12 @@ public record Policy(
     if (record.score < threshold) {
       return Decisions.pack(true, 1);
     }
+    long hash = drawHasher.hash(record.requestId, 0, record.requestIdLength);
+    // The low half breaks a tie, and the high half decides the exploration.
+    if (record.score == threshold && (hash & 0xFFFF_FFFFL) * 0x1p-32 < sparedTieShare) {
+      return Decisions.pack(true, 1);
+    }
     float probability = getExploreProbability(record);
-    double draw = (drawHasher.hash(record.requestId, 0, record.requestIdLength) >>> 11) * 0x1p-53;
-    return Decisions.pack(draw < probability, probability);
+    return Decisions.pack((hash >>> 11) * 0x1p-53 < probability, probability);
   }
 }
