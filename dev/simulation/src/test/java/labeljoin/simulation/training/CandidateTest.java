@@ -7,11 +7,14 @@ import static labeljoin.simulation.training.TrainingFixture.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.record.Schema;
+import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.testkit.SimulatedMachine;
@@ -103,6 +106,43 @@ class CandidateTest {
           .contains(replacement.sha256());
     }
     assertThat(promoteCandidate(fixture, "m1").sha256()).isEqualTo(replacement.sha256());
+  }
+
+  @Test
+  void anImportedModelThatReadsMerchantFeaturesFollowsTheLearnersTables() {
+    ImportedModel model =
+        ImportedModel.compileFile(
+            """
+            tree
+            objective=binary sigmoid:1
+            feature_names=merchant_volume
+            Tree=0
+            num_leaves=2
+            split_feature=0
+            decision_type=2
+            threshold=0.5
+            left_child=-1
+            right_child=-2
+            leaf_value=-9 0
+            end of trees
+            """
+                .getBytes(StandardCharsets.UTF_8),
+            new Schema(List.of()));
+    TrainingFixture fixture = new TrainingFixture(4, 3);
+    Manifest first = fixture.runAdminCommand(admin -> admin.importModel(model));
+    assertThat(first.cut()).isZero();
+
+    fixture.waitForVersions(2, TIMEOUT_MILLIS);
+    fixture.simulator.runForMillis(3000);
+    assertThat(fixture.reader.getManifests(0))
+        .allMatch(manifest -> manifest.sha256().equals(first.sha256()));
+    assertThat(fixture.traffic.getScored().getLast().reply().score()).isEqualTo(0.5f);
+
+    assertTrainsWhileServing(
+        fixture, fixture.runAdminCommand(admin -> admin.importModel(CONSTANT_MODEL)));
+    assertThat(fixture.<Manifest>runAdminCommand(admin -> admin.importModel(model)).cut())
+        .isPositive();
+    fixture.assertVersionRule();
   }
 
   private static List<Summary> listCandidates(TrainingFixture fixture) {

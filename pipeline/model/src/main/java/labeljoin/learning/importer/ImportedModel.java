@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.Sha256;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
+import labeljoin.learning.model.Input;
 
 /**
  * An XGBoost or LightGBM model, compiled to an artifact.
@@ -21,6 +23,9 @@ public record ImportedModel(byte[] artifact, Map<String, String> notes) {
   /** The note that marks an imported version. Its value is the library's name. */
   public static final String FORMAT_NOTE = "imported_from";
 
+  /** The note of a model that reads merchant features, and so serves with the learner's tables. */
+  public static final String TABLES_NOTE = "merchant_tables";
+
   /** Compiles a model file, or throws a {@link ServiceException} that says why it is refused. */
   public static ImportedModel compileFile(byte[] file, Schema schema) {
     try {
@@ -30,9 +35,13 @@ public record ImportedModel(byte[] artifact, Map<String, String> notes) {
         throw ServiceException.invalid(
             "the model has no trees, or a leaf or base score with infinite or undefined log-odds");
       }
-      return new ImportedModel(
-          Artifacts.encode(forest, List.of()),
-          Map.of(FORMAT_NOTE, model.format(), "source_sha256", Sha256.computeHash(file)));
+      Map<String, String> notes =
+          new TreeMap<>(
+              Map.of(FORMAT_NOTE, model.format(), "source_sha256", Sha256.computeHash(file)));
+      if (forest.inputs().stream().anyMatch(input -> input.kind() == Input.Kind.DERIVED_FEATURE)) {
+        notes.put(TABLES_NOTE, "learner");
+      }
+      return new ImportedModel(Artifacts.encode(forest, List.of()), notes);
     } catch (JsonProcessingException e) {
       throw ServiceException.invalid(
           "the model file has invalid JSON (XGBoost writes JSON only to a name that ends in .json): "

@@ -70,8 +70,8 @@ public final class Artifacts {
   /**
    * Loads a model.
    *
-   * @param tables those that the artifact names, in its order; or empty, if only {@link
-   *     Model#score} will be called
+   * @param tables those of the version, in its order; or empty, if only {@link Model#score} will be
+   *     called
    */
   public static Model load(byte[] artifact, List<MerchantTable> tables) {
     Forest forest = readForest(artifact);

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * loop.
  */
 final class ModelLoader {
-  private record LoadKey(String artifactHash, Route route) {}
+  private record LoadKey(List<String> hashes, Route route) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ModelLoader.class);
 
@@ -52,10 +52,13 @@ final class ModelLoader {
   private final Version prior;
   private final Consumer<LoadedVersions> listener;
   private final LongConsumer failureCounter;
-  private final Map<String, Model> modelsByHash = new HashMap<>();
+
+  /** Versions of an imported model share an artifact, and may differ in their tables. */
+  private final Map<List<String>, Model> modelsByFiles = new HashMap<>();
+
   private final Map<String, MerchantTable> tablesByHash = new HashMap<>();
   private final Set<LoadKey> activeLoads = new HashSet<>();
-  private final Map<String, Integer> failureCountsByHash = new HashMap<>();
+  private final Map<List<String>, Integer> failureCountsByFiles = new HashMap<>();
   private ModelSchedule schedule = ModelSchedule.EMPTY;
   private @Nullable PublishedVersion fallback;
   private @Nullable StagedModel staged;
@@ -126,7 +129,7 @@ final class ModelLoader {
   }
 
   private void startLoad(ModelFiles files, Route route) {
-    LoadKey key = new LoadKey(files.artifactHash(), route);
+    LoadKey key = new LoadKey(files.getHashes(), route);
     if (isLoaded(files) || !activeLoads.add(key)) {
       return;
     }
@@ -146,12 +149,12 @@ final class ModelLoader {
   private void handleLoadFailure(LoadKey key, ServiceException failure) {
     if (key.route() == Route.COMMITTED) {
       failureCounter.accept(1);
-      if (failureCountsByHash.putIfAbsent(key.artifactHash(), 0) == null) {
-        LOGGER.warn("cannot load model {}; retrying: {}", key.artifactHash(), failure.getMessage());
+      if (failureCountsByFiles.putIfAbsent(key.hashes(), 0) == null) {
+        LOGGER.warn(
+            "cannot load model {}; retrying: {}", key.hashes().getFirst(), failure.getMessage());
       }
       if (listVersions().stream().anyMatch(version -> isLoaded(version.files()))
-          && failureCountsByHash.merge(key.artifactHash(), 1, Integer::sum)
-              == AWAITED_ATTEMPT_COUNT) {
+          && failureCountsByFiles.merge(key.hashes(), 1, Integer::sum) == AWAITED_ATTEMPT_COUNT) {
         publishSnapshot();
       }
     }
@@ -176,7 +179,7 @@ final class ModelLoader {
       }
       tables.add(tablesByHash.computeIfAbsent(hash, _ -> MerchantTable.wrap(table)));
     }
-    modelsByHash.put(files.artifactHash(), Artifacts.load(artifact, tables));
+    modelsByFiles.put(files.getHashes(), Artifacts.load(artifact, tables));
   }
 
   private void confirmIfLoaded(StagedModel model) {
@@ -202,10 +205,10 @@ final class ModelLoader {
     List<Version> versions = new ArrayList<>();
     long loadingFrom = Long.MAX_VALUE;
     for (PublishedVersion version : listVersions()) {
-      Model model = modelsByHash.get(version.files().artifactHash());
+      Model model = modelsByFiles.get(version.files().getHashes());
       if (model != null) {
         versions.add(version.toLoaded(config, model));
-      } else if (failureCountsByHash.getOrDefault(version.files().artifactHash(), 0)
+      } else if (failureCountsByFiles.getOrDefault(version.files().getHashes(), 0)
           < AWAITED_ATTEMPT_COUNT) {
         loadingFrom = Math.min(loadingFrom, version.getEffectiveFrom());
       }
@@ -222,14 +225,14 @@ final class ModelLoader {
     if (staged != null) {
       hashes.addAll(staged.files().getHashes());
     }
-    modelsByHash.keySet().retainAll(hashes);
+    modelsByFiles.keySet().removeIf(key -> !hashes.containsAll(key));
     tablesByHash.keySet().retainAll(hashes);
-    failureCountsByHash.keySet().retainAll(hashes);
+    failureCountsByFiles.keySet().removeIf(key -> !hashes.containsAll(key));
     directory.save(new ModelDirectory.Contents(schedule, fallback), fileStore.retainFiles(hashes));
   }
 
   private boolean isLoaded(ModelFiles files) {
-    return modelsByHash.containsKey(files.artifactHash());
+    return modelsByFiles.containsKey(files.getHashes());
   }
 
   private List<PublishedVersion> listVersions() {

@@ -52,7 +52,8 @@ final class CandidateLedger {
   /** Deletes the files of replaced and deleted candidates. The next call repeats a failure. */
   void deleteUnusedFiles() {
     for (Entry entry : learner.getCommitted().entries()) {
-      deleteBefore(CandidateList.LEARNER_DIRECTORY, entry.model().files().period());
+      // A command may still be copying the files of its predecessor.
+      deleteBefore(CandidateList.LEARNER_DIRECTORY, entry.model().files().period() - 1);
     }
     CandidateList list = staged.getCommitted();
     for (String directory : CandidateList.STAGED_DIRECTORIES) {

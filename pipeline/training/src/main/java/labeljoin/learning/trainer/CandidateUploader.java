@@ -21,6 +21,7 @@ import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.trainer.TrainingProtocol.Candidate;
 import labeljoin.learning.trainer.TrainingProtocol.Publish;
+import labeljoin.learning.trainer.TrainingProtocol.PublishTables;
 import labeljoin.learning.trainer.TrainingProtocol.StageLearner;
 import org.jspecify.annotations.Nullable;
 
@@ -81,16 +82,38 @@ final class CandidateUploader {
   }
 
   private CompletableFuture<Void> stageOffer(Offer offer) {
-    return storeCandidate(offer, CandidateList.LEARNER_DIRECTORY)
+    return storeCandidate(offer, offer.model().artifact(), CandidateList.LEARNER_DIRECTORY)
         .thenCompose(
             candidate ->
                 callUntilReplaced(
                     TrainingProtocol.STAGE_LEARNER, new StageLearner(epoch, candidate)))
+        .thenCompose(
+            reply ->
+                reply.version() == null
+                    ? CompletableFuture.completedFuture(null)
+                    : publishTables(offer, reply.version()))
         .thenRun(() -> stagedRound = offer.changedRound());
   }
 
+  /** Publishes the imported model of {@code pinned} with the merchant tables of {@code offer}. */
+  private CompletableFuture<PublishedVersion> publishTables(Offer offer, PublishedVersion pinned) {
+    ModelFiles files = pinned.files();
+    Candidate imported = new Candidate(0, 0, files, offer.windows(), pinned.manifest().notes());
+    return scope
+        .adopt(
+            archive.get(
+                ModelFiles.ARCHIVE_DIRECTORY,
+                ModelFiles.getArchiveName(files.period(), files.artifactHash())))
+        .thenCompose(artifact -> storeCandidate(offer, artifact, ModelFiles.ARCHIVE_DIRECTORY))
+        .thenCompose(
+            stored ->
+                callUntilReplaced(
+                    TrainingProtocol.PUBLISH_TABLES,
+                    new PublishTables(epoch, pinned.getNumber(), imported.withTablesOf(stored))));
+  }
+
   private CompletableFuture<Void> publishOffer(Offer offer) {
-    return storeCandidate(offer, ModelFiles.ARCHIVE_DIRECTORY)
+    return storeCandidate(offer, offer.model().artifact(), ModelFiles.ARCHIVE_DIRECTORY)
         .thenCompose(
             candidate ->
                 callUntilReplaced(
@@ -100,16 +123,16 @@ final class CandidateUploader {
         .thenAccept(version -> publishedRound = version.publishedRound());
   }
 
-  private CompletableFuture<Candidate> storeCandidate(Offer offer, String directory) {
+  private CompletableFuture<Candidate> storeCandidate(
+      Offer offer, byte[] artifact, String directory) {
     RoundResult.Candidate model = offer.model();
     ModelFiles files =
         new ModelFiles(
             choosePeriod(offer.round().cut().time()),
-            Sha256.computeHash(model.artifact()),
+            Sha256.computeHash(artifact),
             model.tables().stream().map(RoundResult.Table::sha256).toList());
     Map<String, byte[]> contentsByName = new TreeMap<>();
-    contentsByName.put(
-        ModelFiles.getArchiveName(files.period(), files.artifactHash()), model.artifact());
+    contentsByName.put(ModelFiles.getArchiveName(files.period(), files.artifactHash()), artifact);
     model
         .tables()
         .forEach(

@@ -74,7 +74,7 @@ public final class ModelAdmin {
   public record Reproduction(
       int version, String expectedSha256, @Nullable String actualSha256, long roundCount) {}
 
-  private static final long RETRY_TIMEOUT_MILLIS = 20_000;
+  static final long RETRY_TIMEOUT_MILLIS = 20_000;
   private static final String ROLLBACK_NOTE = "rollback_of";
   private static final String PIN_NOTE = "pin_of";
 
@@ -406,14 +406,29 @@ public final class ModelAdmin {
     return new Source(candidate.entry.model(), candidate.entry.directory(), candidate.artifact);
   }
 
-  /** Publishes {@code source}, unless {@code parent} has its files. */
+  /** Publishes {@code source}, unless {@code parent} has its artifact. */
   private CompletableFuture<Manifest> publishSource(Source source, NewestVersion parent) {
     PublishedVersion newest = parent.version();
-    return newest != null
-            && newest.files().getHashes().equals(source.model().files().getHashes())
-            && isEffectiveSoon(newest.manifest())
-        ? CompletableFuture.completedFuture(newest.manifest())
+    if (newest != null
+        && newest.files().artifactHash().equals(source.model().files().artifactHash())
+        && isEffectiveSoon(newest.manifest())) {
+      return CompletableFuture.completedFuture(newest.manifest());
+    }
+    return source.model().notes().containsKey(ImportedModel.TABLES_NOTE)
+        ? readCandidates().thenCompose(list -> copyAndPublish(addTables(source, list), parent))
         : copyAndPublish(source, parent);
+  }
+
+  /** Without a candidate of the learner, the merchant features are missing until its first. */
+  private static Source addTables(Source imported, CandidateList list) {
+    return list.findEntry(CandidateReader.LEARNER)
+        .map(
+            learner ->
+                new Source(
+                    imported.model().withTablesOf(learner.model()),
+                    learner.directory(),
+                    imported.artifact()))
+        .orElse(imported);
   }
 
   private CompletableFuture<Manifest> copyAndPublish(Source source, NewestVersion parent) {

@@ -24,6 +24,7 @@ import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.Resolution;
+import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
@@ -31,11 +32,14 @@ import labeljoin.learning.serving.ServingProtocol.VersionPage;
 import labeljoin.learning.trainer.ModelAdmin.PauseState;
 import labeljoin.learning.trainer.TrainingProtocol.Assignment;
 import labeljoin.learning.trainer.TrainingProtocol.BeginRound;
+import labeljoin.learning.trainer.TrainingProtocol.Candidate;
 import labeljoin.learning.trainer.TrainingProtocol.NewestVersion;
 import labeljoin.learning.trainer.TrainingProtocol.Publish;
 import labeljoin.learning.trainer.TrainingProtocol.PublishChosen;
+import labeljoin.learning.trainer.TrainingProtocol.PublishTables;
 import labeljoin.learning.trainer.TrainingProtocol.Report;
 import labeljoin.learning.trainer.TrainingProtocol.RoundPage;
+import labeljoin.learning.trainer.TrainingProtocol.TableRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +95,10 @@ public final class TrainingCoordinator implements ControllerModule {
     private final RecentScores recentScores = new RecentScores();
     private Report report;
     private long trainedCut;
+
+    /** Until then a command may still publish, and a version with new tables would refuse it. */
+    private long commandEndMillis;
+
     private long nextExpiryTime = Times.NONE;
 
     ActiveTerm(
@@ -108,6 +116,7 @@ public final class TrainingCoordinator implements ControllerModule {
           new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut(), thresholds);
       retirement = new FeatureRetirement(term, state, archive);
       report = Report.createEmpty(0, 0, 0);
+      commandEndMillis = getMonotonicMillis() + ModelAdmin.RETRY_TIMEOUT_MILLIS;
     }
 
     void start() {
@@ -206,8 +215,9 @@ public final class TrainingCoordinator implements ControllerModule {
             requireEpoch(request.epoch());
             return candidates
                 .recordLearner(CandidateList.LEARNER_DIRECTORY, request.candidate())
-                .thenApply(_ -> Empty.INSTANCE);
+                .thenApply(_ -> new TableRequest(findVersionWithOtherTables(request.candidate())));
           });
+      term.serve(TrainingProtocol.PUBLISH_TABLES, (_, request) -> publishTables(request));
       term.serve(
           TrainingProtocol.COMMIT_CHECKPOINT,
           (_, request) -> {
@@ -262,6 +272,34 @@ public final class TrainingCoordinator implements ControllerModule {
       return publisher.publish(request.candidate(), /* chosen= */ false);
     }
 
+    /** Returns the newest version if it is pinned, and is to follow the learner's tables now. */
+    private @Nullable PublishedVersion findVersionWithOtherTables(Candidate learner) {
+      PublishedVersion newest = versions.getSchedule().getNewest();
+      return newest != null
+              && newest.manifest().notes().containsKey(ImportedModel.TABLES_NOTE)
+              && !newest.files().tableHashes().equals(learner.files().tableHashes())
+              && assignment.getLatest().pinned()
+              && !assignment.getLatest().paused()
+              && publisher.isIdle()
+              && getMonotonicMillis() >= commandEndMillis
+          ? newest
+          : null;
+    }
+
+    private CompletableFuture<PublishedVersion> publishTables(PublishTables request) {
+      requireEpoch(request.epoch());
+      PublishedVersion parent = findVersionWithOtherTables(request.candidate());
+      if (parent == null || parent.getNumber() != request.parentVersion()) {
+        throw TrainingProtocol.createConflict(
+            "version " + request.parentVersion() + " needs no tables now");
+      }
+      return publisher.publish(request.candidate(), /* chosen= */ false);
+    }
+
+    private long getMonotonicMillis() {
+      return term.getContext().getClock().getMonotonicMillis();
+    }
+
     private CompletableFuture<PublishedVersion> publishChosen(PublishChosen request) {
       PublishedVersion newest = versions.getSchedule().getNewest();
       if (newest != null
@@ -285,6 +323,13 @@ public final class TrainingCoordinator implements ControllerModule {
       }
       return publisher
           .publish(request.candidate(), /* chosen= */ true)
+          .thenApply(
+              version -> {
+                if (assignment.getLatest().commandNumber() == request.commandNumber()) {
+                  commandEndMillis = getMonotonicMillis();
+                }
+                return version;
+              })
           .exceptionallyCompose(
               failure ->
                   CompletableFuture.failedFuture(
@@ -311,6 +356,7 @@ public final class TrainingCoordinator implements ControllerModule {
 
     /** Commits {@code next}, and cancels the candidate of an earlier command or of a round. */
     private CompletableFuture<NewestVersion> applyCommand(Assignment next) {
+      commandEndMillis = getMonotonicMillis() + ModelAdmin.RETRY_TIMEOUT_MILLIS;
       Assignment current = assignment.getLatest();
       CompletableFuture<?> idle =
           current.paused() || current.pinned() || next.paused() || next.pinned()

@@ -254,6 +254,16 @@ final class TrainingProtocol {
       ModelFiles files,
       List<WindowSummary> windows,
       Map<String, String> notes) {
+    /** Returns this model with the tables of {@code learner}, and so with its cut and period. */
+    Candidate withTablesOf(Candidate learner) {
+      return new Candidate(
+          round,
+          learner.cut,
+          new ModelFiles(learner.files.period(), files.artifactHash(), learner.files.tableHashes()),
+          learner.windows,
+          notes);
+    }
+
     Candidate withPeriod(long period) {
       return new Candidate(
           round,
@@ -276,6 +286,12 @@ final class TrainingProtocol {
 
   /** Records the learner's candidate during a pin. Its files are in the learner's directory. */
   record StageLearner(long epoch, Candidate candidate) {}
+
+  /** {@code version} is the pinned one if it needs the staged candidate's tables, or else null. */
+  record TableRequest(@Nullable PublishedVersion version) {}
+
+  /** Asks to publish the pinned model of {@code parentVersion} with newer tables. */
+  record PublishTables(long epoch, int parentVersion, Candidate candidate) {}
 
   /** Ends the pin of the command with {@code commandNumber}, unless a later command replaced it. */
   record EndPin(long commandNumber) {}
@@ -346,8 +362,10 @@ final class TrainingProtocol {
   static final Endpoint<PublishChosen, PublishedVersion> PUBLISH_CHOSEN =
       define("publish-chosen", PublishChosen.class, PublishedVersion.class);
 
-  static final Endpoint<StageLearner, Empty> STAGE_LEARNER =
-      define("stage-learner", StageLearner.class, Empty.class);
+  static final Endpoint<StageLearner, TableRequest> STAGE_LEARNER =
+      define("stage-learner", StageLearner.class, TableRequest.class);
+  static final Endpoint<PublishTables, PublishedVersion> PUBLISH_TABLES =
+      define("publish-tables", PublishTables.class, PublishedVersion.class);
   static final Endpoint<Empty, CandidateList> READ_CANDIDATES =
       define("read-candidates", Empty.class, CandidateList.class);
 
