@@ -411,6 +411,32 @@ paths:
           description: The feature is retired, or after 8 s still retiring.
           content: {application/json: {schema: {type: object, required: [retired], properties: {retired: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/aggregates:
+    post:
+      operationId: addAggregate
+      summary: Adds an aggregate, or restores a retired one. It is missing while its state is building. Scope admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, key, function, window]
+              properties: {name: {type: string}, key: {type: string}, function: {type: string}, feature: {type: string}, window: {type: string}}
+              example: {name: merchant_count_1h, key: merchant_id, function: count, window: 1h}
+      responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/aggregates/{name}/retire:
+    post:
+      operationId: retireAggregate
+      summary: Trains a model without an aggregate, and stops computing it once that serves. Scope admin.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}, example: merchant_count_1h}
+        - {name: immediately, in: query, description: "Drops it at once, although the serving model may read it.", schema: {type: boolean}, example: true}
+      responses:
+        "200":
+          description: The aggregate is retired, or after 8 s still retiring.
+          content: {application/json: {schema: {type: object, required: [retired], properties: {retired: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/policy:
     post:
       operationId: setPolicy
@@ -698,7 +724,7 @@ components:
     DerivedFeatures: {type: object, description: The merchant features and the aggregates. Replies omit missing ones., additionalProperties: {type: [number, "null"]}}
     Aggregate:
       type: object
-      required: [name, type, key, function, feature, window, window_ms]
+      required: [name, type, key, function, feature, window, window_ms, state]
       properties:
         name: {type: string}
         type: {enum: [float32, float64, int64]}
@@ -707,6 +733,7 @@ components:
         feature: {type: [string, "null"]}
         window: {type: string}
         window_ms: {type: integer}
+        state: {enum: [building, active, retiring, retired], description: "While it is building, it is missing."}
     Traffic:
       type: object
       required: [scorer_count, latency_bounds_seconds, scorers]
@@ -980,6 +1007,18 @@ components:
         completeness_threshold: {type: number}
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
         aggregates: {type: array, items: {$ref: "#/components/schemas/Aggregate"}}
+        aggregate_missing_share: {type: number, description: "Of the last 30 to 60 s of reads of aggregates, those that two copies did not answer."}
+        aggregate_copies:
+          type: array
+          items:
+            type: object
+            required: [slot, key_share, node, state, lag_cuts]
+            properties:
+              slot: {type: string}
+              key_share: {type: number}
+              node: {type: string}
+              state: {enum: [in_sync, catching_up, building, down]}
+              lag_cuts: {type: integer, description: The joined cuts that the copy has not reported as applied.}
         nodes:
           type: array
           items:

@@ -1,18 +1,20 @@
 """Rule 14, from its text alone: every aggregate in every reply, while a node is killed and another is paused."""
 
 import bisect
+import contextlib
 import math
 import random
 import signal
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import accumulate
 
 from checks.client import get_lookup_path, require_success
+from checks.cluster import Node
 from checks.config import Aggregate, Config
 from checks.history import Label
 from checks.reply import Reply
@@ -75,48 +77,79 @@ class Prediction:
     """A fraud label, and then perhaps its reversal."""
 
 
-def run_aggregates(session: Session) -> None:
-    client, cluster, stopped = session.client, session.cluster, threading.Event()
-    killed, paused = cluster.nodes[0], cluster.nodes[1]
-    applied_times: list[tuple[float, float]] = []
-    """Pairs of times: what was acknowledged before the first has been applied at the second."""
+class AggregateRun:
+    """Records traffic, and when its values may be missing."""
 
-    def apply_cuts() -> None:
-        wait_until_replicated(session)
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.added_spans: dict[Aggregate, tuple[float, float]] = {}
+        """For each aggregate that the configuration lacks, the time in which it must be present."""
+        self._applied_times: list[tuple[float, float]] = []
+        """Pairs of times: what was acknowledged before the first has been applied at the second."""
+        self._exemptions: list[tuple[list[str], float, float]] = []
+        self._predictions: list[Prediction] = []
+        self._sender_count = 0
+
+    @contextlib.contextmanager
+    def send_traffic(self) -> Iterator[None]:
+        stopped, indexes = threading.Event(), range(self._sender_count, self._sender_count + SENDER_COUNT)
+        self._sender_count += SENDER_COUNT
+        wait_until_replicated(self.session)
+        with ThreadPoolExecutor(SENDER_COUNT) as pool:
+            senders = [pool.submit(send_payments, self.session, index, stopped) for index in indexes]
+            try:
+                time.sleep(5)
+                self.apply_cuts()
+                yield
+            finally:
+                stopped.set()
+        self._predictions += [row for sender in senders for row in sender.result()]
+
+    def apply_cuts(self) -> None:
+        wait_until_replicated(self.session)
         start = time.monotonic()
-        client.flush()
+        self.session.client.flush()
         time.sleep(APPLY_SECONDS)
-        applied_times.append((start, time.monotonic()))
+        self._applied_times.append((start, time.monotonic()))
         time.sleep(3)
 
-    wait_until_replicated(session)
-    with ThreadPoolExecutor(SENDER_COUNT) as pool:
-        senders = [pool.submit(send_payments, session, index, stopped) for index in range(SENDER_COUNT)]
-        try:
-            time.sleep(5)
-            apply_cuts()
-            cluster.kill([killed])
-            time.sleep(6)
-            restart(session, [killed])
-            apply_cuts()
-            pause_start = time.monotonic()
+    @contextlib.contextmanager
+    def allow_missing(self, nodes: list[Node]) -> Iterator[None]:
+        """Exempts the calls to `nodes` that overlap the block from having values."""
+        start = time.monotonic()
+        yield
+        self._exemptions.append(([node.http_url for node in nodes], start, time.monotonic()))
+
+    def check_calls(self) -> None:
+        predictions = sorted(self._predictions, key=lambda row: row.event_time)
+        for prediction in predictions:
+            for call in prediction.calls:
+                is_exempt = any(
+                    call.url in urls and call.start < end and call.end > start for urls, start, end in self._exemptions
+                )
+                if call.values is not None and not is_exempt:
+                    present = {key: name in call.values for key, name in COUNT_NAMES.items()}
+                    expected = {key: key in prediction.inputs for key in COUNT_NAMES}
+                    self.session.expect("only a missing key makes values missing", present == expected, prediction)
+        spans = dict.fromkeys(self.session.config.aggregates, (-math.inf, math.inf)) | self.added_spans
+        check_values(self.session, predictions, self._applied_times, spans)
+        check_records(self.session, predictions[::10])
+
+
+def run_aggregates(session: Session) -> None:
+    cluster, run = session.cluster, AggregateRun(session)
+    killed, paused = cluster.nodes[0], cluster.nodes[1]
+    with run.send_traffic():
+        cluster.kill([killed])
+        time.sleep(6)
+        restart(session, [killed])
+        run.apply_cuts()
+        with run.allow_missing([paused]):
             cluster.send_signal([paused], signal.SIGSTOP)
             time.sleep(6)
             cluster.send_signal([paused], signal.SIGCONT)
-            pause_end = time.monotonic()
-            apply_cuts()
-        finally:
-            stopped.set()
-    predictions = sorted((row for sender in senders for row in sender.result()), key=lambda row: row.event_time)
-    for prediction in predictions:
-        for call in prediction.calls:
-            was_paused = call.url == paused.http_url and call.start < pause_end and call.end > pause_start
-            if call.values is not None and not was_paused:
-                present = {key: name in call.values for key, name in COUNT_NAMES.items()}
-                expected = {key: key in prediction.inputs for key in COUNT_NAMES}
-                session.expect("only a missing key makes values missing", present == expected, prediction)
-    check_values(session, predictions, applied_times)
-    check_records(session, predictions[::10])
+        run.apply_cuts()
+    run.check_calls()
 
 
 def send_payments(session: Session, index: int, stopped: threading.Event) -> list[Prediction]:
@@ -155,9 +188,14 @@ def score_payment(session: Session, prediction: Prediction) -> None:
     require_success("/v1/score", session.client.call("POST", "/v1/score", body, timeout=1, record=record_call))
 
 
-def check_values(session: Session, predictions: list[Prediction], applied_times: list[tuple[float, float]]) -> None:
+def check_values(
+    session: Session,
+    predictions: list[Prediction],
+    applied_times: list[tuple[float, float]],
+    spans: dict[Aggregate, tuple[float, float]],
+) -> None:
     checked_count = exact_count = 0
-    for aggregate in session.config.aggregates:
+    for aggregate, (active_from, active_until) in spans.items():
         rows_by_key = defaultdict(list)
         for prediction in predictions:
             if aggregate.key in prediction.inputs:
@@ -166,11 +204,14 @@ def check_values(session: Session, predictions: list[Prediction], applied_times:
         for rows in rows_by_key.values():
             pairs = zip(rows, rows[LARGE_KEY_COUNT:], strict=False)
             is_large = any(last.event_time - first.event_time < longest_ms for first, last in pairs)
+            others = [row for row in rows if row.labels] if aggregate.function == "fraud_count" else rows
             for row, call in ((item, call) for item in rows for call in item.calls):
                 if call.values is None or COUNT_NAMES[aggregate.key] not in call.values:
                     continue
+                if aggregate.name not in call.values and (call.start < active_from or call.end > active_until):
+                    continue
                 applied_until = max((start for start, end in applied_times if end < call.start), default=-math.inf)
-                required, optional = select_rows(aggregate, rows, row, call, applied_until, is_large)
+                required, optional = select_rows(aggregate, others, row, call, applied_until, is_large)
                 value = call.values.get(aggregate.name)
                 session.expect(
                     f"{aggregate.name} follows rule 14",
@@ -214,7 +255,7 @@ def select_rows(
 
     classify: Callable[[Prediction], tuple[bool, bool]]
     if aggregate.function == "fraud_count":
-        classify, candidates = classify_fraud, [row for row in rows if row.labels]
+        classify, candidates = classify_fraud, rows
     else:
         first, last = (bisect.bisect(rows, bound, key=lambda row: row.event_time) for bound in (min_time, max_time))
         classify, candidates = classify_payment, rows[first:last]

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 from checks.config import Config, Source
 from checks.scenarios import (
+    aggregate_faults,
     aggregates,
     aliases,
     backup,
@@ -134,6 +135,7 @@ SCENARIOS = {
     "cold-storage": Scenario(cold_storage.run_cold_storage, cold_storage.CONFIG),
     "backup": Scenario(backup.run_backup, cold_storage.CONFIG),
     "aggregates": Scenario(aggregates.run_aggregates, aggregates.CONFIG),
+    "aggregate-faults": Scenario(aggregate_faults.run_aggregate_faults, aggregates.CONFIG, node_count=9),
     "aliases-3": Scenario(aliases.run_aliases, aliases.CONFIG),
     "aliases-9": Scenario(aliases.run_aliases, aliases.CONFIG, node_count=9),
     "overload": Scenario(overload.run_overload, overload.CONFIG),

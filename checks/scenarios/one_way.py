@@ -22,6 +22,11 @@ STEADY_SECONDS = 15
 
 
 def run_one_way(session: Session) -> None:
+    restart_with_shim(session)
+    create_fault_run([block_each_duty])(session)
+
+
+def restart_with_shim(session: Session) -> None:
     cluster = session.cluster
     library = Path(cluster.nodes[0].data_dir).parent / "connection_faults.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-pthread", "-o", library, SHIM_SOURCE], check=True)
@@ -29,7 +34,6 @@ def run_one_way(session: Session) -> None:
         cluster.environments[node.id] = {"LD_PRELOAD": str(library), "CONNECTION_FAULT_FILE": str(get_fault_file(node))}
     cluster.stop()
     restart(session, cluster.nodes)
-    create_fault_run([block_each_duty])(session)
 
 
 def block_each_duty(session: Session, generator: random.Random) -> None:

@@ -128,11 +128,7 @@ public final class Simulation {
       long seed, List<Fault> faults, boolean hasPermanentFault, Consumer<String> trace) {
     this.hasPermanentFault = hasPermanentFault;
     this.seed = seed;
-    // A removed scorer's copies of aggregates are not replaced, so full replication never returns.
-    this.faults =
-        faults.stream()
-            .filter(fault -> seed < FIRST_AGGREGATE_SEED || fault != Fault.REMOVE_NODE)
-            .toList();
+    this.faults = faults;
     expires = seed % 5 == 4;
     hasBucket = seed >= FIRST_COLD_SEED && (seed < FIRST_ALIAS_SEED || seed % 2 == 1);
     String yaml =

@@ -1,19 +1,22 @@
 package labeljoin.aggregates;
 
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.CopyHost;
-import labeljoin.aggregates.copy.Slot;
-import labeljoin.aggregates.index.SeriesIndex;
-import labeljoin.core.aggregate.Series;
-import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.aggregates.copy.ReadCounts;
+import labeljoin.aggregates.placement.Placement;
+import labeljoin.aggregates.placement.PlacementView;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cut.Cuts;
+import labeljoin.core.format.Codec;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -26,29 +29,27 @@ public final class AggregateService extends BatchSender {
   /** Without the join no copy can catch up, and a scorer must become ready all the same. */
   private static final long MAX_START_WAIT_MILLIS = 20_000;
 
+  private final PlacementView view;
+  private final IdHasher hasher;
+  private final ReadCounts readCounts;
   private final LongConsumer readCounter;
   private final LongConsumer unansweredCounter;
-  private final List<Slot> slots;
-  private final long[] slotEnds;
-  private final List<Slot> ownSlots;
   private final long startMillis;
 
-  /** By slot index. These two are used on the loop. */
-  private final boolean[] outages;
+  /** These two are used on the loop. The id is 0 until the first batch. */
+  private final Set<Long> outageSlotIds = new HashSet<>();
 
-  private long nextBatchId;
+  private long lastBatchId;
+  private volatile Routing lastRouting;
   private volatile boolean hasBeenInSync;
 
-  private AggregateService(NodeContext context, List<Series> allSeries) {
-    super(context, allSeries, context.createLoop(Loop.AGGREGATE_CALLS));
-    slots = Slot.listSlots(context.getCluster());
-    slotEnds = slots.stream().mapToLong(Slot::toPosition).toArray();
-    ownSlots =
-        slots.stream().filter(slot -> slot.nodeIds().contains(context.getSelf().id())).toList();
-    outages = new boolean[slots.size()];
-    nextBatchId = context.createRandom().nextLong();
+  public AggregateService(NodeContext context, ClusterState state) {
+    super(context, state, context.createLoop(Loop.AGGREGATE_CALLS));
+    view = new PlacementView(context.getCluster(), state);
+    hasher = new IdHasher(context.getCluster().idHashKey());
+    lastRouting = Routing.create(view.getPlacement(), hasher);
+    readCounts = new ReadCounts(context.getClock());
     startMillis = context.getClock().getMonotonicMillis();
-
     readCounter =
         context
             .getMetrics()
@@ -61,67 +62,68 @@ public final class AggregateService extends BatchSender {
                 "Those reads that two copies did not answer in time, so their values are missing.");
   }
 
-  /** Returns null on a cluster without aggregates. */
-  public static @Nullable AggregateService create(NodeContext context) {
-    List<Series> allSeries = Series.listSeries(context.getCluster());
-    return allSeries.isEmpty() ? null : new AggregateService(context, allSeries);
+  /** Starts to run this scorer's copies. They fail and restart as a role. */
+  public void startCopies(NodeContext role, ClusterState roleState, Cuts cuts, JoinReader join) {
+    new CopyHost(role, roleState, cuts, join, view, readCounts, () -> hasBeenInSync = true).start();
   }
 
-  /** Starts this scorer's copies, if it has any. They fail and restart as a role. */
-  public void startCopies(NodeContext role, ClusterState roleState, Cuts cuts, JoinReader join) {
-    if (!ownSlots.isEmpty()) {
-      new CopyHost(role, roleState, cuts, join, allSeries, ownSlots, SeriesIndex.Shape.DEFAULT)
-          .start(() -> hasBeenInSync = true);
+  @Override
+  Routing getRouting() {
+    Placement placement = view.getPlacement();
+    Routing routing = lastRouting;
+    if (routing.placement().epoch() < placement.epoch()) {
+      routing = Routing.create(placement, hasher);
+      lastRouting = routing;
     }
+    return routing;
   }
 
   @Override
   void countReads(int readCount, int unansweredCount) {
+    readCounts.countReads(readCount, unansweredCount);
     readCounter.accept(readCount);
-    if (unansweredCount > 0) {
-      unansweredCounter.accept(unansweredCount);
-    }
+    unansweredCounter.accept(unansweredCount);
   }
 
   @Override
   public boolean isReady() {
     return hasBeenInSync
-        || ownSlots.isEmpty()
-        || context.getClock().getMonotonicMillis() - startMillis > MAX_START_WAIT_MILLIS;
+        || context.getClock().getMonotonicMillis() - startMillis > MAX_START_WAIT_MILLIS
+        || view.getPlacement().listWrittenLayouts().stream()
+            .allMatch(layout -> layout.listSlots(context.getSelf().id()).isEmpty());
   }
 
-  /** Any two copies include one of the two that answer this empty batch. */
+  /**
+   * Any two copies include one of the two that answer this empty batch. A layout that stores no
+   * requests yet applies a later flush before it serves.
+   */
   @Override
   public CompletableFuture<Long> readAppliedCut() {
+    Routing routing = getRouting();
     CompletableFuture<Long> minCut = CompletableFuture.completedFuture(Long.MAX_VALUE);
-    for (Slot slot : slots) {
-      minCut =
-          minCut.thenCombine(
-              loop.submit(() -> callCopies(slot.index(), new byte[0])).thenCompose(call -> call),
-              (cut, answers) ->
-                  Math.min(cut, answers.stream().mapToLong(Answers::appliedCut).min().orElse(0)));
+    for (Routing.Target target : routing.targets()) {
+      for (Slot slot : target.layout().slots()) {
+        minCut =
+            minCut.thenCombine(
+                loop.submit(() -> callCopies(routing, slot, false, new byte[0]))
+                    .thenCompose(call -> call),
+                (cut, answers) ->
+                    Math.min(cut, answers.stream().mapToLong(Answers::appliedCut).min().orElse(0)));
+      }
     }
     return minCut;
   }
 
   @Override
-  int findSlotIndex(SeriesKey key) {
-    int index = Arrays.binarySearch(slotEnds, key.getPosition());
-    return index >= 0 ? index + 1 : -index - 1;
-  }
-
-  @Override
-  CompletableFuture<List<Answers>> callCopies(int slotIndex, byte[] requests) {
-    QuorumCall call = new QuorumCall(slotIndex);
-    var batch = new AggregateProtocol.Batch(slotIndex, nextBatchId++, requests);
-    long deadlineMillis = context.getLimits().aggregates().deadlineMillis();
-    for (String nodeId : slots.get(slotIndex).nodeIds()) {
-      loop.onComplete(
-          context.getNetwork().call(nodeId, AggregateProtocol.COUNT, batch, deadlineMillis, loop),
-          call::addAnswers,
-          _ -> call.addFailure());
-    }
-    if (outages[slotIndex]) {
+  CompletableFuture<List<Answers>> callCopies(
+      Routing routing, Slot slot, boolean isRead, byte[] requests) {
+    lastBatchId = lastBatchId == 0 ? context.createRandom().nextLong() : lastBatchId + 1;
+    QuorumCall call = new QuorumCall(routing.placement(), slot);
+    var batch =
+        new AggregateProtocol.Batch(
+            routing.placement().epoch(), slot.id(), lastBatchId, isRead, requests, new byte[0]);
+    slot.nodeIds().forEach(nodeId -> call.callCopy(nodeId, batch));
+    if (outageSlotIds.contains(slot.id())) {
       loop.scheduleMillis(OUTAGE_DEADLINE_MILLIS, () -> call.result.complete(List.of()));
     }
     return call.result;
@@ -129,28 +131,42 @@ public final class AggregateService extends BatchSender {
 
   private final class QuorumCall {
     final CompletableFuture<List<Answers>> result = new CompletableFuture<>();
-    private final int slotIndex;
+    private final Placement placement;
+    private final Slot slot;
     private @Nullable Answers first;
-    private int answerCount;
     private int failureCount;
 
-    QuorumCall(int slotIndex) {
-      this.slotIndex = slotIndex;
+    QuorumCall(Placement placement, Slot slot) {
+      this.placement = placement;
+      this.slot = slot;
     }
 
-    void addAnswers(Answers answers) {
-      answerCount++;
-      if (first == null) {
+    void callCopy(String nodeId, AggregateProtocol.Batch batch) {
+      long deadlineMillis = context.getLimits().aggregates().deadlineMillis();
+      loop.onComplete(
+          context.getNetwork().call(nodeId, AggregateProtocol.COUNT, batch, deadlineMillis, loop),
+          answers -> handleAnswers(nodeId, batch, answers),
+          _ -> addFailure());
+    }
+
+    /** Whichever side has the newer placement passes it on, so neither needs the controller. */
+    private void handleAnswers(String nodeId, AggregateProtocol.Batch batch, Answers answers) {
+      if (answers.epoch() < placement.epoch()) {
+        callCopy(nodeId, batch.withPlacement(Codec.encode(placement)));
+      } else if (answers.epoch() > placement.epoch()) {
+        view.adoptPlacement(Codec.decode(answers.content(), Placement.class));
+        result.complete(List.of());
+      } else if (first == null) {
         first = answers;
-      } else if (answerCount == 2) {
-        outages[slotIndex] = false;
+      } else {
+        outageSlotIds.remove(slot.id());
         result.complete(List.of(first, answers));
       }
     }
 
-    void addFailure() {
-      if (++failureCount == slots.get(slotIndex).nodeIds().size() - 1) {
-        outages[slotIndex] = true;
+    private void addFailure() {
+      if (++failureCount == slot.nodeIds().size() - 1) {
+        outageSlotIds.add(slot.id());
         result.complete(List.of());
       }
     }

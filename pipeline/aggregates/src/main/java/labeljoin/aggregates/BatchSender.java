@@ -3,22 +3,33 @@ package labeljoin.aggregates;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.Aggregates;
-import labeljoin.core.aggregate.Series;
-import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 
 /** Sends each {@link RequestBatch} to the copies of its slots. */
 abstract class BatchSender implements Aggregates {
   final NodeContext context;
-  final List<Series> allSeries;
+  final ClusterState state;
   final EventLoop loop;
 
-  BatchSender(NodeContext context, List<Series> allSeries, EventLoop loop) {
+  BatchSender(NodeContext context, ClusterState state, EventLoop loop) {
     this.context = context;
-    this.allSeries = allSeries;
+    this.state = state;
     this.loop = loop;
+  }
+
+  @Override
+  public final boolean isInUse() {
+    return getRouting().hasSeries();
+  }
+
+  @Override
+  public final boolean isComputed(int featureIndex) {
+    return getRouting().placement().serving().declarations().stream()
+        .anyMatch(declaration -> declaration.featureIndex() == featureIndex);
   }
 
   @Override
@@ -28,13 +39,18 @@ abstract class BatchSender implements Aggregates {
 
   @Override
   public final Aggregates createDryRun() {
-    return new DryRunSender(context, allSeries, loop);
+    return new DryRunSender(this);
   }
 
-  abstract int findSlotIndex(SeriesKey key);
+  abstract Routing getRouting();
 
-  /** Returns the first two answers, or fewer. Call it on the loop, where it also completes. */
-  abstract CompletableFuture<List<Answers>> callCopies(int slotIndex, byte[] requests);
+  /**
+   * Returns the first two answers, or none. Call it on the loop, where it also completes.
+   *
+   * @param isRead false if the copies only store the requests
+   */
+  abstract CompletableFuture<List<Answers>> callCopies(
+      Routing routing, Slot slot, boolean isRead, byte[] requests);
 
   abstract void countReads(int readCount, int unansweredCount);
 }

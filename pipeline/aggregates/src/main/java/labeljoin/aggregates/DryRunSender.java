@@ -7,10 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.index.SeriesIndex;
-import labeljoin.core.aggregate.Series;
-import labeljoin.core.aggregate.SeriesKey;
-import labeljoin.core.runtime.EventLoop;
-import labeljoin.core.runtime.NodeContext;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +18,16 @@ final class DryRunSender extends BatchSender {
 
   private final SeriesIndex index;
 
-  DryRunSender(NodeContext context, List<Series> allSeries, EventLoop loop) {
-    super(context, allSeries, loop);
+  private final Routing routing;
+
+  DryRunSender(BatchSender original) {
+    super(original.context, original.state, original.loop);
+    Routing current = original.getRouting();
+    routing = new Routing(current.placement(), current.targets().subList(0, 1));
     index =
         new SeriesIndex(
             new MemoryStore(),
-            allSeries,
+            routing.targets().getFirst().allSeries(),
             SeriesIndex.Shape.DEFAULT,
             CACHE_BYTES,
             context.getCluster().config().dedupeWindowMillis(),
@@ -44,13 +45,14 @@ final class DryRunSender extends BatchSender {
   }
 
   @Override
-  int findSlotIndex(SeriesKey key) {
-    return 0;
+  Routing getRouting() {
+    return routing;
   }
 
   @Override
-  CompletableFuture<List<Answers>> callCopies(int slotIndex, byte[] requests) {
-    Answers answers = new Answers(0, index.answerBatch(requests));
+  CompletableFuture<List<Answers>> callCopies(
+      Routing unused, Slot slot, boolean isRead, byte[] requests) {
+    Answers answers = new Answers(0, 0, index.answerBatch(requests));
     return CompletableFuture.completedFuture(List.of(answers, answers));
   }
 

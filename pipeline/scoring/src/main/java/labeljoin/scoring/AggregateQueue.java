@@ -35,11 +35,15 @@ final class AggregateQueue<T> {
     this.sink = sink;
   }
 
-  void addRequest(PredictionRecord record, T request) {
+  boolean isInUse() {
+    return aggregates.isInUse();
+  }
+
+  void addRequest(PredictionRecord record, byte[] encoded, T request) {
     if (unsent.isEmpty() || unsent.getLast().requests.size() == MAX_BATCH_SIZE) {
       unsent.addLast(new Pending<>(aggregates.createBatch(), new ArrayList<>()));
     }
-    unsent.getLast().batch.addRecord(record);
+    unsent.getLast().batch.addRecord(record, encoded);
     unsent.getLast().requests.add(request);
   }
 

@@ -397,11 +397,13 @@ public final class BatchScorer {
     scheduleEndOfIteration();
     // An imported row has its own aggregates, if any, and is counted once its cut is applied.
     if (awaitingAggregates == null
+        || !awaitingAggregates.isInUse()
         || request.decision == Decisions.SUPPRESSED
         || service.rules.isOld(request.eventTime)) {
       unscored.addNextRecord(version, listener, row);
     } else {
-      awaitingAggregates.addRequest(request, new Versioned(defer(request, listener, row), version));
+      Deferred deferred = defer(request, listener, row);
+      awaitingAggregates.addRequest(request, deferred.record(), new Versioned(deferred, version));
     }
   }
 

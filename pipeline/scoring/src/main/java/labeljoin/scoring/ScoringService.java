@@ -96,7 +96,9 @@ public final class ScoringService {
 
   /** See {@link Aggregates#readAppliedCut}; 0 on a cluster without aggregates. */
   public CompletableFuture<Long> readAggregateCut() {
-    return aggregates == null ? CompletableFuture.completedFuture(0L) : aggregates.readAppliedCut();
+    return aggregates == null || !aggregates.isInUse()
+        ? CompletableFuture.completedFuture(0L)
+        : aggregates.readAppliedCut();
   }
 
   /**

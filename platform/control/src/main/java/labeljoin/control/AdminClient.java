@@ -110,6 +110,16 @@ public final class AdminClient {
     return sendCommand(AdminService.RETIRE_FEATURE, new AdminService.Retirement(name, false));
   }
 
+  /** Completes once the scorers know the aggregate, which is missing until it has been built. */
+  public CompletableFuture<?> addAggregate(String declaration) {
+    return sendCommand(AdminService.ADD_AGGREGATE, new AdminService.NewAggregate(declaration));
+  }
+
+  /** Unless {@code immediate}, it is computed until no serving model reads it. */
+  public CompletableFuture<?> retireAggregate(String name, boolean immediate) {
+    return sendCommand(AdminService.RETIRE_AGGREGATE, new AdminService.Retirement(name, immediate));
+  }
+
   /** Completes once {@code policy}, or for null its absence, is in effect. */
   public CompletableFuture<?> setPolicy(@Nullable Policy policy) {
     return sendCommand(AdminService.SET_POLICY, new AdminService.PolicyChange(policy));

@@ -3,6 +3,7 @@ package labeljoin.node;
 import java.util.List;
 import java.util.function.Function;
 import labeljoin.aggregates.AggregateService;
+import labeljoin.aggregates.placement.SlotMover;
 import labeljoin.control.ClockSynchronizer;
 import labeljoin.control.ClusterAgent;
 import labeljoin.control.Controller;
@@ -70,11 +71,9 @@ public record Node(
       LogNode log = LogNode.start(context, state);
       supervisor.startRole(
           "shuffle", (role, roleState) -> ShuffleSource.start(role, roleState, log.getReader()));
-      AggregateService aggregates = AggregateService.create(context);
-      if (aggregates != null) {
-        supervisor.startRole(
-            "aggregates", (role, roleState) -> aggregates.startCopies(role, roleState, cuts, join));
-      }
+      AggregateService aggregates = new AggregateService(context, state);
+      supervisor.startRole(
+          "aggregates", (role, roleState) -> aggregates.startCopies(role, roleState, cuts, join));
       scorer =
           new NodeServices(
               context,
@@ -119,6 +118,7 @@ public record Node(
                 backups,
                 List.of(
                     JoinCoordinator::new,
+                    () -> term -> SlotMover.start(term, cuts),
                     () -> new TrainingCoordinator(roleState, backups.getArchive())),
                 recovery::prepareMetadata);
           });

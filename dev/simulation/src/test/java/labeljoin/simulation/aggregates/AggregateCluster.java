@@ -3,11 +3,19 @@ package labeljoin.simulation.aggregates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import labeljoin.aggregates.placement.Placement;
+import labeljoin.core.aggregate.AggregateStatus;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.Role;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.simulation.SimulatedCluster;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import labeljoin.workload.api.ScoreRequest;
@@ -41,7 +49,6 @@ final class AggregateCluster {
 
   final Simulator simulator;
   final SimulatedCluster cluster;
-  private final Schema schema;
 
   AggregateCluster(long seed, int nodeCount) {
     this(seed, nodeCount, CONFIG_YAML);
@@ -50,7 +57,6 @@ final class AggregateCluster {
   AggregateCluster(long seed, int nodeCount, String configYaml) {
     simulator =
         new Simulator(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(configYaml)));
-    schema = simulator.getCluster().config().initialSchema();
     cluster = new SimulatedCluster(simulator);
     waitUntilReplicated();
   }
@@ -69,6 +75,86 @@ final class AggregateCluster {
     simulator.runForMillis(1500);
   }
 
+  /** Gives one of {@code scorers} a fault. The caller heals those of the network. */
+  void injectFault(List<SimulatedMachine> scorers) {
+    SplittableRandom random = simulator.getRandom();
+    SimulatedMachine machine = scorers.get(random.nextInt(scorers.size()));
+    long durationMillis = random.nextLong(6000);
+    String otherId = scorers.get(random.nextInt(scorers.size())).getId();
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        machine.kill();
+        simulator.scheduleMillis(durationMillis, () -> cluster.start(machine.getId()));
+      }
+      case 1 -> {
+        machine.kill();
+        machine.getDisk().wipe("aggregates/");
+        simulator.scheduleMillis(durationMillis, () -> cluster.start(machine.getId()));
+      }
+      case 2 -> {
+        machine.setPaused(true);
+        simulator.scheduleMillis(durationMillis, () -> machine.setPaused(false));
+      }
+      case 3 -> simulator.getNetwork().block(machine.getId(), otherId);
+      case 4 -> simulator.getNetwork().blockCalls(machine.getId(), otherId);
+      default -> simulator.getNetwork().setFaults(0.1, 0.1, 0.1, 20);
+    }
+  }
+
+  SimulatedMachine addScorer(String nodeId, String zone) {
+    int port = 9000 + 10 * simulator.getMachines().size();
+    SimulatedMachine machine =
+        simulator.addMachine(new NodeSpec(nodeId, zone, List.of(Role.SCORER), "127.0.0.1", port));
+    cluster.start(nodeId);
+    simulator.runForMillis(1000);
+    return machine;
+  }
+
+  void drainScorer(String nodeId) {
+    cluster.callUntilAvailable(scorer -> scorer.admin().drainNode(nodeId).thenApply(_ -> true));
+  }
+
+  void removeScorer(String nodeId) {
+    drainScorer(nodeId);
+    cluster.waitForStatus(
+        "the drain has started",
+        status -> status.health().requiredNodeIds().contains(nodeId),
+        TIMEOUT_MILLIS);
+    simulator.runForMillis(3000);
+    cluster.waitForStatus(
+        "the drain has ended",
+        status -> !status.health().requiredNodeIds().contains(nodeId),
+        TIMEOUT_MILLIS);
+    cluster.callUntilAvailable(scorer -> scorer.admin().removeNode(nodeId).thenApply(_ -> true));
+    cluster.removeMachine(nodeId);
+  }
+
+  void waitForPlacement(Predicate<Placement> condition) {
+    simulator.waitUntil(
+        "a scorer has the expected placement",
+        () -> listPlacements().stream().anyMatch(condition),
+        TIMEOUT_MILLIS);
+  }
+
+  private List<Placement> listPlacements() {
+    return cluster.getScorerIds().stream()
+        .map(nodeId -> cluster.getScorer(nodeId).services().state().get(Placement.STATE_KEY))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  Schema getSchema() {
+    return cluster.getScorer(cluster.getScorerIds().getFirst()).services().state().getSchema();
+  }
+
+  AggregateStatus getAggregateStatus() {
+    return cluster
+        .getScorer(cluster.chooseScorer())
+        .services()
+        .state()
+        .get(AggregateStatus.STATE_KEY);
+  }
+
   static ScoreRequest createRequest(
       String requestId, long eventTime, String merchantId, String card, float amount, int attempt) {
     return new ScoreRequest(
@@ -82,14 +168,14 @@ final class AggregateCluster {
             scorer -> scorer.reads().readHistory(requestId, JoinReader.MAX_HISTORY_BYTES))
         .records()
         .stream()
-        .map(encoded -> listAggregates(new PredictionRecord(schema).decode(encoded)))
+        .map(encoded -> listAggregates(new PredictionRecord(getSchema()).decode(encoded)))
         .toList();
   }
 
   private Map<String, Double> listAggregates(PredictionRecord record) {
     Map<String, Double> values = new HashMap<>();
     for (int index = 0; index < record.getFeatureCount(); index++) {
-      Schema.Feature feature = schema.features().get(index);
+      Schema.Feature feature = getSchema().features().get(index);
       if (feature.aggregate() != null && record.isPresent(index)) {
         values.put(feature.name(), record.getNumber(index));
       }

@@ -175,6 +175,10 @@ class AggregateFaultTest {
     return simulator.getNetwork().getRequestCounts().getOrDefault("aggregates.count", 0L);
   }
 
+  static LongStream listFewSeeds() {
+    return listSeeds().limit(Long.getLong("labeljoin.seedCount", 2));
+  }
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("labeljoin.firstSeed", 0);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("labeljoin.seedCount", 6));
@@ -188,7 +192,7 @@ class AggregateFaultTest {
     List<SimulatedMachine> scorers = listMachines(node -> node.hasRole(Role.SCORER));
     for (int round = 0; round < 3; round++) {
       for (int count = 0; count < 5; count++) {
-        injectFault(scorers.get(random.nextInt(scorers.size())), scorers);
+        fixture.injectFault(scorers);
         simulator.runForMillis(random.nextInt(3000));
       }
       simulator.runForMillis(6000);
@@ -200,30 +204,6 @@ class AggregateFaultTest {
     simulator.runForMillis(3000);
 
     assertThat(traffic.checkRecords()).allMatch(sentMillis -> sentMillis < settledMillis);
-  }
-
-  private void injectFault(SimulatedMachine machine, List<SimulatedMachine> scorers) {
-    SplittableRandom random = simulator.getRandom();
-    long durationMillis = random.nextLong(6000);
-    String otherId = scorers.get(random.nextInt(scorers.size())).getId();
-    switch (random.nextInt(6)) {
-      case 0 -> {
-        machine.kill();
-        simulator.scheduleMillis(durationMillis, () -> fixture.cluster.start(machine.getId()));
-      }
-      case 1 -> {
-        machine.kill();
-        machine.getDisk().wipe("aggregates/");
-        simulator.scheduleMillis(durationMillis, () -> fixture.cluster.start(machine.getId()));
-      }
-      case 2 -> {
-        machine.setPaused(true);
-        simulator.scheduleMillis(durationMillis, () -> machine.setPaused(false));
-      }
-      case 3 -> simulator.getNetwork().block(machine.getId(), otherId);
-      case 4 -> simulator.getNetwork().blockCalls(machine.getId(), otherId);
-      default -> simulator.getNetwork().setFaults(0.1, 0.1, 0.1, 20);
-    }
   }
 
   private void startCluster(long seed, int nodeCount) {

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 14, one request at a time. */
 class AggregateRulesTest {
@@ -151,9 +151,6 @@ class AggregateRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "aggregates-2: a tree finds a row only by its time",
-      withExceptions = AssertionError.class)
   void anAttemptWithAnotherTimeCountsOnceInALargeKey() {
     long time = getTime();
     scorePayments(300, time);
@@ -163,9 +160,6 @@ class AggregateRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "aggregates-2: a tree finds a row only by its time",
-      withExceptions = AssertionError.class)
   void anAttemptWithAnotherTimeDoesNotCountItselfInALargeKey() {
     long time = getTime();
     scorePayments(300, time);
@@ -176,9 +170,6 @@ class AggregateRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "aggregates-2: a tree finds a row only by its time",
-      withExceptions = AssertionError.class)
   void anAttemptWithAnotherTimeDoesNotCountItsOwnFraudAmongMany() {
     long time = getTime();
     scorePayments(100, time);
@@ -193,9 +184,6 @@ class AggregateRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "aggregates-4: the annotations that have overflowed are not read",
-      withExceptions = AssertionError.class)
   void aPredictionWithManyAttemptsCountsOnlyUnderItsLastKey() {
     long time = getTime();
     for (int attempt = 0; attempt < 100; attempt++) {
@@ -203,13 +191,22 @@ class AggregateRulesTest {
     }
     fixture.applyCuts();
 
-    assertThat(probe(time, "n", "c98")).containsEntry("card_count", 0.0);
+    for (int attempt = 100; attempt < 110; attempt++) {
+      score("changed", time, "m", "c" + attempt, 1, attempt);
+    }
+    fixture.applyCuts();
+
+    for (int attempt = 0; attempt < 110; attempt++) {
+      score("probe" + attempt, time, "n", "c" + attempt, 1, 0);
+    }
+    fixture.applyCuts();
+    for (int attempt = 0; attempt < 110; attempt++) {
+      assertThat(fixture.readAggregates("probe" + attempt).getFirst())
+          .containsEntry("card_count", attempt == 109 ? 1.0 : 0.0);
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "aggregates-4: the annotations that have overflowed are not read",
-      withExceptions = AssertionError.class)
   void aFraudWithManyEventsDoesNotCountWhileItWasReversed() {
     long time = getTime();
     score("fraud", time, "m", "c", 1, 0);
@@ -224,10 +221,7 @@ class AggregateRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "aggregates-3: the join has deleted a prediction whose fraud is in a window",
-      withExceptions = AssertionError.class)
-  void aRebuiltCopyHasTheFraudOfAnExpiredPrediction() {
+  void theFraudOfAnExpiredPredictionCountsOnNoCopy() {
     fixture =
         new AggregateCluster(
             1,
@@ -237,13 +231,42 @@ class AggregateRulesTest {
     long time = getTime();
     score("expiring", time - 30 * 24 * HOUR_MILLIS + HOUR_MILLIS / 2, "m", "c", 1, 0);
     sendLabel("issuer", new Label("expiring", time, Label.Value.FRAUD, 0));
+    score("retained", time - 20 * 24 * HOUR_MILLIS, "m", "c", 1, 0);
+    sendLabel("issuer", new Label("retained", time, Label.Value.FRAUD, 0));
+    fixture.applyCuts();
+    assertThat(probe(getTime(), "m", "c")).containsEntry("card_frauds", 2.0);
     for (String source : List.of("customer", "issuer")) {
       sendLabels(new LabelBatch(source, 0, List.of(), time));
     }
     fixture.simulator.runForMillis(400_000);
+    assertThat(probe(getTime(), "m", "c")).containsEntry("card_frauds", 1.0);
     rebuildCopies();
 
     assertThat(probe(getTime(), "m", "c")).containsEntry("card_frauds", 1.0);
+  }
+
+  @Test
+  void aFraudCountIsMissingBeforeTheLastEventOfAFlood() {
+    long time = getTime();
+    score("fraud", time, "m", "c", 1, 0);
+    sendLabel("issuer", new Label("fraud", time, Label.Value.FRAUD, 0));
+    for (int start = 1; start < 1200; start += 400) {
+      List<Label> labels =
+          IntStream.range(start, start + 400)
+              .mapToObj(
+                  revision -> new Label("fraud", time + revision, Label.Value.LEGIT, revision))
+              .toList();
+      sendLabels(new LabelBatch("issuer", 0, labels, null));
+      fixture.applyCuts();
+    }
+    assertThat(probe(time + 1200, "m", "c")).containsEntry("card_frauds", 0.0);
+    sendLabel("issuer", new Label("fraud", time + 2000, Label.Value.FRAUD, 2000));
+    fixture.applyCuts();
+
+    assertThat(probe(time + 1999, "m", "c"))
+        .containsKey("card_count")
+        .doesNotContainKey("card_frauds");
+    assertThat(probe(time + 2000, "m", "c")).containsEntry("card_frauds", 1.0);
   }
 
   private void scorePayments(int count, long time) {

@@ -148,6 +148,12 @@ final class AggregateTraffic {
           rows -> (double) rows.count());
       checkValue(
           payment,
+          "merchant_sum",
+          row -> row.request.merchantId(),
+          4,
+          rows -> rows.mapToDouble(Payment::getAmount).sum());
+      checkValue(
+          payment,
           "merchant_cards",
           row -> row.request.merchantId(),
           1,

@@ -233,10 +233,10 @@ class AggregateInterfacesTest {
                 .lines()
                 .map(line -> line.strip().replaceAll(" +", " ")))
         .containsExactly(
-            "NAME TYPE KEY FUNCTION FEATURE WINDOW",
-            "card_count int64 card count - 1h",
-            "card_sum float32 card sum amount 1h",
-            "card_max float64 card max rate 1d");
+            "NAME TYPE KEY FUNCTION FEATURE WINDOW STATE",
+            "card_count int64 card count - 1h active",
+            "card_sum float32 card sum amount 1h active",
+            "card_max float64 card max rate 1d active");
     assertThat(client.fetchSchema().join().getFeatures())
         .extracting(FeatureInfo::getName)
         .containsExactly("amount", "rate", "card", "added");

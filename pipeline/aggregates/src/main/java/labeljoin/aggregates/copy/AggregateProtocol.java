@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import labeljoin.aggregates.index.Answer;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.format.PackedMessage;
 import labeljoin.core.runtime.Endpoint;
@@ -15,12 +16,6 @@ import labeljoin.core.runtime.Endpoint.TrafficClass;
  * protocol.
  */
 public final class AggregateProtocol {
-  /**
-   * A request with values is acknowledged only if its record is durable within this time of sending
-   * its {@link Batch}. It exceeds the time after which the log gives up on an append.
-   */
-  public static final long LEASE_MILLIS = 4000;
-
   /** From a scorer to every copy. A copy that is not in sync stores the rows, and refuses. */
   public static final Endpoint<Batch, Answers> COUNT =
       new Endpoint<>("aggregates.count", 1, Batch.class, Answers.class, TrafficClass.SCORING);
@@ -33,41 +28,65 @@ public final class AggregateProtocol {
    * Requests of one scorer.
    *
    * @param id unique among all scorers' recent batches
+   * @param isRead false if the copy only stores the requests
    * @param requests a {@link KeyRows} for each request and series of the slot
+   * @param placement empty, unless the copy has answered with an earlier epoch
    */
-  public record Batch(int slotIndex, long id, byte[] requests) implements PackedMessage {
+  public record Batch(
+      long epoch, long slotId, long id, boolean isRead, byte[] requests, byte[] placement)
+      implements PackedMessage {
     public static Batch readFrom(DataInput input) throws IOException {
-      return new Batch(input.readInt(), input.readLong(), PackedMessage.readArray(input));
+      return new Batch(
+          input.readLong(),
+          input.readLong(),
+          input.readLong(),
+          input.readBoolean(),
+          PackedMessage.readArray(input),
+          PackedMessage.readArray(input));
+    }
+
+    public Batch withPlacement(byte[] encoded) {
+      return new Batch(epoch, slotId, id, isRead, requests, encoded);
     }
 
     @Override
     public void writeTo(DataOutput output) throws IOException {
-      output.writeInt(slotIndex);
+      output.writeLong(epoch);
+      output.writeLong(slotId);
       output.writeLong(id);
+      output.writeBoolean(isRead);
       PackedMessage.writeArray(requests, output);
+      PackedMessage.writeArray(placement, output);
     }
 
     @Override
     public int estimateSize() {
-      return 2 * Long.BYTES + requests.length;
+      return 5 * Long.BYTES + requests.length + placement.length;
     }
   }
 
-  /** An {@link Answer} for each request of a batch. */
-  public record Answers(long appliedCut, byte[] answers) implements PackedMessage {
+  /**
+   * The reply to a {@link Batch}.
+   *
+   * @param epoch the copy's. Unless it is the batch's, the copy has stored nothing
+   * @param content an {@link Answer} for each request that is read; or the placement, if the copy
+   *     has a later epoch
+   */
+  public record Answers(long epoch, long appliedCut, byte[] content) implements PackedMessage {
     public static Answers readFrom(DataInput input) throws IOException {
-      return new Answers(input.readLong(), PackedMessage.readArray(input));
+      return new Answers(input.readLong(), input.readLong(), PackedMessage.readArray(input));
     }
 
     @Override
     public void writeTo(DataOutput output) throws IOException {
+      output.writeLong(epoch);
       output.writeLong(appliedCut);
-      PackedMessage.writeArray(answers, output);
+      PackedMessage.writeArray(content, output);
     }
 
     @Override
     public int estimateSize() {
-      return 2 * Long.BYTES + answers.length;
+      return 3 * Long.BYTES + content.length;
     }
   }
 
@@ -78,7 +97,7 @@ public final class AggregateProtocol {
    * @param isInSync whether the asker is in sync with that incarnation of the peer
    */
   record SyncRequest(
-      int slotIndex, long incarnation, long position, long[] missingIds, boolean isInSync) {}
+      long slotId, long incarnation, long position, long[] missingIds, boolean isInSync) {}
 
   /**
    * The reply to a {@link SyncRequest}.

@@ -20,7 +20,6 @@ final class BatchHistory {
   private record Arrival(long id, long monotonicMillis) {}
 
   private final long incarnation;
-  private final long maxBytes;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<byte[]> contentsById = new Long2ObjectOpenHashMap<>();
 
@@ -28,9 +27,13 @@ final class BatchHistory {
   private long endPosition;
 
   private long byteCount;
+  private long maxBytes;
 
-  BatchHistory(long incarnation, long maxBytes) {
+  BatchHistory(long incarnation) {
     this.incarnation = incarnation;
+  }
+
+  void setMaxBytes(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 

@@ -2,6 +2,8 @@ package labeljoin.aggregates.copy;
 
 import java.util.List;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.placement.Layout;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.KeyRows;
@@ -39,6 +41,7 @@ final class CutFollower {
   private final EventLoop loop;
   private final Cuts cuts;
   private final JoinReader join;
+  private final Layout layout;
   private final Slot slot;
   private final SeriesIndex index;
   private final Runnable onObsolete;
@@ -49,17 +52,17 @@ final class CutFollower {
 
   /** {@code onObsolete} is called, and nothing more is done, if the store cannot be continued. */
   CutFollower(
-      NodeContext context,
+      CopyContext copyContext,
       EventLoop loop,
-      Cuts cuts,
-      JoinReader join,
+      Layout layout,
       Slot slot,
       SeriesIndex index,
       Runnable onObsolete) {
-    this.context = context;
+    context = copyContext.node();
     this.loop = loop;
-    this.cuts = cuts;
-    this.join = join;
+    cuts = copyContext.cuts();
+    join = copyContext.join();
+    this.layout = layout;
     this.slot = slot;
     this.index = index;
     this.onObsolete = onObsolete;
@@ -78,7 +81,14 @@ final class CutFollower {
     }
     loop.onComplete(
         cuts.readSummary(progress.targetCut),
-        cut -> (cut.time() == progress.targetTime ? (Runnable) this::readRange : onObsolete).run(),
+        cut -> {
+          if (cut.time() == progress.targetTime) {
+            index.raiseMinEventTime(cut.getExpiryTime());
+            readRange();
+          } else {
+            onObsolete.run();
+          }
+        },
         failure -> handleFailure(failure, this::start));
   }
 
@@ -101,6 +111,7 @@ final class CutFollower {
     // A request that was current at its scorer may be older when it arrives.
     long horizonMillis = ServedModels.getRetryHorizon(context.getClusterClock());
     index.raiseMinRequestTime(cut.time() - 2 * horizonMillis);
+    index.raiseMinEventTime(cut.getExpiryTime());
     saveProgress(progress.appliedCut, cut.number(), cut.time());
     readRange();
   }
@@ -113,6 +124,7 @@ final class CutFollower {
     readPage(
         join.readAggregateChanges(
             new JoinReader.AggregateQuery(
+                layout.declarations(),
                 progress.appliedCut,
                 progress.targetCut,
                 slot.fromPosition(),

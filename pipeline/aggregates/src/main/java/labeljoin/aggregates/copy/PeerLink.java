@@ -3,10 +3,9 @@ package labeljoin.aggregates.copy;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
-import labeljoin.core.cut.Cuts;
+import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Lease;
-import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
 
 /**
@@ -14,7 +13,7 @@ import labeljoin.core.runtime.RetryPolicy;
  * the three copies, so a copy that has all of one peer's batches lacks none.
  *
  * <p>At first, and after the peer has restarted or dropped a batch, there is a gap. Each
- * acknowledged request in it is durable {@link AggregateProtocol#LEASE_MILLIS} later, so the gap is
+ * acknowledged request in it is durable {@link PlacementProtocol#LEASE_MILLIS} later, so the gap is
  * closed once this copy has applied the cut of a flush from then.
  */
 final class PeerLink {
@@ -23,15 +22,10 @@ final class PeerLink {
   /** A large key's values may lack the last second after a failure. */
   private static final long MAX_LAG_MILLIS = 900;
 
-  /** Allows for clocks that run at slightly different rates. */
-  private static final long GAP_DELAY_MILLIS = AggregateProtocol.LEASE_MILLIS + 50;
-
-  private static final long FLUSH_TIMEOUT_MILLIS = 5000;
   private static final long UNKNOWN_CUT = Long.MAX_VALUE;
 
-  private final NodeContext context;
+  private final CopyContext context;
   private final EventLoop loop;
-  private final Cuts cuts;
   private final SlotCopy copy;
   private final String peerId;
 
@@ -49,13 +43,12 @@ final class PeerLink {
   /** Whether the peer's last request said that it is in sync with this copy. */
   private boolean isPeerInSync;
 
-  PeerLink(NodeContext context, EventLoop loop, Cuts cuts, SlotCopy copy, String peerId) {
+  PeerLink(CopyContext context, EventLoop loop, SlotCopy copy, String peerId) {
     this.context = context;
     this.loop = loop;
-    this.cuts = cuts;
     this.copy = copy;
     this.peerId = peerId;
-    lease = new Lease(context.getClock(), MAX_LAG_MILLIS);
+    lease = new Lease(context.node().getClock(), MAX_LAG_MILLIS);
     listingStart = lease.readStart();
   }
 
@@ -82,13 +75,16 @@ final class PeerLink {
     Lease.Start start = lease.readStart();
     SyncRequest request =
         new SyncRequest(
-            copy.getSlot().index(),
+            copy.getSlot().id(),
             peerIncarnation,
             position,
             missingIds.toLongArray(),
             isInSync(copy.getAppliedCut()));
     loop.onComplete(
-        context.getNetwork().call(peerId, AggregateProtocol.SYNC, request, MAX_LAG_MILLIS, loop),
+        context
+            .node()
+            .getNetwork()
+            .call(peerId, AggregateProtocol.SYNC, request, MAX_LAG_MILLIS, loop),
         reply -> handleReply(start, reply),
         _ -> {
           hasLastCallFailed = true;
@@ -102,7 +98,7 @@ final class PeerLink {
       missingIds.clear();
       requiredCut = UNKNOWN_CUT;
       long gapNumber = ++gapCount;
-      loop.scheduleMillis(GAP_DELAY_MILLIS, () -> findRequiredCut(gapNumber));
+      loop.scheduleMillis(PlacementProtocol.LEASE_WAIT_MILLIS, () -> findRequiredCut(gapNumber));
     }
     for (int index = 0; index < reply.contents().size(); index++) {
       copy.repairBatch(missingIds.getLong(index), reply.contents().get(index));
@@ -126,12 +122,16 @@ final class PeerLink {
     loop.scheduleMillis(isBehind ? 0 : PERIOD_MILLIS, this::sendRequest);
   }
 
+  /** An earlier incarnation may have reported an epoch, so this one first learns the newest. */
   private void findRequiredCut(long gapNumber) {
     if (gapNumber != gapCount) {
       return;
     }
     loop.onComplete(
-        cuts.flush(FLUSH_TIMEOUT_MILLIS),
+        context
+            .view()
+            .refreshPlacement(loop)
+            .thenCompose(_ -> context.cuts().flush(PlacementProtocol.FLUSH_TIMEOUT_MILLIS)),
         cut -> {
           if (gapNumber == gapCount) {
             requiredCut = cut.number();

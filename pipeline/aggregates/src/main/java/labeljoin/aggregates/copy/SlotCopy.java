@@ -1,18 +1,18 @@
 package labeljoin.aggregates.copy;
 
 import java.util.List;
-import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.placement.Layout;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
-import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.ByteReader;
-import labeljoin.core.join.JoinReader;
+import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.KeyValueStore;
@@ -46,34 +46,34 @@ final class SlotCopy {
   private final List<PeerLink> links;
   private final long sweepPeriodMillis;
 
+  private long minCut;
+
   SlotCopy(
-      NodeContext context,
+      CopyContext copyContext,
       EventLoop loop,
-      Cuts cuts,
-      JoinReader join,
+      Layout layout,
       Slot slot,
-      List<Series> allSeries,
       KeyValueStore store,
-      SeriesIndex.Shape shape,
-      long memoryBytes,
       Runnable onObsolete) {
-    this.context = context;
+    context = copyContext.node();
+    List<Series> allSeries =
+        Series.listSeries(layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
     this.loop = loop;
     this.slot = slot;
     index =
         new SeriesIndex(
             store,
             allSeries,
-            shape,
-            memoryBytes / 4 * 3,
+            SeriesIndex.Shape.DEFAULT,
+            /* cacheBytes= */ 0,
             context.getCluster().config().dedupeWindowMillis(),
             context.getClusterClock().toEventDuration(SLACK_WALL_MILLIS));
-    history = new BatchHistory(context.createRandom().nextLong() | 1, memoryBytes / 4);
-    follower = new CutFollower(context, loop, cuts, join, slot, index, onObsolete);
+    history = new BatchHistory(context.createRandom().nextLong() | 1);
+    follower = new CutFollower(copyContext, loop, layout, slot, index, onObsolete);
     links =
         slot.nodeIds().stream()
             .filter(nodeId -> !nodeId.equals(context.getSelf().id()))
-            .map(nodeId -> new PeerLink(context, loop, cuts, this, nodeId))
+            .map(nodeId -> new PeerLink(copyContext, loop, this, nodeId))
             .toList();
     long windowMillis =
         allSeries.stream().mapToLong(Series::getLongestWindowMillis).min().orElseThrow();
@@ -90,6 +90,16 @@ final class SlotCopy {
     loop.scheduleMillis(MIN_SWEEP_PERIOD_MILLIS, () -> deleteExpiredRows(SeriesIndex.FIRST_KEY));
   }
 
+  void setMemoryBytes(long memoryBytes) {
+    index.setMaxCacheBytes(memoryBytes / 4 * 3);
+    history.setMaxBytes(memoryBytes / 4);
+  }
+
+  /** Keeps this copy from answering until it has applied {@code cut}. */
+  void setMinCut(long cut) {
+    minCut = cut;
+  }
+
   Slot getSlot() {
     return slot;
   }
@@ -98,13 +108,16 @@ final class SlotCopy {
     return follower.getAppliedCut();
   }
 
-  boolean isInSync() {
-    return links.stream().anyMatch(link -> link.isInSync(getAppliedCut()));
+  private boolean isInSync() {
+    return links.stream().anyMatch(this::isInSync);
   }
 
-  /** Returns whether this copy would stay in sync without either peer. */
-  boolean isInSyncWithAllPeers() {
-    return links.stream().allMatch(link -> link.isInSync(getAppliedCut()));
+  private boolean isInSync(PeerLink link) {
+    return getAppliedCut() >= minCut && link.isInSync(getAppliedCut());
+  }
+
+  List<String> listSyncedPeerIds() {
+    return links.stream().filter(this::isInSync).map(PeerLink::getPeerId).toList();
   }
 
   /** Returns whether this copy answers, and has no gap with a reachable peer on either side. */
@@ -112,14 +125,19 @@ final class SlotCopy {
     return isInSync() && links.stream().allMatch(PeerLink::isStartComplete);
   }
 
-  Answers answerBatch(Batch batch) {
-    if (!isInSync()) {
-      repairBatch(batch.id(), batch.requests());
+  /** Stores the batch, and returns its encoded answers. Throws unless this copy is in sync. */
+  byte[] answerBatch(Batch batch) {
+    boolean isInSync = isInSync();
+    if (isInSync && batch.isRead()) {
+      history.addBatch(batch.id(), batch.requests(), context.getClock().getMonotonicMillis());
+      return index.answerBatch(batch.requests());
+    }
+    repairBatch(batch.id(), batch.requests());
+    if (!isInSync) {
       throw ServiceException.unavailable(
           "the aggregates of node " + context.getSelf().id() + " are not in sync");
     }
-    history.addBatch(batch.id(), batch.requests(), context.getClock().getMonotonicMillis());
-    return new Answers(getAppliedCut(), index.answerBatch(batch.requests()));
+    return new byte[0];
   }
 
   void repairBatch(long id, byte[] requests) {

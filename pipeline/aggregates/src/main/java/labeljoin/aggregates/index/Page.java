@@ -95,7 +95,7 @@ final class Page {
         index, new Child(child.number, child.firstTime, child.firstId, page.computeTotals()));
   }
 
-  private Totals computeTotals() {
+  Totals computeTotals() {
     Totals totals = new Totals(series);
     for (int row = 0; row < rows.getCount(); row++) {
       totals.addRow(series, rows, row);

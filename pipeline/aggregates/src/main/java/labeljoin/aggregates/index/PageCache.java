@@ -29,9 +29,9 @@ final class PageCache {
   /** Bounds the time that one write keeps requests waiting. */
   private static final int MAX_DIRTY_PAGE_COUNT = 512;
 
+  final RowPositions positions;
   private final KeyValueStore store;
   private final List<Series> allSeries;
-  private final long maxBytes;
   private final LinkedHashMap<Page.Id, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
 
   /** Null is a deleted page. */
@@ -39,10 +39,12 @@ final class PageCache {
 
   private final ByteWriter buffer = new ByteWriter(4096);
   private long byteCount;
+  private long maxBytes;
 
   PageCache(KeyValueStore store, List<Series> allSeries, long maxBytes) {
     this.store = store;
     this.allSeries = allSeries;
+    positions = new RowPositions(store);
     this.maxBytes = maxBytes;
   }
 
@@ -91,7 +93,7 @@ final class PageCache {
 
   /** Call it between operations, since it evicts pages. */
   void enforceLimits() {
-    if (dirtyPages.size() >= MAX_DIRTY_PAGE_COUNT) {
+    if (dirtyPages.size() + positions.getChangeCount() >= MAX_DIRTY_PAGE_COUNT) {
       writePages(List.of());
     }
     while (byteCount > maxBytes) {
@@ -106,6 +108,7 @@ final class PageCache {
         (id, page) ->
             entries.add(
                 new KeyValueStore.Entry(encodeKey(id), page == null ? null : encodePage(page))));
+    positions.drainChanges(entries);
     store.write(entries);
     dirtyPages.clear();
   }
@@ -122,6 +125,10 @@ final class PageCache {
       }
     }
     return roots;
+  }
+
+  void setMaxBytes(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
   long getByteCount() {

@@ -28,13 +28,11 @@ public record Query(Series series, Rows ownRow, long dedupeWindowMillis) {
   boolean countsRow(Rows rows, int row) {
     if (rows.isRemoved(row)) {
       return false;
-    } else if (!series.isFraud()) {
-      return !isOwnPrediction(rows.getId(row), rows.getTime(row));
     }
-    return rows.getValue(row, Series.FRAUD_START_TIME) <= getTime()
-        && getTime() < rows.getValue(row, Series.FRAUD_END_TIME)
-        && !isOwnPrediction(
-            rows.getValue(row, Series.FRAUD_ID_HASH), rows.getValue(row, Series.FRAUD_EVENT_TIME));
+    return !isOwnPrediction(series.getIdHash(rows, row), series.getEventTime(rows, row))
+        && (!series.isFraud()
+            || (rows.getValue(row, Series.FRAUD_START_TIME) <= getTime()
+                && getTime() < rows.getValue(row, Series.FRAUD_END_TIME)));
   }
 
   void addRow(Totals totals, Rows rows, int row) {
@@ -47,7 +45,7 @@ public record Query(Series series, Rows ownRow, long dedupeWindowMillis) {
     }
   }
 
-  private boolean isOwnPrediction(long idHash, long eventTime) {
+  boolean isOwnPrediction(long idHash, long eventTime) {
     return idHash == getId() && Math.abs(eventTime - getTime()) <= dedupeWindowMillis;
   }
 

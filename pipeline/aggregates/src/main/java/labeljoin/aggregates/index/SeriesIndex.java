@@ -2,6 +2,8 @@ package labeljoin.aggregates.index;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import labeljoin.aggregates.index.RowPositions.Position;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
@@ -18,7 +20,7 @@ public final class SeriesIndex {
     public static final Shape DEFAULT = new Shape(256, 64, 32);
   }
 
-  /** Begins after every key of a page. */
+  /** Its prefix is neither that of a page nor of {@link RowPositions}. */
   private static final byte[] METADATA_KEY = {2};
 
   public static final SeriesKey FIRST_KEY = new SeriesKey(0, 0);
@@ -32,6 +34,9 @@ public final class SeriesIndex {
 
   /** Requests before this time have no values, since rows of their windows may be deleted. */
   private long minRequestTime = Long.MIN_VALUE / 2;
+
+  /** Predictions before this time have expired, and count in no value. */
+  private long minEventTime = Long.MIN_VALUE;
 
   /** A large key's distinct count may include rows up to {@code slackMillis} after a request. */
   public SeriesIndex(
@@ -94,21 +99,56 @@ public final class SeriesIndex {
   }
 
   private void putRows(SeriesTree tree, Rows rows) {
+    ExpiryBounds bounds = getExpiryBounds(tree.series);
     for (int row = 0; row < rows.getCount(); row++) {
-      if (rows.getTime(row) > tree.series.getExpiryTime(minRequestTime)) {
+      if (bounds.isExpired(tree.series, rows, row)) {
+        continue;
+      }
+      if (tree.series.isFraud() || rows.isRemoved(row)) {
         tree.putRow(rows, row);
+      } else {
+        putPayment(tree, rows, row);
       }
     }
   }
 
+  /**
+   * Keeps one row for a prediction whose attempts have different times: at the time of the join's
+   * row, or else at that of the first attempt to arrive.
+   */
+  private void putPayment(SeriesTree tree, Rows rows, int row) {
+    long time = rows.getTime(row);
+    for (Position other : tree.listPositions(rows.getId(row))) {
+      if (other.time() == time || Math.abs(other.time() - time) > dedupeWindowMillis) {
+        continue;
+      } else if (rows.getCut(row) == 0) {
+        tree.putRow(rows.copyRow(row, other.time()), 0);
+        return;
+      }
+      Rows stored = Objects.requireNonNull(tree.findLiveRow(other));
+      if (stored.getCut(0) == 0) {
+        Rows tombstone = tree.series.createRows();
+        tombstone.addRow(other.time(), other.id(), stored.getAttempt(0), rows.getCut(row), true);
+        tree.putRow(tombstone, 0);
+        tree.putRow(stored.copyRow(0, time), 0);
+      }
+    }
+    tree.putRow(rows, row);
+  }
+
+  private ExpiryBounds getExpiryBounds(Series series) {
+    return new ExpiryBounds(series.getExpiryTime(minRequestTime), minEventTime);
+  }
+
   private Answer computeAnswer(SeriesTree tree, Query query) {
     long time = query.getTime();
-    if (time < minRequestTime) {
+    if (time < minRequestTime
+        || (tree.series.isFraud() && time < tree.root.computeTotals().unresolvedTime)) {
       double[] missing = new double[tree.series.getOutputs().size()];
       Arrays.fill(missing, Double.NaN);
       return new Answer.Values(missing);
     }
-    TreeWindow window = new TreeWindow(tree, query, slackMillis);
+    TreeWindow window = new TreeWindow(tree, query, slackMillis, minEventTime);
     long longestMillis = tree.series.getLongestWindowMillis();
     if (tree.series.isFraud()
         || (!tree.root.isLeaf()
@@ -129,7 +169,9 @@ public final class SeriesIndex {
 
           @Override
           public void visitRow(Rows rows, int row) {
-            listed.insertRow(listed.getCount(), rows, row);
+            if (rows.getTime(row) >= minEventTime) {
+              listed.insertRow(listed.getCount(), rows, row);
+            }
           }
         });
     return new Answer.RowList(listed);
@@ -138,6 +180,11 @@ public final class SeriesIndex {
   /** Lets the rows go that no request from {@code time} on needs. It never goes back. */
   public void raiseMinRequestTime(long time) {
     minRequestTime = Math.max(minRequestTime, time);
+  }
+
+  /** Lets the predictions before {@code time} go, as the join does. It never goes back. */
+  public void raiseMinEventTime(long time) {
+    minEventTime = Math.max(minEventTime, time);
   }
 
   public long getMinRequestTime() {
@@ -154,10 +201,10 @@ public final class SeriesIndex {
     List<Page> roots = cache.listRoots(fromKey, maxPageCount + 1);
     int leafCount = 0;
     for (Page root : roots.subList(0, Math.min(roots.size(), maxPageCount))) {
-      long expiryTime = root.series.getExpiryTime(minRequestTime);
-      if (SeriesTree.getMinTime(root) <= expiryTime) {
+      ExpiryBounds bounds = getExpiryBounds(root.series);
+      if (bounds.hasExpiredRows(root.computeTotals())) {
         SeriesTree tree = openTree(root.series.getIndex(), root.id.key());
-        while (leafCount < maxPageCount && tree.deleteOldestRows(expiryTime)) {
+        while (leafCount < maxPageCount && tree.deleteExpiredRows(bounds)) {
           leafCount++;
         }
         cache.enforceLimits();
@@ -176,6 +223,11 @@ public final class SeriesIndex {
 
   public byte @Nullable [] readMetadata() {
     return store.get(METADATA_KEY);
+  }
+
+  public void setMaxCacheBytes(long maxBytes) {
+    cache.setMaxBytes(maxBytes);
+    cache.enforceLimits();
   }
 
   public long getCacheBytes() {

@@ -1,9 +1,13 @@
 package labeljoin.aggregates.index;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import labeljoin.aggregates.index.RowPositions.Position;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one key, in a B-tree by time and id. It exists for one operation.
@@ -11,7 +15,7 @@ import labeljoin.core.aggregate.SeriesKey;
  * <p>Most keys are a single leaf. Each page of a larger one has the totals of its children, so a
  * window costs the two paths to its ends, however many rows lie between. Every row is kept, which
  * makes an insertion idempotent at any age, and lets the join replace a row that a scorer sent.
- * Pages are never merged: rows leave from the oldest end.
+ * Pages are never merged: most rows leave from the oldest end.
  */
 final class SeriesTree {
   /** Selects the subtrees and receives the rows of a range. */
@@ -87,31 +91,60 @@ final class SeriesTree {
         });
   }
 
-  /** Returns the stored value of a row, or {@link Series#MISSING} if it is absent or removed. */
-  long findValue(long time, long id, int column) {
+  /** Returns a list with only that row, or null if it is absent or removed. */
+  @Nullable Rows findLiveRow(Position position) {
     Page page = root;
     while (!page.isLeaf()) {
-      page = cache.getChild(page, page.findChild(time, id));
+      page = cache.getChild(page, page.findChild(position.time(), position.id()));
     }
-    int row = page.rows.findRow(time, id);
-    return row < 0 || page.rows.isRemoved(row) ? Series.MISSING : page.rows.getValue(row, column);
+    int row = page.rows.findRow(position.time(), position.id());
+    return row < 0 || page.rows.isRemoved(row) ? null : page.rows.copyRow(row, position.time());
+  }
+
+  /** Returns where the rows of a request id are, without tombstones. The result is immutable. */
+  List<Position> listPositions(long idHash) {
+    if (!root.isLeaf()) {
+      return cache.positions.listPositions(root.id.key(), idHash);
+    }
+    List<Position> positions = new ArrayList<>(0);
+    for (int row = 0; row < root.rows.getCount(); row++) {
+      if (series.getIdHash(root.rows, row) == idHash && !root.rows.isRemoved(row)) {
+        positions.add(new Position(root.rows.getTime(row), root.rows.getId(row)));
+      }
+    }
+    return positions;
+  }
+
+  private void updatePositions(Rows rows, int row, boolean isLive) {
+    long idHash = series.getIdHash(rows, row);
+    List<Position> positions =
+        new ArrayList<>(cache.positions.listPositions(root.id.key(), idHash));
+    Position position = new Position(rows.getTime(row), rows.getId(row));
+    positions.remove(position);
+    if (isLive) {
+      positions.add(position);
+    }
+    cache.positions.setPositions(root.id.key(), idHash, positions);
   }
 
   /** Stores the row, unless the tree has the same or a later version of it. */
   void putRow(Rows source, int sourceRow) {
     long time = source.getTime(sourceRow);
+    Rows previous = root.isLeaf() ? null : findLiveRow(new Position(time, source.getId(sourceRow)));
     long[] addedHashes = new long[series.getDistinctCount()];
     for (int input = 0; input < addedHashes.length; input++) {
       int column = series.getNumberCount() + input;
       long hash = source.getValue(sourceRow, column);
       boolean isNew =
           !source.isRemoved(sourceRow)
-              && !root.isLeaf()
-              && hash != findValue(time, source.getId(sourceRow), column);
+              && (previous == null || hash != previous.getValue(0, column));
       addedHashes[input] = isNew ? hash : Series.MISSING;
     }
     if (!putRow(root, source, sourceRow, addedHashes)) {
       return;
+    }
+    if (!root.isLeaf() && source.isRemoved(sourceRow) == (previous != null)) {
+      updatePositions(source, sourceRow, previous == null);
     }
     for (DistinctView view : root.views) {
       if (view.containsTime(time)) {
@@ -119,6 +152,11 @@ final class SeriesTree {
       }
     }
     if (isOverfull(root)) {
+      for (int row = 0; row < root.rows.getCount(); row++) {
+        if (!root.rows.isRemoved(row)) {
+          updatePositions(root.rows, row, true);
+        }
+      }
       Page child = createPage();
       root.moveContent(0, child);
       root.level++;
@@ -195,16 +233,16 @@ final class SeriesTree {
   }
 
   /**
-   * Deletes the rows up to {@code time} from the oldest leaf.
+   * Deletes the expired rows of the first leaf that has any.
    *
    * @return whether further leaves may have such rows
    */
-  boolean deleteOldestRows(long time) {
-    if (getMinTime(root) > time) {
+  boolean deleteExpiredRows(ExpiryBounds bounds) {
+    if (!bounds.hasExpiredRows(root.computeTotals())) {
       return false;
     }
-    deleteOldestRows(root, time);
-    root.views.removeIf(view -> view.fromTime < time);
+    deleteExpiredRows(root, bounds);
+    root.views.removeIf(view -> view.fromTime < Math.max(bounds.maxTime(), bounds.minEventTime()));
     if (root.getSize() == 0) {
       cache.deletePage(root.id);
       return false;
@@ -213,28 +251,33 @@ final class SeriesTree {
     return true;
   }
 
-  private void deleteOldestRows(Page page, long time) {
+  private void deleteExpiredRows(Page page, ExpiryBounds bounds) {
     if (page.isLeaf()) {
-      page.rows.removeRows(0, page.rows.findFirstRowAfter(time));
+      for (int row = page.rows.getCount() - 1; row >= 0; row--) {
+        if (bounds.isExpired(series, page.rows, row)) {
+          if (!root.isLeaf() && !page.rows.isRemoved(row)) {
+            updatePositions(page.rows, row, false);
+          }
+          page.rows.removeRows(row, row + 1);
+        }
+      }
       return;
     }
-    Page child = cache.getChild(page, 0);
-    deleteOldestRows(child, time);
+    int index = 0;
+    while (!bounds.hasExpiredRows(page.children.get(index).totals())) {
+      index++;
+    }
+    Page child = cache.getChild(page, index);
+    deleteExpiredRows(child, bounds);
     if (child.getSize() == 0) {
-      page.children.removeFirst();
+      page.children.remove(index);
       cache.deletePage(child.id);
     } else {
       // They hold values of deleted rows, and a window that covers this page is no longer asked
       // for.
       child.counters.clear();
-      page.updateChild(0, child);
+      page.updateChild(index, child);
       cache.markDirty(child);
     }
-  }
-
-  static long getMinTime(Page page) {
-    return page.getSize() == 0
-        ? Long.MAX_VALUE
-        : page.isLeaf() ? page.rows.getTime(0) : page.children.getFirst().totals().minTime;
   }
 }

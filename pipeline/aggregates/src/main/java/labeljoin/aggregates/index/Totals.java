@@ -22,6 +22,12 @@ final class Totals {
   /** In a series of frauds, {@link #rowCount} is right for any request after this time. */
   long lastChangeTime = Long.MIN_VALUE;
 
+  /** In a series of frauds, the counts for requests before this time are unknown. */
+  long unresolvedTime = Long.MIN_VALUE;
+
+  /** The earliest event time of a row's prediction. */
+  long minEventTime = Long.MAX_VALUE;
+
   private final double[] fields;
 
   Totals(Series series) {
@@ -34,16 +40,17 @@ final class Totals {
   void addRow(Series series, Rows rows, int row) {
     minTime = Math.min(minTime, rows.getTime(row));
     maxTime = Math.max(maxTime, rows.getTime(row));
+    minEventTime = Math.min(minEventTime, series.getEventTime(rows, row));
     if (rows.isRemoved(row)) {
+      if (series.isUnresolvedRow(rows, row)) {
+        unresolvedTime = Math.max(unresolvedTime, rows.getTime(row));
+      }
       return;
     } else if (series.isFraud()) {
       long endTime = rows.getValue(row, Series.FRAUD_END_TIME);
       boolean isOpen = endTime == Long.MAX_VALUE;
       long changeTime = isOpen ? rows.getValue(row, Series.FRAUD_START_TIME) : endTime;
-      // A request at the event time may be that prediction's retry, for which it does not count.
-      lastChangeTime =
-          Math.max(
-              lastChangeTime, Math.max(changeTime, rows.getValue(row, Series.FRAUD_EVENT_TIME)));
+      lastChangeTime = Math.max(lastChangeTime, changeTime);
       rowCount += isOpen ? 1 : 0;
       return;
     }
@@ -60,6 +67,8 @@ final class Totals {
     minTime = Math.min(minTime, other.minTime);
     maxTime = Math.max(maxTime, other.maxTime);
     lastChangeTime = Math.max(lastChangeTime, other.lastChangeTime);
+    unresolvedTime = Math.max(unresolvedTime, other.unresolvedTime);
+    minEventTime = Math.min(minEventTime, other.minEventTime);
     rowCount += other.rowCount;
     double[] added = other.fields;
     for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
@@ -88,7 +97,7 @@ final class Totals {
   }
 
   int getByteCount() {
-    return Long.BYTES * (8 + fields.length);
+    return Long.BYTES * (10 + fields.length);
   }
 
   void encode(ByteWriter writer) {
@@ -96,6 +105,8 @@ final class Totals {
     writer.writeLong(maxTime);
     writer.writeLong(rowCount);
     writer.writeLong(lastChangeTime);
+    writer.writeLong(unresolvedTime);
+    writer.writeLong(minEventTime);
     for (double field : fields) {
       writer.writeLong(Double.doubleToRawLongBits(field));
     }
@@ -107,6 +118,8 @@ final class Totals {
     totals.maxTime = reader.readLong();
     totals.rowCount = reader.readLong();
     totals.lastChangeTime = reader.readLong();
+    totals.unresolvedTime = reader.readLong();
+    totals.minEventTime = reader.readLong();
     Arrays.setAll(totals.fields, _ -> Double.longBitsToDouble(reader.readLong()));
     return totals;
   }

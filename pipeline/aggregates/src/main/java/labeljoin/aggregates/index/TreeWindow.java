@@ -1,5 +1,8 @@
 package labeljoin.aggregates.index;
 
+import java.util.List;
+import java.util.Objects;
+import labeljoin.aggregates.index.RowPositions.Position;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +15,18 @@ final class TreeWindow implements Query.Window {
   private final SeriesTree tree;
   private final Query query;
   private final long slackMillis;
+  private final long minEventTime;
+
+  /** The rows of the request's id, at whatever time its other attempts had. */
+  private final List<Position> ownPositions;
 
   /** A distinct count may include rows up to {@code slackMillis} after the request. */
-  TreeWindow(SeriesTree tree, Query query, long slackMillis) {
+  TreeWindow(SeriesTree tree, Query query, long slackMillis, long minEventTime) {
     this.tree = tree;
     this.query = query;
     this.slackMillis = slackMillis;
+    this.minEventTime = minEventTime;
+    ownPositions = tree.listPositions(query.getId());
   }
 
   @Override
@@ -32,9 +41,9 @@ final class TreeWindow implements Query.Window {
           public boolean takeChild(Page parent, int index) {
             Totals child = parent.children.get(index).totals();
             boolean countsWhole =
-                tree.series.isFraud()
-                    ? child.lastChangeTime < time
-                    : child.maxTime < time || parent.findChild(time, query.getId()) != index;
+                child.minEventTime >= minEventTime
+                    && child.lastChangeTime < time
+                    && !hasOwnRow(parent, index);
             if (countsWhole) {
               totals.addTotals(child);
             }
@@ -43,10 +52,21 @@ final class TreeWindow implements Query.Window {
 
           @Override
           public void visitRow(Rows rows, int row) {
-            query.addRow(totals, rows, row);
+            if (tree.series.getEventTime(rows, row) >= minEventTime) {
+              query.addRow(totals, rows, row);
+            }
           }
         });
     return totals;
+  }
+
+  private boolean hasOwnRow(Page parent, int index) {
+    for (Position own : ownPositions) {
+      if (parent.findChild(own.time(), own.id()) == index) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -64,7 +84,13 @@ final class TreeWindow implements Query.Window {
       tree.addDistinctValues(output.column(), view.toTime, time, view.counter);
       view.toTime = time;
     }
-    return view.counter.countOthers(tree.findValue(time, query.getId(), output.column()));
+    long ownHash = Series.MISSING;
+    for (Position own : ownPositions) {
+      if (query.isOwnPrediction(own.id(), own.time()) && view.containsTime(own.time())) {
+        ownHash = Objects.requireNonNull(tree.findLiveRow(own)).getValue(0, output.column());
+      }
+    }
+    return view.counter.countOthers(ownHash);
   }
 
   /** Returns the latest view that suits the request. Otherwise it makes room for a new one. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
+import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
@@ -26,6 +27,7 @@ import net.jqwik.api.constraints.IntRange;
 class SeriesIndexPropertyTest {
   private static final long WINDOW_MILLIS = 3000;
   private static final long SLACK_MILLIS = 20;
+  private static final long DEDUPE_WINDOW_MILLIS = 100;
   private static final int MAX_SMALL_KEY_ROW_COUNT = 8;
   private static final Schema SCHEMA =
       ConfigParser.parse(
@@ -39,9 +41,14 @@ class SeriesIndexPropertyTest {
               label_sources: [{name: issuer}]
               """)
           .initialSchema();
-  private static final Series SERIES = Series.listSeries(SCHEMA, new IdHasher(1)).getFirst();
+  private static final Series SERIES =
+      Series.listSeries(Declaration.listDeclarations(SCHEMA), new IdHasher(1)).getFirst();
 
-  private record Payment(String id, String merchantId, long time, double amount, long card) {}
+  private record Payment(String id, String merchantId, long time, double amount, long card) {
+    Payment withTime(long otherTime) {
+      return new Payment(id, merchantId, otherTime, amount, card);
+    }
+  }
 
   private final KeyValueStore store = new SimulatedStore(SimulatedDisk.createStandalone(), "a");
 
@@ -64,12 +71,15 @@ class SeriesIndexPropertyTest {
                   (now - random.nextInt(maxDelayMillis)) / 5 * 5,
                   random.nextInt(-100, 1000),
                   random.nextInt(cardCount));
-      KeyRows request = createRows(payment, 0);
+      // A retry may have another time, while its prediction keeps the first.
+      Payment sent = isRetry ? payment.withTime(payment.time + random.nextInt(-50, 50)) : payment;
+      KeyRows request = createRows(sent, 0);
       Answer answer = index.answerAndCount(request);
       checkValues(
-          payment,
+          sent,
           payments,
-          Answer.mergeAnswers(new Query(SERIES, request.rows(), 0), answer, answer));
+          Answer.mergeAnswers(
+              new Query(SERIES, request.rows(), DEDUPE_WINDOW_MILLIS), answer, answer));
       if (!isRetry) {
         payments.add(payment);
       }
@@ -89,7 +99,8 @@ class SeriesIndexPropertyTest {
 
   private SeriesIndex openIndex(SplittableRandom random) {
     var shape = new SeriesIndex.Shape(MAX_SMALL_KEY_ROW_COUNT, 4, 3);
-    return new SeriesIndex(store, List.of(SERIES), shape, random.nextInt(1 << 20), 0, SLACK_MILLIS);
+    return new SeriesIndex(
+        store, List.of(SERIES), shape, random.nextInt(1 << 20), DEDUPE_WINDOW_MILLIS, SLACK_MILLIS);
   }
 
   private static void deleteExpiredRows(SeriesIndex index) {
@@ -135,7 +146,8 @@ class SeriesIndexPropertyTest {
   private static List<Payment> selectOthers(
       Payment payment, List<Payment> payments, long earlierMillis, long laterMillis) {
     return payments.stream()
-        .filter(other -> other.merchantId.equals(payment.merchantId) && !other.equals(payment))
+        .filter(
+            other -> other.merchantId.equals(payment.merchantId) && !other.id.equals(payment.id))
         .filter(other -> other.time > payment.time - WINDOW_MILLIS - earlierMillis)
         .filter(other -> other.time <= payment.time + laterMillis)
         .toList();

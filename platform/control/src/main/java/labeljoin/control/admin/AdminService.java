@@ -43,6 +43,9 @@ public final class AdminService {
   /** Unless {@code immediate}, the feature is served until a model without it is. */
   public record Retirement(String name, boolean immediate) {}
 
+  /** An entry of the configuration's {@code aggregates}, in YAML or JSON. */
+  public record NewAggregate(String declaration) {}
+
   /** Sets the policy, or clears it. */
   public record PolicyChange(@Nullable Policy policy) {}
 
@@ -68,6 +71,12 @@ public final class AdminService {
   public static final Endpoint<Retirement, Empty> RETIRE_FEATURE =
       new Endpoint<>(
           "admin.retire-feature", 1, Retirement.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<NewAggregate, Empty> ADD_AGGREGATE =
+      new Endpoint<>(
+          "admin.add-aggregate", 1, NewAggregate.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<Retirement, Empty> RETIRE_AGGREGATE =
+      new Endpoint<>(
+          "admin.retire-aggregate", 1, Retirement.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<PolicyChange, Empty> SET_POLICY =
       new Endpoint<>("admin.set-policy", 1, PolicyChange.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<ConfigChange.NewSource, Empty> ADD_SOURCE =
@@ -127,6 +136,12 @@ public final class AdminService {
         RETIRE_FEATURE,
         (sender, feature) ->
             deliver.apply(schema.retireFeature(feature.name(), feature.immediate())));
+    TimedCommand.serveEndpoint(
+        term, ADD_AGGREGATE, (_, added) -> deliver.apply(schema.addAggregate(added.declaration())));
+    TimedCommand.serveEndpoint(
+        term,
+        RETIRE_AGGREGATE,
+        (_, retired) -> deliver.apply(schema.retireAggregate(retired.name(), retired.immediate())));
     TimedCommand.serveEndpoint(
         term, SET_POLICY, (_, change) -> deliver.apply(schema.setPolicy(change.policy())));
     TimedCommand.serveEndpoint(

@@ -20,10 +20,12 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ConfigChange;
+import labeljoin.core.config.AggregateParser;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
+import labeljoin.core.config.YamlField;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.Envelope;
@@ -245,6 +247,24 @@ public final class SchemaRegistry {
     return enqueueChange(() -> startRetirement(name, immediate));
   }
 
+  /** Adds the aggregate that {@code declaration} describes in YAML, or restores a retired one. */
+  CompletableFuture<?> addAggregate(String declaration) {
+    return enqueueChange(() -> startAggregateAddition(YamlField.parse(declaration)));
+  }
+
+  /** Retires it as {@link #retireFeature} does a feature. */
+  CompletableFuture<?> retireAggregate(String name, boolean immediate) {
+    return enqueueChange(
+        () -> {
+          int index = findIndex(name);
+          if (index < 0 || !features.get(index).isAggregate()) {
+            throw new ServiceException(
+                ErrorCode.NOT_FOUND, "aggregate " + name + " is not in the schema");
+          }
+          return startRetirement(index, immediate);
+        });
+  }
+
   CompletableFuture<?> finishRetirement(int index) {
     return enqueueChange(
         () ->
@@ -307,11 +327,52 @@ public final class SchemaRegistry {
     return commitSchema();
   }
 
+  private CompletableFuture<?> startAggregateAddition(YamlField declaration) {
+    Schema schema = getSchema();
+    Schema.Feature added =
+        AggregateParser.parseAddition(
+            declaration, schema, config.retentionMillis());
+    Aggregate aggregate = Objects.requireNonNull(added.aggregate());
+    checkOperand("key", aggregate.keyIndex());
+    checkOperand("feature", aggregate.inputIndex());
+    int index = findIndex(added.name());
+    if (index >= 0) {
+      if (!aggregate.hasSameValues(Objects.requireNonNull(features.get(index).aggregate()))) {
+        throw new ServiceException(
+            ErrorCode.CONFLICT,
+            "name "
+                + added.name()
+                + " belongs to an aggregate with another declaration, which cannot change");
+      }
+      features.set(index, features.get(index).withRetiring(false));
+      return setRetired(index, false);
+    } else if (schema.listAggregates().size() >= Aggregate.MAX_AGGREGATE_COUNT) {
+      throw ServiceException.invalid(
+          "aggregates has "
+              + Aggregate.MAX_AGGREGATE_COUNT
+              + " entries already, retired ones included");
+    }
+    features.add(added);
+    return commitSchema();
+  }
+
+  private void checkOperand(String field, int index) {
+    if (index >= 0 && (features.get(index).retired() || features.get(index).retiring())) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT, field + " names the retired feature " + features.get(index).name());
+    }
+  }
+
   private CompletableFuture<?> startRetirement(String name, boolean immediate) {
     int index = findFeatureIndex(name);
     if (index < 0) {
       throw new ServiceException(ErrorCode.NOT_FOUND, "feature " + name + " is not in the schema");
     }
+    return startRetirement(index, immediate);
+  }
+
+  private CompletableFuture<?> startRetirement(int index, boolean immediate) {
+    String name = features.get(index).name();
     if (getLimitIndex(policies.getNewest().policy()) == index) {
       throw new ServiceException(
           ErrorCode.CONFLICT,
@@ -322,11 +383,13 @@ public final class SchemaRegistry {
     }
     for (Schema.Feature feature : features) {
       Aggregate aggregate = feature.aggregate();
-      if (aggregate != null && (aggregate.keyIndex() == index || aggregate.inputIndex() == index)) {
+      if (aggregate != null
+          && !feature.retired()
+          && (aggregate.keyIndex() == index || aggregate.inputIndex() == index)) {
         // The next model would still read the aggregate, whose values the retirement changes.
         throw new ServiceException(
             ErrorCode.CONFLICT,
-            "feature %s is read by the aggregate %s, so it can be retired only with --immediately"
+            "feature %s is read by the aggregate %s, so retire that first, or use --immediately"
                 .formatted(name, feature.name()));
       }
     }
@@ -436,9 +499,13 @@ public final class SchemaRegistry {
     return elapsed;
   }
 
+  private int findIndex(String name) {
+    return features.stream().map(Schema.Feature::name).toList().indexOf(name);
+  }
+
   /** Returns the index of a caller's feature, or -1. Throws {@code CONFLICT} for an aggregate. */
   private int findFeatureIndex(String name) {
-    int index = features.stream().map(Schema.Feature::name).toList().indexOf(name);
+    int index = findIndex(name);
     if (index >= 0 && features.get(index).isAggregate()) {
       throw new ServiceException(
           ErrorCode.CONFLICT, "name " + name + " belongs to an aggregate, not to a feature");

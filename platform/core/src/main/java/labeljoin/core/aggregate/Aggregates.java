@@ -8,8 +8,8 @@ import labeljoin.core.runtime.Lease;
 public interface Aggregates {
   /** Requests that are sent together. One thread uses it at a time. */
   interface Batch {
-    /** Reads what it needs of {@code record}, which may then be reused. */
-    void addRecord(PredictionRecord record);
+    /** {@code record} may then be reused, while {@code encoded}, its encoding, must not change. */
+    void addRecord(PredictionRecord record, byte[] encoded);
 
     /**
      * Completes on any thread, within a deadline, and never fails. A request that has values may be
@@ -21,6 +21,12 @@ public interface Aggregates {
     /** Sets the aggregates that could be had. Call it for each request, in their order. */
     void setNextValues(PredictionRecord record);
   }
+
+  /** Returns false while the cluster has no aggregates, so that requests need no batch. */
+  boolean isInUse();
+
+  /** Returns whether requests get the aggregate at {@code featureIndex} of the schema. */
+  boolean isComputed(int featureIndex);
 
   Batch createBatch();
 

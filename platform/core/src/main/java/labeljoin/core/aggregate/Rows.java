@@ -85,6 +85,13 @@ public final class Rows {
     System.arraycopy(source.words, sourceRow * width, words, row * width, width);
   }
 
+  /** Returns a list with only {@code row}, at {@code time}. */
+  public Rows copyRow(int row, long time) {
+    long[] copied = Arrays.copyOfRange(words, row * width, (row + 1) * width);
+    copied[TIME] = time;
+    return new Rows(width, copied, 1);
+  }
+
   /** Removes the rows in {@code [fromRow, toRow)}, and returns them. */
   public Rows removeRows(int fromRow, int toRow) {
     long[] removed = Arrays.copyOfRange(words, fromRow * width, toRow * width);
@@ -95,7 +102,7 @@ public final class Rows {
 
   /** Returns whether {@code row} is a later version than {@code otherRow} of {@code other}. */
   public boolean supersedes(int row, Rows other, int otherRow) {
-    int order = Long.compare(getAttempt(row), other.getAttempt(otherRow));
+    int order = Integer.compare(getAttempt(row), other.getAttempt(otherRow));
     return order == 0 ? getCut(row) > other.getCut(otherRow) : order > 0;
   }
 
@@ -150,8 +157,8 @@ public final class Rows {
     return new Rows(width, words, count);
   }
 
-  private long getAttempt(int row) {
-    return words[row * width + STATE] >> 1;
+  public int getAttempt(int row) {
+    return (int) (words[row * width + STATE] >> 1);
   }
 
   /** Makes room for a row at index {@code row}, and returns its offset. */

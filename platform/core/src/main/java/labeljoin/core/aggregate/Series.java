@@ -9,12 +9,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +41,7 @@ public final class Series {
   public static final int FRAUD_ID_HASH = 2;
   public static final int FRAUD_EVENT_TIME = 3;
   private static final int FRAUD_VALUE_COUNT = 4;
+  private static final long UNRESOLVED = Long.MIN_VALUE;
 
   /**
    * One aggregate.
@@ -80,21 +79,14 @@ public final class Series {
     outputs.sort(Comparator.comparingLong(Output::windowMillis));
   }
 
-  public static List<Series> listSeries(ClusterSpec cluster) {
-    return listSeries(cluster.config().initialSchema(), new IdHasher(cluster.idHashKey()));
-  }
-
-  /** Returns the series of the schema's aggregates; none if it has none. */
-  public static List<Series> listSeries(Schema schema, IdHasher hasher) {
+  public static List<Series> listSeries(List<Declaration> declarations, IdHasher hasher) {
     Map<Group, Map<Integer, Aggregate>> groups = new LinkedHashMap<>();
-    for (int index = 0; index < schema.features().size(); index++) {
-      Aggregate aggregate = schema.features().get(index).aggregate();
-      if (aggregate != null) {
-        boolean fraud = aggregate.function() == Aggregate.Function.FRAUD_COUNT;
-        groups
-            .computeIfAbsent(new Group(aggregate.keyIndex(), fraud), _ -> new LinkedHashMap<>())
-            .put(index, aggregate);
-      }
+    for (Declaration declaration : declarations) {
+      Aggregate aggregate = declaration.aggregate();
+      boolean fraud = aggregate.function() == Aggregate.Function.FRAUD_COUNT;
+      groups
+          .computeIfAbsent(new Group(aggregate.keyIndex(), fraud), _ -> new LinkedHashMap<>())
+          .put(declaration.featureIndex(), aggregate);
     }
     List<Series> series = new ArrayList<>();
     groups.forEach(
@@ -188,10 +180,35 @@ public final class Series {
     }
   }
 
+  /** Adds a tombstone to a series of frauds, which makes the counts before {@code time} missing. */
+  public static void addUnresolvedRow(Rows rows, long time, long cut) {
+    int row = rows.addRow(time, 0, 0, cut, true);
+    rows.setValue(row, FRAUD_START_TIME, UNRESOLVED);
+    rows.setValue(row, FRAUD_EVENT_TIME, time);
+  }
+
+  public boolean isUnresolvedRow(Rows rows, int row) {
+    return isFraud() && rows.getValue(row, FRAUD_START_TIME) == UNRESOLVED;
+  }
+
+  /** Returns the hash of the request id of the row's prediction. */
+  public long getIdHash(Rows rows, int row) {
+    return isFraud() ? rows.getValue(row, FRAUD_ID_HASH) : rows.getId(row);
+  }
+
+  /** Returns the event time of the row's prediction. */
+  public long getEventTime(Rows rows, int row) {
+    return isFraud() ? rows.getValue(row, FRAUD_EVENT_TIME) : rows.getTime(row);
+  }
+
   /** Sets this series' aggregates in {@code record}. A value that its type lacks is missing. */
   public void setValues(PredictionRecord record, double[] values) {
     for (int output = 0; output < values.length; output++) {
       int featureIndex = outputs.get(output).featureIndex;
+      if (featureIndex >= record.getFeatureCount()) {
+        // The placement has arrived before the schema.
+        continue;
+      }
       double value = values[output];
       FeatureType type = record.getType(featureIndex);
       if (!Double.isFinite(type == FeatureType.FLOAT32 ? (float) value : value)) {
@@ -207,7 +224,8 @@ public final class Series {
   }
 
   private static boolean hasValue(PredictionRecord record, int featureIndex) {
-    return featureIndex == Aggregate.MERCHANT_ID || record.isPresent(featureIndex);
+    return featureIndex == Aggregate.MERCHANT_ID
+        || (featureIndex < record.getFeatureCount() && record.isPresent(featureIndex));
   }
 
   private static HashStream128 putValue(

@@ -56,6 +56,8 @@ public record WaitReason(Code code, List<String> arguments) {
     // Aggregates
     AGGREGATES_UNSYNCED(
         "the aggregates on node %s catch up, which needs the join and a scorer of another zone"),
+    AGGREGATES_MOVING(
+        "the aggregates move to new copies, which needs the join and waits for the scorers %s"),
 
     // Sources
     WATERMARK_LOWERED(

@@ -11,7 +11,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 
 /** Parses and validates the declaration of an aggregate. */
-final class AggregateParser {
+public final class AggregateParser {
   private static final String MERCHANT_ID = "merchant_id";
 
   private AggregateParser() {}
@@ -19,9 +19,22 @@ final class AggregateParser {
   /** Returns the schema entry of {@code item}, which follows {@code features}. */
   static Schema.Feature parseAggregate(
       YamlField item, List<Schema.Feature> features, long retentionMillis) {
+    return parseAggregate(item, features, features, retentionMillis);
+  }
+
+  /** Parses an addition to {@code schema}, which may have the name of one of its aggregates. */
+  public static Schema.Feature parseAddition(YamlField item, Schema schema, long retentionMillis) {
+    return parseAggregate(item, schema.features(), schema.listCallerFeatures(), retentionMillis);
+  }
+
+  private static Schema.Feature parseAggregate(
+      YamlField item,
+      List<Schema.Feature> features,
+      List<Schema.Feature> nameOwners,
+      long retentionMillis) {
     item.checkKeys("name", "key", "function", "feature", "window");
     Set<String> usedNames =
-        Stream.concat(features.stream().map(Schema.Feature::name), DerivedFeatures.NAMES.stream())
+        Stream.concat(nameOwners.stream().map(Schema.Feature::name), DerivedFeatures.NAMES.stream())
             .collect(Collectors.toSet());
     String name = item.get("name").getUniqueName(usedNames);
     int keyIndex = parseKey(item.get("key"), features);
@@ -53,6 +66,7 @@ final class AggregateParser {
     }
     Stream<Integer> earlierKeys =
         features.stream()
+            .filter(feature -> !feature.retired())
             .map(Schema.Feature::aggregate)
             .filter(Objects::nonNull)
             .map(Aggregate::keyIndex);

@@ -3,6 +3,7 @@ package labeljoin.core.join;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.model.TrainingProgress;
@@ -39,7 +40,12 @@ public interface JoinReader {
    * requests from {@code minRequestTime} on may read.
    */
   record AggregateQuery(
-      long afterCut, long cut, long fromPosition, long toPosition, long minRequestTime) {}
+      List<Declaration> declarations,
+      long afterCut,
+      long cut,
+      long fromPosition,
+      long toPosition,
+      long minRequestTime) {}
 
   /** Selects examples. */
   record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {

@@ -17,6 +17,13 @@ public record Aggregate(
   public static final int MAX_AGGREGATE_COUNT = 256;
   public static final int MAX_KEY_COUNT = 8;
 
+  /** Ignores how the windows were written. */
+  public boolean hasSameValues(Aggregate other) {
+    return equals(
+        new Aggregate(
+            other.keyIndex, other.function, other.inputIndex, window, other.windowMillis));
+  }
+
   /** What an aggregate computes. */
   public enum Function {
     COUNT,

@@ -70,6 +70,11 @@ public interface Disk {
    */
   KeyValueStore openStore(String directory, long memoryBytes);
 
+  /** Deletes the closed store that owns {@code directory}. */
+  default void deleteStore(String directory) {
+    list(directory).forEach(name -> delete(directory + "/" + name));
+  }
+
   default byte[] readAll(String path) {
     try (DiskFile file = open(path)) {
       byte[] content = new byte[Math.toIntExact(file.getSize())];

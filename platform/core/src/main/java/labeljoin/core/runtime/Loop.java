@@ -26,6 +26,7 @@ public enum Loop {
   SHUFFLE(Priority.BACKGROUND),
   AGGREGATE_CALLS(Priority.SCORING),
   AGGREGATES(Priority.INTERACTIVE),
+  AGGREGATE_FILES(Priority.BACKGROUND),
   MODEL_GOSSIP(Priority.INTERACTIVE),
   /** Requests wait for a version that is effective and still loading. */
   MODEL_LOADER(Priority.INTERACTIVE),

@@ -143,6 +143,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void deleteStore(String directory) {
+    RocksStore.deleteFiles(resolve(directory));
+  }
+
+  @Override
   public long getUsableBytes() {
     return runUnchecked(root.toFile()::getUsableSpace);
   }

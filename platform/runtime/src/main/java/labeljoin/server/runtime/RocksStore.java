@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -31,6 +32,7 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksStore implements KeyValueStore {
   private static final int FILTER_BITS_PER_KEY = 10;
+  private static final String DAMAGE_MARKER = "damaged";
 
   /** Files are rewritten at this age, so that deleted values leave the disk. */
   private static final Duration MAX_FILE_AGE = Duration.ofDays(1);
@@ -45,7 +47,7 @@ final class RocksStore implements KeyValueStore {
 
   /** {@code memoryBytes} is for the write buffers and the block cache, outside the heap. */
   RocksStore(Path directory, long memoryBytes) {
-    damageMarker = directory.resolve("damaged");
+    damageMarker = directory.resolve(DAMAGE_MARKER);
     try {
       Files.createDirectories(directory);
       // By default, each process that is killed would leave a copy in the temporary directory.
@@ -73,6 +75,20 @@ final class RocksStore implements KeyValueStore {
     } catch (IOException | RocksDBException e) {
       close();
       throw handleFailure(e);
+    }
+  }
+
+  /** Deletes a closed store. The rest of an interrupted deletion counts as damaged. */
+  static void deleteFiles(Path directory) {
+    try (Stream<Path> files = Files.list(directory)) {
+      Path marker = Files.write(directory.resolve(DAMAGE_MARKER), new byte[0]);
+      for (Path file : files.filter(file -> !file.equals(marker)).toList()) {
+        Files.delete(file);
+      }
+      Files.delete(marker);
+      Files.delete(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

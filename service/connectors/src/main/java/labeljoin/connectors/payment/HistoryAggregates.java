@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
@@ -73,7 +74,7 @@ public final class HistoryAggregates {
     this.schema = schema;
     this.dedupeWindowMillis = dedupeWindowMillis;
     this.sortStore = sortStore;
-    allSeries = Series.listSeries(schema, new IdHasher(0));
+    allSeries = Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(0));
     index =
         new SeriesIndex(
             indexStore, allSeries, SeriesIndex.Shape.DEFAULT, cacheBytes, dedupeWindowMillis, 0);

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.control.admin.SchemaRegistry;
+import labeljoin.aggregates.placement.SlotMover;
 import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.StoredHistory;
 import labeljoin.control.cut.CutStore;
@@ -50,6 +51,7 @@ public final class MetadataImport {
           StoredHistory.KEY_PREFIX,
           MemberRegistry.KEY_PREFIX,
           TokenRegistry.KEY,
+          SlotMover.KEY,
           CollectorMetadata.KEY_PREFIX);
 
   /** Rounds of the cut loop are at least 2 ms apart. */

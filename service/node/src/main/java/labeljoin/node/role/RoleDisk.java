@@ -89,6 +89,11 @@ final class RoleDisk implements Disk {
   }
 
   @Override
+  public void deleteStore(String directory) {
+    disk.deleteStore(directory);
+  }
+
+  @Override
   public long getUsableBytes() {
     return disk.getUsableBytes();
   }

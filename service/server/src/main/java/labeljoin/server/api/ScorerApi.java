@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.StateKeys;
@@ -86,6 +87,17 @@ public final class ScorerApi {
     labelDecodingLimit =
         new ConcurrencyLimit(
             "label batches in decoding", Math.max(1, context.getProcessorCount() / 4), 5000);
+  }
+
+  /** Returns {@code building}, {@code active}, {@code retiring} or {@code retired}. */
+  public String getAggregateState(Schema schema, Schema.Feature aggregate) {
+    Aggregates aggregates = services.aggregates();
+    if (aggregate.retired() || aggregate.retiring()) {
+      return aggregate.retired() ? "retired" : "retiring";
+    }
+    return aggregates != null && aggregates.isComputed(schema.features().indexOf(aggregate))
+        ? "active"
+        : "building";
   }
 
   public PipelineConfig getConfig() {

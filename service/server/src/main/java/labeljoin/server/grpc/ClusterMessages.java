@@ -15,6 +15,7 @@ import labeljoin.api.v1.NodeInfo;
 import labeljoin.api.v1.PartitionState;
 import labeljoin.api.v1.SourceState;
 import labeljoin.api.v1.WindowState;
+import labeljoin.core.aggregate.AggregateStatus;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
@@ -100,6 +101,19 @@ public final class ClusterMessages {
         .ifPresent(cut -> message.setCut(toCut(api, config, cut.adaptToConfig(config))));
     Optional.ofNullable(status.findTrainerId()).ifPresent(message::setTrainerNode);
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);
+    AggregateStatus aggregates = api.services.state().get(AggregateStatus.STATE_KEY);
+    if (aggregates != null) {
+      message.setAggregateMissingShare(aggregates.missingShare());
+      for (AggregateStatus.Copy copy : aggregates.copies()) {
+        message
+            .addAggregateCopiesBuilder()
+            .setSlot(copy.slot())
+            .setKeyShare(copy.keyShare())
+            .setNode(copy.nodeId())
+            .setState(copy.state().getPublicName())
+            .setLagCuts(copy.lagCutCount());
+      }
+    }
     status.membership().members().forEach(member -> message.addNodes(toNodeInfo(api, member)));
     return message.build();
   }
@@ -149,7 +163,7 @@ public final class ClusterMessages {
     Schema schema = api.services.state().getSchema();
     schema
         .listAggregates()
-        .forEach(feature -> discovery.addAggregates(toAggregateInfo(schema, feature)));
+        .forEach(feature -> discovery.addAggregates(toAggregateInfo(api, schema, feature)));
     for (Schema.Feature feature : schema.listCallerFeatures()) {
       discovery
           .addFeaturesBuilder()
@@ -167,7 +181,8 @@ public final class ClusterMessages {
     return discovery.build();
   }
 
-  private static AggregateInfo toAggregateInfo(Schema schema, Schema.Feature feature) {
+  private static AggregateInfo toAggregateInfo(
+      ScorerApi api, Schema schema, Schema.Feature feature) {
     Aggregate aggregate = Objects.requireNonNull(feature.aggregate());
     return AggregateInfo.newBuilder()
         .setName(feature.name())
@@ -176,6 +191,7 @@ public final class ClusterMessages {
         .setFunction(aggregate.function().getPublicName())
         .setFeature(Objects.requireNonNullElse(schema.findOperandName(aggregate.inputIndex()), ""))
         .setWindowMs(aggregate.windowMillis())
+        .setState(api.getAggregateState(schema, feature))
         .build();
   }
 

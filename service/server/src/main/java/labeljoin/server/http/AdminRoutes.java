@@ -1,5 +1,7 @@
 package labeljoin.server.http;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,6 +38,8 @@ import labeljoin.server.security.Authorizer;
 final class AdminRoutes {
   private static final FieldNames FEATURE_FIELDS = new FieldNames(2, "name", "type", "log_only");
 
+  private static final FieldNames AGGREGATE_FIELDS =
+      new FieldNames(0, "name", "key", "function", "feature", "window");
   private static final FieldNames RESIZE_FIELDS = new FieldNames(1, "partitions");
 
   /** A reproduction trains every round since a base checkpoint. */
@@ -116,6 +120,8 @@ final class AdminRoutes {
                 getAdmin(request)
                     .addFeature(JsonInput.readBody(request.body, AdminRoutes::readFeature))),
         createRoute("features/{name}/retire", this::retireFeature),
+        createCommand("aggregates", this::addAggregate),
+        createRoute("aggregates/{name}/retire", this::retireAggregate),
         createCommand("policy", this::setPolicy),
         createCommand("policy/clear", request -> getAdmin(request).setPolicy(null)),
         createCommand("sources", request -> ConfigCommands.addSource(getAdmin(request), request)),
@@ -200,13 +206,39 @@ final class AdminRoutes {
     return partitionCount;
   }
 
-  /** Waits briefly for the model without the feature, which usually takes a few seconds. */
+  private CompletableFuture<?> addAggregate(Request request) {
+    return getAdmin(request)
+        .addAggregate(JsonInput.readBody(request.body, AdminRoutes::readDeclaration));
+  }
+
+  /** The controller validates the fields, against its schema. */
+  private static String readDeclaration(JsonInput input) throws IOException {
+    ObjectNode fields = JsonNodeFactory.instance.objectNode();
+    int seenMask = 0;
+    for (String name = input.nextMember(); name != null; name = input.nextMember()) {
+      seenMask = AGGREGATE_FIELDS.markSeen(seenMask, name);
+      fields.put(name, input.readString(name));
+    }
+    return fields.toString();
+  }
+
+  private Reply retireAggregate(Request request) {
+    String name = request.getPathString("name");
+    return awaitRetirement(
+        name, getAdmin(request).retireAggregate(name, request.getFlag("immediately")));
+  }
+
   private Reply retireFeature(Request request) {
     String name = request.getPathString("name");
     CompletableFuture<?> command =
         request.getFlag("immediately")
             ? getAdmin(request).retireFeature(name)
             : getAdmin(request).startRetirement(name);
+    return awaitRetirement(name, command);
+  }
+
+  /** Waits briefly for the model without the feature, which usually takes a few seconds. */
+  private Reply awaitRetirement(String name, CompletableFuture<?> command) {
     Blocking.await(command);
     for (int count = 0; count < RETIREMENT_POLL_COUNT && !isRetiredNow(name); count++) {
       Blocking.sleepNanos(RETIREMENT_POLL_PERIOD.toNanos());

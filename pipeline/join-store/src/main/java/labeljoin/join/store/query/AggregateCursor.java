@@ -23,8 +23,7 @@ public final class AggregateCursor implements Cursor<KeyRows> {
   public AggregateCursor(StoreState state, AggregateQuery query, FeatureType[] types) {
     this.state = state;
     this.query = query;
-    List<Series> allSeries =
-        Series.listSeries(state.options.config().initialSchema(), state.options.hasher());
+    List<Series> allSeries = Series.listSeries(query.declarations(), state.options.hasher());
     for (boolean fraud : new boolean[] {false, true}) {
       List<Series> series = allSeries.stream().filter(item -> item.isFraud() == fraud).toList();
       if (!series.isEmpty()) {
@@ -49,6 +48,7 @@ public final class AggregateCursor implements Cursor<KeyRows> {
     private final long afterTime;
     private final RowScanner rows;
     private Journal.Scan journal;
+    private boolean hasRows = true;
 
     Pass(SeriesChanges changes, List<Series> series, boolean fraud) {
       this.changes = changes;
@@ -79,7 +79,11 @@ public final class AggregateCursor implements Cursor<KeyRows> {
     }
 
     boolean readPage(List<KeyRows> output) {
-      if (!journal.isComplete()) {
+      if (changes.readOverflowPage(output)) {
+        return true;
+      } else if (!hasRows) {
+        return false;
+      } else if (!journal.isComplete()) {
         journal.readPage(
             entry -> {
               if (entry.hasFlag(JournalEntry.ANNOTATED)) {
@@ -91,7 +95,8 @@ public final class AggregateCursor implements Cursor<KeyRows> {
         return true;
       }
       journal = startJournalScan();
-      return rows.startNextPass();
+      hasRows = rows.startNextPass();
+      return hasRows || changes.hasOverflowPages();
     }
 
     private int visitRow(ScannedRow row, List<KeyRows> output) {

@@ -7,6 +7,7 @@ import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
+import labeljoin.join.store.block.RowIds;
 import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
@@ -49,6 +50,10 @@ final class ScannedRow {
 
   int getRowIndex() {
     return rowIndex;
+  }
+
+  long getRowId() {
+    return RowIds.createRowId(info.id(), rowIndex);
   }
 
   long getIdHash() {

@@ -1,17 +1,21 @@
 package labeljoin.join.store.query;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.FraudSpan;
 import labeljoin.join.store.block.RecordFields;
+import labeljoin.join.store.state.OverflowLists;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +24,25 @@ import org.jspecify.annotations.Nullable;
  * Turns one prediction into rows of series that are all of payments, or all of frauds. The rows of
  * its state at the end of the range come first. Tombstones follow for any row that a copy may have
  * of it. They have the same version, so a copy ignores one that names a current row.
+ *
+ * <p>The attempts and labels of a prediction that has overflowed are read in later pages.
  */
 final class SeriesChanges {
+  /**
+   * Bounds the work for one prediction. Beyond it, a request before the prediction's last label
+   * gets no fraud count, and a later one needs only the labels that decide.
+   */
+  private static final int MAX_RESOLVED_LABEL_COUNT = 1024;
+
+  /** {@code readPage} adds to {@link #changesByKey}, and returns whether more may follow. */
+  private record OverflowScan(long eventTime, BooleanSupplier readPage) {}
+
   private final StoreState state;
   private final AggregateQuery query;
   private final List<Series> allSeries;
   private final PredictionRecord record;
   private final Map<SeriesKey, KeyRows> changesByKey = new LinkedHashMap<>();
+  private final ArrayDeque<OverflowScan> overflowScans = new ArrayDeque<>();
   private int byteCount;
 
   SeriesChanges(
@@ -54,12 +70,34 @@ final class SeriesChanges {
     return byteCount;
   }
 
+  boolean hasOverflowPages() {
+    return !overflowScans.isEmpty();
+  }
+
+  /** Returns false if there was none to read. */
+  boolean readOverflowPage(List<KeyRows> output) {
+    OverflowScan scan = overflowScans.peekFirst();
+    if (scan == null) {
+      return false;
+    }
+    changesByKey.clear();
+    if (scan.eventTime <= state.getDroppedTime() || !scan.readPage.getAsBoolean()) {
+      overflowScans.removeFirst();
+    }
+    output.addAll(changesByKey.values());
+    return true;
+  }
+
   private void addPayments(ScannedRow row, Timeline timeline) {
     boolean isNew = row.arrivalCut > query.afterCut();
     Timeline.Snapshot start = timeline.getSnapshot(query.afterCut());
     Timeline.Snapshot end = timeline.getSnapshot(query.cut());
-    List<byte[]> addedRecords = state.readAttemptRecords(timeline, query.afterCut(), query.cut());
-    if (!isNew && addedRecords.isEmpty() && start.hasSameRecord(end)) {
+    boolean hasOverflowed = timeline.hasOverflowed(query.cut());
+    List<byte[]> addedRecords =
+        hasOverflowed
+            ? List.of()
+            : state.readAttemptRecords(timeline, query.afterCut(), query.cut());
+    if (!isNew && !hasOverflowed && addedRecords.isEmpty() && start.hasSameRecord(end)) {
       return;
     }
     byte[] carried = row.readRecord(end);
@@ -68,9 +106,34 @@ final class SeriesChanges {
     if (!start.hasSameRecord(end)) {
       addPayment(row.readRecord(start), row.eventTime, attempt, true);
     }
-    for (byte[] added : addedRecords) {
-      addPayment(added, RecordFields.getEventTime(added, 0), attempt, true);
+    addedRecords.forEach(added -> addTombstone(added, attempt));
+    if (hasOverflowed) {
+      scanOverflowedAttempts(row, carried, attempt);
     }
+  }
+
+  /** A late attempt may raise the version, so the carried record is then repeated first. */
+  private void scanOverflowedAttempts(ScannedRow row, byte[] carried, int minAttempt) {
+    long eventTime = row.eventTime;
+    int[] attempt = {minAttempt};
+    OverflowLists.Scan scan =
+        state
+            .openOverflowLists(row.getRowId(), eventTime)
+            .scanAttempts(
+                query.afterCut(),
+                query.cut(),
+                added -> {
+                  if (RecordFields.getAttempt(added) > attempt[0]) {
+                    attempt[0] = RecordFields.getAttempt(added);
+                    addPayment(carried, eventTime, attempt[0], false);
+                  }
+                  addTombstone(added, attempt[0]);
+                });
+    overflowScans.addLast(new OverflowScan(eventTime, scan::readPage));
+  }
+
+  private void addTombstone(byte[] encoded, int attempt) {
+    addPayment(encoded, RecordFields.getEventTime(encoded, 0), attempt, true);
   }
 
   private void addPayment(byte[] encoded, long time, int attempt, boolean removed) {
@@ -86,11 +149,19 @@ final class SeriesChanges {
   }
 
   private void addFrauds(ScannedRow row, Timeline timeline, long cut, boolean removed) {
-    List<FraudSpan> spans =
-        FraudSpan.computeSpans(
-            row.eventTime,
-            timeline.listLabelEvents(cut),
-            state.options.config().sourcePrecedence());
+    List<LabelEvent> events =
+        timeline.hasOverflowed(cut)
+            ? state
+                .openOverflowLists(row.getRowId(), row.eventTime)
+                .listLabelEvents(cut, MAX_RESOLVED_LABEL_COUNT)
+            : timeline.listLabelEvents(cut);
+    if (events == null) {
+      events = timeline.listLabelEvents(cut);
+      if (!removed) {
+        scanOverflowedLabels(row, timeline);
+      }
+    }
+    List<FraudSpan> spans = FraudSpan.computeSpans(row.eventTime, events, state.options.config().sourcePrecedence());
     if (spans.isEmpty()) {
       return;
     }
@@ -102,6 +173,40 @@ final class SeriesChanges {
         spans.get(index).addRow(rows, idHash, row.eventTime, query.cut(), removed);
       }
     }
+  }
+
+  /** Tells the key's copy the latest time of the labels that no earlier range has covered. */
+  private void scanOverflowedLabels(ScannedRow row, Timeline timeline) {
+    Timeline.Snapshot start = timeline.getSnapshot(query.afterCut());
+    Timeline.Snapshot end = timeline.getSnapshot(query.cut());
+    OverflowLists lists = state.openOverflowLists(row.getRowId(), row.eventTime);
+    boolean hasEarlierTimes =
+        start.flagged()
+            && start.hasSameRecord(end)
+            && lists.listLabelEvents(query.afterCut(), MAX_RESOLVED_LABEL_COUNT) == null;
+    byte[] carried = row.readRecord(end);
+    long[] maxTime = {Long.MIN_VALUE};
+    OverflowLists.Scan scan =
+        lists.scanLabels(
+            hasEarlierTimes ? query.afterCut() : 0,
+            query.cut(),
+            event -> maxTime[0] = Math.max(maxTime[0], event.labelTime()));
+    overflowScans.addLast(
+        new OverflowScan(
+            row.eventTime,
+            () -> {
+              if (scan.readPage()) {
+                return true;
+              }
+              decodeRecord(carried);
+              for (Series series : allSeries) {
+                Rows rows = findRows(series);
+                if (rows != null) {
+                  Series.addUnresolvedRow(rows, maxTime[0], query.cut());
+                }
+              }
+              return false;
+            }));
   }
 
   private void decodeRecord(byte[] encoded) {

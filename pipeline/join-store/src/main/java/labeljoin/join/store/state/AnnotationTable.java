@@ -46,7 +46,7 @@ final class AnnotationTable {
   private static final int MAX_OPEN_PREDICTION_COUNT = 1024;
 
   final SortedTable table;
-  private final OverflowAnnotations overflow;
+  final OverflowAnnotations overflow;
   private final SummaryTable summaries;
   private final LabelIdTree labelIds;
   private final Supplier<PipelineConfig> configSupplier;

@@ -103,9 +103,14 @@ final class OverflowTable {
     return false;
   }
 
+  /** Returns the key after the entries that the list has now. */
+  long getEndKey(long listHash) {
+    return createKey(listHash, nextSequence);
+  }
+
   /** Visits, oldest first, the entries that the list has at the time of the call. */
   void scanList(long listHash, Visitor visitor) {
-    long endKey = createKey(listHash, nextSequence);
+    long endKey = getEndKey(listHash);
     for (long key = createKey(listHash, 0); key < endKey; ) {
       key = scanPage(key, endKey, visitor);
     }

@@ -244,6 +244,11 @@ public final class StoreState {
     return timeline.listAttempts(afterCut, cut).stream().map(attempts::readRecord).toList();
   }
 
+  /** Call it only for a row whose timeline {@link Timeline#hasOverflowed has overflowed}. */
+  public OverflowLists openOverflowLists(long rowId, long eventTime) {
+    return new OverflowLists(annotations.overflow.table, attempts, rowId, eventTime);
+  }
+
   public Checkpoint writeCheckpoint() {
     List<PagedFile> files = new ArrayList<>();
     var overflow =

@@ -81,6 +81,11 @@ public final class Timeline {
     return snapshots.get(index);
   }
 
+  /** Returns whether its labels and attempts as of {@code cut} are in {@link OverflowLists}. */
+  public boolean hasOverflowed(long cut) {
+    return summaries.findSummary(cut) != null;
+  }
+
   /** Returns the labels as of {@code cut}; once it has overflowed, only those that decide. */
   public List<LabelEvent> listLabelEvents(long cut) {
     SummaryTable.Summary summary = summaries.findSummary(cut);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.AggregateStatus;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.WaitReason;
@@ -220,7 +221,7 @@ public final class ClusterWriter {
     }
   }
 
-  public static void writeFeatures(JsonGenerator json, Schema schema) throws IOException {
+  private void writeFeatures(JsonGenerator json, Schema schema) throws IOException {
     JsonOutput.writeObjects(
         json, "features", schema.listCallerFeatures(), ClusterWriter::writeFeature);
     JsonOutput.writeObjects(
@@ -228,9 +229,22 @@ public final class ClusterWriter {
         "aggregates",
         schema.listAggregates(),
         (output, feature) -> writeAggregate(output, schema, feature));
+    AggregateStatus status = api.services.state().get(AggregateStatus.STATE_KEY);
+    if (status != null) {
+      json.writeNumberField("aggregate_missing_share", status.missingShare());
+      JsonOutput.writeObjects(json, "aggregate_copies", status.copies(), ClusterWriter::writeCopy);
+    }
   }
 
-  private static void writeAggregate(JsonGenerator json, Schema schema, Schema.Feature feature)
+  private static void writeCopy(JsonGenerator json, AggregateStatus.Copy copy) throws IOException {
+    json.writeStringField("slot", copy.slot());
+    json.writeNumberField("key_share", copy.keyShare());
+    json.writeStringField("node", copy.nodeId());
+    json.writeStringField("state", copy.state().getPublicName());
+    json.writeNumberField("lag_cuts", copy.lagCutCount());
+  }
+
+  private void writeAggregate(JsonGenerator json, Schema schema, Schema.Feature feature)
       throws IOException {
     Aggregate aggregate = Objects.requireNonNull(feature.aggregate());
     json.writeStringField("name", feature.name());
@@ -240,6 +254,7 @@ public final class ClusterWriter {
     json.writeStringField("feature", schema.findOperandName(aggregate.inputIndex()));
     json.writeStringField("window", aggregate.window());
     json.writeNumberField("window_ms", aggregate.windowMillis());
+    json.writeStringField("state", api.getAggregateState(schema, feature));
   }
 
   private void writeTraining(JsonGenerator json, PipelineConfig config, TrainingProgress training)

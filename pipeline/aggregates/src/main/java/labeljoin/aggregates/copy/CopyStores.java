@@ -1,0 +1,68 @@
+package labeljoin.aggregates.copy;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import labeljoin.aggregates.placement.Layout;
+import labeljoin.aggregates.placement.Slot;
+import labeljoin.core.runtime.Disk;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.Loop;
+import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.storage.KeyValueStore;
+
+/**
+ * Opens and deletes the stores of a scorer's copies, in call order. It has a loop of its own, since
+ * all copies of a slot do so at the same moment, and requests must not wait for it.
+ */
+final class CopyStores {
+  private static final String DIRECTORY = "aggregates";
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-.*");
+
+  private final Disk disk;
+  private final EventLoop loop;
+  private final Map<String, KeyValueStore> openStoresByName = new TreeMap<>();
+
+  CopyStores(NodeContext context) {
+    disk = context.getDisk();
+    loop = context.createLoop(Loop.AGGREGATE_FILES);
+  }
+
+  /** The hash tells slots of one id apart, which metadata that has gone back can create. */
+  static String getStoreName(Layout layout, Slot slot) {
+    String content = slot.fromPosition() + " " + slot.toPosition() + " " + layout.declarations();
+    return "%s-%08x".formatted(slot.formatName(), content.hashCode());
+  }
+
+  CompletableFuture<KeyValueStore> openStore(String name, long memoryBytes) {
+    return loop.submit(
+        () ->
+            openStoresByName.computeIfAbsent(
+                name, _ -> disk.openStore(DIRECTORY + "/" + name, memoryBytes)));
+  }
+
+  /** Keeps the stores of later epochs, which this node may have known before a restart. */
+  void deleteOtherStores(Set<String> keptNames, long epoch) {
+    loop.execute(
+        () -> {
+          openStoresByName.forEach(
+              (name, store) -> {
+                if (!keptNames.contains(name)) {
+                  store.close();
+                }
+              });
+          openStoresByName.keySet().retainAll(keptNames);
+          for (String name : disk.list(DIRECTORY)) {
+            Matcher matcher = NAME.matcher(name);
+            if (!keptNames.contains(name)
+                && matcher.matches()
+                && Long.parseLong(matcher.group(1)) <= epoch) {
+              disk.deleteStore(DIRECTORY + "/" + name);
+            }
+          }
+        });
+  }
+}
