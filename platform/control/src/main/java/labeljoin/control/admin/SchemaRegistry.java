@@ -19,8 +19,8 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.AggregateParser;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
@@ -330,8 +330,7 @@ public final class SchemaRegistry {
   private CompletableFuture<?> startAggregateAddition(YamlField declaration) {
     Schema schema = getSchema();
     Schema.Feature added =
-        AggregateParser.parseAddition(
-            declaration, schema, config.retentionMillis());
+        AggregateParser.parseAddition(declaration, schema, config.retentionMillis());
     Aggregate aggregate = Objects.requireNonNull(added.aggregate());
     checkOperand("key", aggregate.keyIndex());
     checkOperand("feature", aggregate.inputIndex());

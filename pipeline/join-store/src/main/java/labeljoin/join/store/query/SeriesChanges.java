@@ -161,7 +161,8 @@ final class SeriesChanges {
         scanOverflowedLabels(row, timeline);
       }
     }
-    List<FraudSpan> spans = FraudSpan.computeSpans(row.eventTime, events, state.options.config().sourcePrecedence());
+    List<FraudSpan> spans =
+        FraudSpan.computeSpans(row.eventTime, events, state.options.config().sourcePrecedence());
     if (spans.isEmpty()) {
       return;
     }
