@@ -166,6 +166,7 @@ final class CalendarRun {
     record.eventTime = stream.getEventTime(sequence);
     model.deriveFeatures(record);
     record.score = model.score(record);
+    record.decision = stream.decidePayment(sequence, record.score);
     PaymentStream.Truth truth = stream.getTruth(sequence, record.score);
     if (!stream.isDeclined(sequence, record.score)) {
       approvedCount++;

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.declaration.Coverage;
@@ -90,7 +92,19 @@ final class CalendarStream implements PaymentStream {
     /** For three days from {@link #CHANGE_DAY}, the issuer reports a tenth of all payments. */
     ISSUER_FLOODS,
     /** From day 5, the logarithm of the fraud rate falls by 4% a day. */
-    GRADUAL_DROP
+    GRADUAL_DROP,
+    /** The issuer reports all fraud, with its usual delays. */
+    ONE_SOURCE,
+    /** From day 14, the cluster's policy declines scores from 0.15, and explores 5% of them. */
+    POLICY,
+    /** From day 30, the country is missing. */
+    NULL_FEATURE,
+    /**
+     * Of 2,000 devices, 1.5% are compromised at any time, each for 14 days. Models overfit them.
+     */
+    COMPROMISED_DEVICES,
+    /** On days 24 to 30, 60% of a segment with 3% of the payments is fraud. */
+    ATTACK
   }
 
   static final Set<Effect> FAULTS = EnumSet.range(Effect.ISSUER_LOSES_HALF, Effect.ISSUER_FLOODS);
@@ -246,9 +260,11 @@ final class CalendarStream implements PaymentStream {
             : "m" + (int) (300 * drawUniform(sequence, 0)));
     record.clearFeatures();
     record.setFloat32(0, (float) (500 * drawUniform(sequence, 1)));
-    record.setString(1, "c" + getCountry(sequence));
+    if (!hasEffect(Effect.NULL_FEATURE) || time < toTime(30)) {
+      record.setString(1, "c" + getCountry(sequence));
+    }
     if (isDeviceAdded(time) && !isDeviceRetired(time)) {
-      record.setString(2, "d" + (int) (10 * drawUniform(sequence, 3)));
+      record.setString(2, "d" + getDevice(sequence));
     }
   }
 
@@ -274,6 +290,15 @@ final class CalendarStream implements PaymentStream {
     if (hasEffect(Effect.RANDOM_WALK)) {
       probability *= walkFactors[(int) ((eventTimes[sequence] - toTime(-HISTORY_DAY_COUNT)) / DAY)];
     }
+    if (hasEffect(Effect.COMPROMISED_DEVICES) && isCompromised(sequence)) {
+      probability *= 40;
+    }
+    if (hasEffect(Effect.ATTACK)
+        && isWithin(eventTimes[sequence], CHANGE_DAY, CHANGE_DAY + 7)
+        && getCountry(sequence) == 1
+        && drawUniform(sequence, 1) < 0.1) {
+      probability = 0.6;
+    }
     probability = Math.min(0.9, probability);
     boolean fraud = drawUniform(sequence, 5) < probability;
     return new Truth(
@@ -295,9 +320,22 @@ final class CalendarStream implements PaymentStream {
         : truth;
   }
 
+  /** Returns the decision to log with the payment, packed by {@link Decisions}. */
+  float decidePayment(int sequence, float score) {
+    if (!hasEffect(Effect.POLICY) || eventTimes[sequence] < toTime(14)) {
+      return Decisions.NONE;
+    }
+    float probability = score < 0.15 ? 1 : Policy.DEFAULT_EXPLORE_SHARE;
+    return Decisions.pack(drawUniform(sequence, 8) < probability, probability);
+  }
+
   boolean isDeclined(int sequence, float score) {
-    return eventTimes[sequence] >= toTime(14)
-        && score >= (hasEffect(Effect.DECLINES) ? 0.08 : hasEffect(Effect.RARE_DECLINES) ? 0.2 : 2);
+    float decision = decidePayment(sequence, score);
+    return Decisions.isPresent(decision)
+        ? !Decisions.isApproval(decision)
+        : eventTimes[sequence] >= toTime(14)
+            && score
+                >= (hasEffect(Effect.DECLINES) ? 0.08 : hasEffect(Effect.RARE_DECLINES) ? 0.2 : 2);
   }
 
   /** Returns whether the delivery of a scored payment finds that payment. */
@@ -356,7 +394,7 @@ final class CalendarStream implements PaymentStream {
     SplittableRandom random = new SplittableRandom(hashDraw(sequence, 6));
     double uniform = random.nextDouble();
     int source = uniform < 0.3 ? CUSTOMER : uniform < 0.75 ? ISSUER : CHARGEBACK;
-    if (hasEffect(Effect.FAST_ISSUER)) {
+    if (hasEffect(Effect.FAST_ISSUER) || hasEffect(Effect.ONE_SOURCE)) {
       source = ISSUER;
     } else if (isLargeMerchant(sequence)
         || (hasEffect(Effect.DECLINES) && getCountry(sequence) == COUNTRY_RISKS.length - 1)) {
@@ -428,6 +466,16 @@ final class CalendarStream implements PaymentStream {
 
   private boolean isLargeMerchant(int sequence) {
     return drawUniform(sequence, 4) < getMerchantShare(eventTimes[sequence]);
+  }
+
+  private int getDevice(int sequence) {
+    return (int) ((hasEffect(Effect.COMPROMISED_DEVICES) ? 2000 : 10) * drawUniform(sequence, 3));
+  }
+
+  private boolean isCompromised(int sequence) {
+    int device = getDevice(sequence);
+    int period = (int) (eventTimes[sequence] / DAY + device) / 14;
+    return drawUniform(2000 * period + device, 9) < 0.015;
   }
 
   private int getCountry(int sequence) {

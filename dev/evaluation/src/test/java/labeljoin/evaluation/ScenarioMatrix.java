@@ -59,6 +59,12 @@ final class ScenarioMatrix {
           .toList();
     }
 
+    long countUngatedDaysOff() {
+      return listJudgedDays().stream()
+          .filter(day -> isOffBy(day.ungatedRatio(), DAY_FACTOR))
+          .count();
+    }
+
     List<Day> listDaysOffBy(double factor) {
       return listJudgedDays().stream().filter(day -> isOffBy(day.overallRatio(), factor)).toList();
     }
@@ -125,6 +131,7 @@ final class ScenarioMatrix {
         scenario -> scenario.hasAny(Effect.HISTORY) && !scenario.hasAny(Effect.MERCHANT_JOINS));
     printGroup("cold", runs, scenario -> !scenario.hasAny(Effect.HISTORY, Effect.MERCHANT_JOINS));
     printGroup("merchant joins", runs, scenario -> scenario.hasAny(Effect.MERCHANT_JOINS));
+    printGroup("one source", runs, scenario -> scenario.hasAny(Effect.ONE_SOURCE));
     printGroup("feed fault", runs, Scenario::hasFault);
   }
 
@@ -147,7 +154,20 @@ final class ScenarioMatrix {
     } else {
       drawEffect(random, effects, 0.5, Effect.SURGE, Effect.DROP);
     }
-    return new Scenario(seed, effects);
+    Scenario scenario = new Scenario(seed, effects);
+    if (!scenario.hasAny(
+        Effect.MERCHANT_JOINS,
+        Effect.MERCHANT_LEAVES,
+        Effect.REPEATED_REPORTS,
+        Effect.CUSTOMER_LOSES_HALF)) {
+      drawEffect(random, effects, 0.3, Effect.ONE_SOURCE);
+    }
+    if (!scenario.hasAny(Effect.RARE_DECLINES)) {
+      drawEffect(random, effects, 0.3, Effect.POLICY);
+    }
+    drawEffect(random, effects, 0.15, Effect.NULL_FEATURE);
+    drawEffect(random, effects, 0.2, Effect.COMPROMISED_DEVICES);
+    return scenario;
   }
 
   /** Plays one round a day. */
@@ -182,12 +202,13 @@ final class ScenarioMatrix {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%d %s: %.2f to %.2f, %d days off, %d refused, %d with feed_changed%s%s",
+            "%d %s: %.2f to %.2f, %d days off (ungated %d), %d refused, %d with feed_changed%s%s",
             run.scenario().seed(),
             run.scenario().effects(),
             ratios.getMin(),
             ratios.getMax(),
             run.listDaysOffBy(DAY_FACTOR).size(),
+            run.countUngatedDaysOff(),
             run.listJudgedDays().stream().filter(day -> !day.refusals().isEmpty()).count(),
             run.days().stream()
                 .filter(
@@ -221,22 +242,26 @@ final class ScenarioMatrix {
     List<Run> runs = allRuns.stream().filter(run -> isIncluded.test(run.scenario())).toList();
     List<Run> skewedRuns =
         runs.stream().filter(run -> !run.listDaysOffBy(RUN_FACTOR).isEmpty()).toList();
+    List<Day> days = runs.stream().flatMap(run -> run.listJudgedDays().stream()).toList();
+    double dayPercent = 100.0 / Math.max(1, days.size());
     System.out.printf(
         Locale.ROOT,
-        "%s: %d runs, %.1f%% of days off by over 1.25, %d runs off by over 1.6 (%d name their cause), interval right on %.0f%% of days, days to follow: %s%n",
+        "%s: %d runs, %.1f%% of days off by over 1.25 (ungated %.1f%%), %.1f%% refused, mean error %.3f, %d runs off by over 1.6 (%d name their cause), interval right on %.0f%% of days, days to follow: %s%n",
         name,
         runs.size(),
-        100.0
-            * runs.stream().mapToInt(run -> run.listDaysOffBy(DAY_FACTOR).size()).sum()
-            / Math.max(1, runs.stream().mapToInt(run -> run.listJudgedDays().size()).sum()),
+        dayPercent * runs.stream().mapToInt(run -> run.listDaysOffBy(DAY_FACTOR).size()).sum(),
+        dayPercent * runs.stream().mapToLong(Run::countUngatedDaysOff).sum(),
+        dayPercent * days.stream().filter(day -> !day.refusals().isEmpty()).count(),
+        days.stream()
+            .mapToDouble(day -> Math.abs(Math.log(day.overallRatio())))
+            .average()
+            .orElse(0),
         skewedRuns.size(),
         skewedRuns.stream().filter(Run::namesCause).count(),
-        100
-            * runs.stream()
-                .flatMap(run -> run.listJudgedDays().stream())
-                .mapToInt(day -> day.interval().low() <= 1 && day.interval().high() >= 1 ? 1 : 0)
-                .average()
-                .orElse(0),
+        dayPercent
+            * days.stream()
+                .filter(day -> day.interval().low() <= 1 && day.interval().high() >= 1)
+                .count(),
         runs.stream()
             .filter(run -> run.scenario().findChangeDay().isPresent())
             .map(Run::countDaysToFollow)

@@ -133,6 +133,12 @@ final class DelayCurve {
     openChange(new Onset(false, day));
   }
 
+  /** Leaves out the cells from {@code start} up to {@code end}, whose cause is unknown. */
+  void excludeCells(Onset start, Onset end) {
+    periods.add(new Period(start, Use.EXCLUDED));
+    periods.add(new Period(end, Use.USUAL));
+  }
+
   void declareFault() {
     declared = getChange() != null;
   }

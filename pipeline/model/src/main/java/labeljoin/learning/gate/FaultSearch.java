@@ -64,6 +64,8 @@ final class FaultSearch {
   /** By event day from {@code firstDay}: the weighted labels, and those expected at level 1. */
   private final double[][] totals;
 
+  private final double[] stepVariances;
+
   private final List<Hypothesis> hypotheses = new ArrayList<>();
 
   /**
@@ -78,9 +80,10 @@ final class FaultSearch {
     this.today = today;
     firstDay = Math.min(firstOnsetDay, today - 21) - LEAD_DAY_COUNT;
     totals = new double[2][today - firstDay];
+    stepVariances = fit.getStepVariances(firstDay);
     triangles.forEach(triangle -> triangle.cells.forEach(cell -> addCell(totals, cell, 1)));
     hypotheses.add(
-        new Hypothesis(null, LevelFilter.filterDays(totals[0], totals[1], fit.getDriftSigma()), 0));
+        new Hypothesis(null, LevelFilter.filterDays(totals[0], totals[1], stepVariances), 0));
     List<Integer> reportingIndexes =
         IntStream.range(0, triangles.size())
             .filter(index -> triangles.get(index).cells.stream().anyMatch(cell -> cell.count > 0))
@@ -184,7 +187,7 @@ final class FaultSearch {
         hypotheses.add(
             new Hypothesis(
                 new Fault(sourceIndexes, onset),
-                LevelFilter.filterDays(remaining[0], remaining[1], fit.getDriftSigma()),
+                LevelFilter.filterDays(remaining[0], remaining[1], stepVariances),
                 StrictMath.log(probability) - AGE_PENALTY * age + logEvidences[age]));
       }
     }

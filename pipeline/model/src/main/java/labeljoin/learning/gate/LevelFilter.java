@@ -1,6 +1,7 @@
 package labeljoin.learning.gate;
 
 import java.util.Arrays;
+import java.util.function.DoubleFunction;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -49,33 +50,37 @@ final class LevelFilter {
   private double[] probabilities = new double[GRID_SIZE];
   private double logEvidence;
 
-  private final double stepShare;
-
-  private LevelFilter(double driftSigma) {
-    stepShare = driftSigma * driftSigma / (2 * GRID_STEP * GRID_STEP);
+  private LevelFilter() {
     Arrays.fill(probabilities, 1.0 / GRID_SIZE);
   }
 
-  /** Returns the posterior mean of the random walk's daily step. */
-  static double estimateDrift(double[] counts, double[] expectedCounts) {
+  /**
+   * Returns the variance of each day's step: the posterior mean drift's, plus {@code
+   * addedVariances}.
+   */
+  static double[] estimateVariances(
+      double[] counts, double[] expectedCounts, double[] addedVariances) {
+    DoubleFunction<double[]> addDrift =
+        sigma -> Arrays.stream(addedVariances).map(variance -> variance + sigma * sigma).toArray();
     double[] logEvidences =
         Arrays.stream(DRIFT_SIGMAS)
-            .map(sigma -> filterDays(counts, expectedCounts, sigma).logEvidence())
+            .map(sigma -> filterDays(counts, expectedCounts, addDrift.apply(sigma)).logEvidence())
             .toArray();
     double maximum = Arrays.stream(logEvidences).max().orElseThrow();
     double[] weights =
         Arrays.stream(logEvidences).map(value -> StrictMath.exp(value - maximum)).toArray();
-    return IntStream.range(0, weights.length)
-            .mapToDouble(index -> weights[index] * DRIFT_SIGMAS[index])
-            .sum()
-        / Arrays.stream(weights).sum();
+    return addDrift.apply(
+        IntStream.range(0, weights.length)
+                .mapToDouble(index -> weights[index] * DRIFT_SIGMAS[index])
+                .sum()
+            / Arrays.stream(weights).sum());
   }
 
   /** {@code expectedCounts} are those of level 1. */
-  static Posterior filterDays(double[] counts, double[] expectedCounts, double driftSigma) {
-    LevelFilter filter = new LevelFilter(driftSigma);
+  static Posterior filterDays(double[] counts, double[] expectedCounts, double[] variances) {
+    LevelFilter filter = new LevelFilter();
     for (int index = 0; index < counts.length; index++) {
-      filter.addDay(counts[index], expectedCounts[index]);
+      filter.addDay(filter.predictDay(variances[index]), counts[index], expectedCounts[index]);
     }
     double mean = computeMean(filter.probabilities, logLevel -> logLevel);
     return new Posterior(
@@ -88,46 +93,50 @@ final class LevelFilter {
   }
 
   /** Returns each day's level given all days, from one filter in each direction. */
-  static double[] smoothLevels(double[] counts, double[] expectedCounts, double driftSigma) {
+  static double[] smoothLevels(double[] counts, double[] expectedCounts, double[] variances) {
     double[][] forward = new double[counts.length][];
-    LevelFilter filter = new LevelFilter(driftSigma);
+    LevelFilter filter = new LevelFilter();
     for (int index = 0; index < counts.length; index++) {
-      filter.addDay(counts[index], expectedCounts[index]);
+      filter.addDay(filter.predictDay(variances[index]), counts[index], expectedCounts[index]);
       forward[index] = filter.probabilities;
     }
     double[] levels = new double[counts.length];
-    filter = new LevelFilter(driftSigma);
+    filter = new LevelFilter();
     for (int index = counts.length - 1; index >= 0; index--) {
-      double[] product = filter.predictDay();
-      for (int point = 0; point < GRID_SIZE; point++) {
-        product[point] *= forward[index][point];
-      }
+      double[] next = filter.predictDay(variances[Math.min(index + 1, counts.length - 1)]);
+      double[] product = forward[index];
+      Arrays.setAll(product, point -> product[point] * next[point]);
       levels[index] = StrictMath.exp(computeMean(product, logLevel -> logLevel));
-      filter.addDay(counts[index], expectedCounts[index]);
+      filter.addDay(next, counts[index], expectedCounts[index]);
     }
     return levels;
   }
 
   /** Jumps start from the mode, which saves a full convolution. */
-  private double[] predictDay() {
+  private double[] predictDay(double variance) {
     int mode = GRID_SIZE / 2;
     for (int point = 0; point < GRID_SIZE; point++) {
       mode = probabilities[point] > probabilities[mode] ? point : mode;
     }
-    double[] next = new double[GRID_SIZE];
+    double[] next = probabilities.clone();
+    // One pass over the neighbors adds at most the variance of a grid step.
+    double stepCount = Math.min(GRID_SIZE, variance / (GRID_STEP * GRID_STEP));
+    for (; stepCount > 0; stepCount -= 0.75) {
+      double share = Math.min(0.75, stepCount) / 2;
+      double previous = next[0];
+      for (int point = 0; point < GRID_SIZE; point++) {
+        double own = next[point];
+        next[point] += share * (previous + next[Math.min(GRID_SIZE - 1, point + 1)] - 2 * own);
+        previous = own;
+      }
+    }
     for (int point = 0; point < GRID_SIZE; point++) {
-      double neighbors =
-          probabilities[Math.max(0, point - 1)] + probabilities[Math.min(GRID_SIZE - 1, point + 1)];
-      next[point] =
-          (1 - JUMP_PROBABILITY)
-                  * ((1 - 2 * stepShare) * probabilities[point] + stepShare * neighbors)
-              + JUMP_PROBABILITY * JUMP_SHARES[Math.abs(point - mode)];
+      next[point] += JUMP_PROBABILITY * (JUMP_SHARES[Math.abs(point - mode)] - next[point]);
     }
     return next;
   }
 
-  private void addDay(double count, double expectedCount) {
-    double[] next = predictDay();
+  private void addDay(double[] next, double count, double expectedCount) {
     // The likelihood is highest at the ratio of the counts, or at the nearest end of the grid.
     double bestLevel =
         count > 0 ? Math.clamp(count / expectedCount, LEVELS[0], LEVELS[GRID_SIZE - 1]) : LEVELS[0];

@@ -4,26 +4,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.Schema;
+import org.jspecify.annotations.Nullable;
 
-/** How far a candidate's scores have moved from an anchor's, on the same payments. */
+/**
+ * How far a candidate's scores have moved from an anchor's, on the same payments.
+ *
+ * <p>Features that the anchor's schema lacked are masked, since they split segments that have not
+ * changed. The candidate keeps its mean score.
+ */
 final class LevelMove {
   /** Two models' scores of the same payments. */
-  record Scores(double[] anchor, double[] candidate) {
-    static Scores compute(
-        List<RecordSample.Row> rows, Schema schema, Model anchor, Model candidate) {
-      return new Scores(
-          RecordSample.computeScores(rows, schema, anchor),
-          RecordSample.computeScores(rows, schema, candidate));
-    }
-
+  private record Scores(double[] anchor, double[] candidate) {
     private double getMove(int row) {
       return candidate[row] / anchor[row];
     }
@@ -50,9 +48,7 @@ final class LevelMove {
 
   private static final int RANK_GROUP_COUNT = 3;
 
-  /** High scores move less than their odds, so one correction falls short. */
-  private static final int CORRECTION_COUNT = 8;
-
+  private final Function<List<RecordSample.Row>, Scores> computeScores;
   private final Scores payments;
   private final double medianMove;
   private final double meanAnchorScore;
@@ -63,11 +59,33 @@ final class LevelMove {
    */
   private final IntPredicate isBlocked;
 
-  /** {@code getDeclinedScore} returns a row's served score if it was declined, and otherwise 0. */
-  LevelMove(Scores payments, IntToDoubleFunction getDeclinedScore) {
-    this.payments = payments;
+  /** Without an {@code anchor}, the candidate is compared with itself. */
+  LevelMove(@Nullable Anchor anchor, Model candidate, List<RecordSample.Row> rows, Schema schema) {
+    Model anchorModel = anchor == null ? candidate : anchor.loadModel();
+    List<Schema.Feature> features = new ArrayList<>(schema.features());
+    features
+        .subList(
+            anchor == null || anchor.featureCount() == 0
+                ? features.size()
+                : Math.min(anchor.featureCount(), features.size()),
+            features.size())
+        .replaceAll(feature -> new Schema.Feature(feature.name(), feature.type(), true));
+    Schema masked = new Schema(features);
+    double scale =
+        Arrays.stream(RecordSample.computeScores(rows, schema, candidate)).sum()
+            / Arrays.stream(RecordSample.computeScores(rows, masked, candidate)).sum();
+    computeScores =
+        scored ->
+            new Scores(
+                RecordSample.computeScores(scored, schema, anchorModel),
+                Arrays.stream(RecordSample.computeScores(scored, masked, candidate))
+                    .map(score -> Math.min(1, scale * score))
+                    .toArray());
+    payments = computeScores.apply(rows);
+    double[] servedScores = RecordSample.readServedScores(rows, schema);
     isBlocked =
-        row -> getDeclinedScore.applyAsDouble(row) > SEGMENT_FACTOR * payments.anchor()[row];
+        row ->
+            rows.get(row).declined() && servedScores[row] > SEGMENT_FACTOR * payments.anchor()[row];
     meanAnchorScore = Arrays.stream(payments.anchor()).average().orElseThrow();
     // The lower score is the weight, so that a segment weighs what it did without the attack.
     IntToDoubleFunction getWeight =
@@ -87,49 +105,44 @@ final class LevelMove {
     medianMove = payments.getMove(order[index]);
   }
 
-  /**
-   * Returns the candidate's mean move over its <i>even</i> move, which leaves out the segments that
-   * have moved apart. An attack raises it, and the end of one lowers it.
-   */
-  double computeSegmentLift() {
-    return computeMeanMove(1) / computeEvenMove(1);
-  }
-
-  /** Returns the move of all payments with the odds multiplied by {@code factor}. */
-  double computeMeanMove(double factor) {
-    return computeMove(listRows().toArray(), factor);
-  }
-
-  /**
-   * Returns the highest factor up to {@code maxFactor} that limits the move to {@code maxMove},
-   * risen segments included.
-   */
-  double findTotalFactor(double maxFactor, double maxMove) {
-    return findFactor(row -> !hasFallen(payments, row), maxFactor, 0, maxMove);
-  }
-
-  /** Returns the factor on the odds that brings the mean move into {@code [minMove, maxMove]}. */
-  double findMeanFactor(double minMove, double maxMove) {
-    return findFactor(_ -> true, 1, minMove, maxMove);
-  }
-
-  /** Returns the factor on the odds that makes the even move {@code move}. */
-  double findEvenFactor(double move) {
-    return findFactor(this::isEven, 1, move, move);
-  }
-
   double getMeanAnchorScore() {
     return meanAnchorScore;
   }
 
-  /** Returns the even move with the odds multiplied by {@code factor}. */
-  double computeEvenMove(double factor) {
-    return computeMove(listRows().filter(this::isEven).toArray(), factor);
+  /** Returns the candidate's mean score with its odds multiplied by {@code factor}. */
+  double computeMeanScore(double factor) {
+    return meanAnchorScore * computeMove(listRows().toArray(), factor);
   }
 
-  /** Returns the move with the odds multiplied by {@code factor}, fallen segments included. */
-  double computeMoveWithFallenSegments(double factor) {
-    return computeMove(listRows().filter(row -> !hasRisen(payments, row)).toArray(), factor);
+  /** Returns the factor on the odds that makes the mean score {@code rate}. */
+  double findMeanFactor(double rate) {
+    return findFactor(_ -> true, rate);
+  }
+
+  /**
+   * Returns the same if the segments that have moved apart had moved as the <i>even</i> rest has.
+   */
+  double findEvenFactor(double rate) {
+    return findFactor(this::isEven, rate);
+  }
+
+  /** Returns the same if only the fallen segments had. */
+  double findUnfallenFactor(double rate) {
+    return findFactor(row -> !hasFallen(payments, row), rate);
+  }
+
+  /**
+   * Returns the share of the level that the fallen segments lose, with the odds multiplied by
+   * {@code factor}.
+   */
+  double computeShareLostToFall(double factor) {
+    return 1
+        - computeMove(listRows().filter(row -> !hasRisen(payments, row)).toArray(), factor)
+            / computeEvenMove(factor);
+  }
+
+  private double computeEvenMove(double factor) {
+    return computeMove(listRows().filter(this::isEven).toArray(), factor);
   }
 
   /**
@@ -139,7 +152,7 @@ final class LevelMove {
    *
    * @param frauds the latest first
    */
-  boolean confirmsRisenSegments(Scores frauds) {
+  boolean confirmsRisenSegments(List<RecordSample.Row> frauds) {
     return !isRiseWidespread() && isConcentrated(frauds, this::hasRisen);
   }
 
@@ -156,67 +169,44 @@ final class LevelMove {
    * equal sums of them. Separate segments are left out.
    */
   double computeLargestGroupMove(double factor) {
-    double meanMove = computeEvenMove(factor);
-    return groupRows(this::isEven).stream()
-        .mapToDouble(rows -> computeMove(rows, factor) / meanMove)
-        .map(move -> Math.max(move, 1 / move))
-        .max()
-        .orElse(1);
-  }
-
-  /**
-   * Returns whether such a group, separate segments included, moves by significantly more than
-   * {@code maxMove}. A new feature spreads the scores within a group, but keeps their mean.
-   */
-  boolean changesGroupMeans(double factor, double maxMove) {
-    double meanMove = computeMove(listRows().toArray(), factor);
-    return groupRows(_ -> true).stream()
-        .anyMatch(
-            rows ->
-                Math.abs(StrictMath.log(computeMove(rows, factor) / meanMove))
-                    > StrictMath.log(maxMove) + 2 * computeLogError(rows, factor));
-  }
-
-  /** Returns the standard error of the logarithm of the move of {@code rows}. */
-  private double computeLogError(int[] rows, double factor) {
-    double move = computeMove(rows, factor);
-    double anchorSum = 0;
-    double squaredSum = 0;
-    for (int row : rows) {
-      double residual = payments.anchor()[row] * (computeMove(new int[] {row}, factor) / move - 1);
-      anchorSum += payments.anchor()[row];
-      squaredSum += residual * residual;
-    }
-    return Math.sqrt(squaredSum) / anchorSum;
-  }
-
-  private List<int[]> groupRows(IntPredicate isIncluded) {
     int[] order =
         listRows()
-            .filter(isIncluded)
+            .filter(this::isEven)
             .boxed()
             .sorted(Comparator.comparingDouble(row -> payments.anchor()[row]))
             .mapToInt(Integer::intValue)
             .toArray();
     double groupSum =
         Arrays.stream(order).mapToDouble(row -> payments.anchor()[row]).sum() / RANK_GROUP_COUNT;
-    Map<Integer, List<Integer>> groups = new TreeMap<>();
+    double largestMove = 1;
     double sum = 0;
-    for (int row : order) {
-      int index = Math.min(RANK_GROUP_COUNT - 1, (int) (sum / groupSum));
-      groups.computeIfAbsent(index, _ -> new ArrayList<>()).add(row);
-      sum += payments.anchor()[row];
+    for (int start = 0, end = 0, group = 1; end < order.length; start = end, group++) {
+      do {
+        sum += payments.anchor()[order[end++]];
+      } while (end < order.length && (sum < group * groupSum || group == RANK_GROUP_COUNT));
+      double move =
+          computeMove(Arrays.copyOfRange(order, start, end), factor) / computeMove(order, factor);
+      largestMove = Math.max(largestMove, Math.max(move, 1 / move));
     }
-    return groups.values().stream()
-        .map(rows -> rows.stream().mapToInt(row -> row).toArray())
-        .toList();
+    return largestMove;
+  }
+
+  /** Returns the standard error of the logarithm of the mean move. */
+  double computeLogError() {
+    double move = computeMove(listRows().toArray(), 1);
+    double squaredSum =
+        listRows()
+            .mapToDouble(row -> payments.candidate()[row] / move - payments.anchor()[row])
+            .map(residual -> residual * residual)
+            .sum();
+    return Math.sqrt(squaredSum) / Arrays.stream(payments.anchor()).sum();
   }
 
   /**
    * Returns whether the latest frauds have left the segments that have fallen, as when an attack
    * ends.
    */
-  boolean confirmsFallenSegments(Scores frauds) {
+  boolean confirmsFallenSegments(List<RecordSample.Row> frauds) {
     return lowersFallenSegments()
         && isConcentrated(frauds, (scores, row) -> !hasFallen(scores, row));
   }
@@ -251,7 +241,9 @@ final class LevelMove {
    * over {@code minMove}, with its odds multiplied by {@code factor}. A source that loses labels
    * evenly lowers the segments that mostly it reports, but its remaining frauds stay in them.
    */
-  boolean contradictsLoweredScores(Scores frauds, double factor, double minMove) {
+  boolean contradictsLoweredScores(
+      List<RecordSample.Row> fraudRows, double factor, double minMove) {
+    Scores frauds = computeScores.apply(fraudRows);
     BiPredicate<Scores, Integer> isLowered =
         (scores, row) -> scores.getMove(row) * minMove < Math.min(medianMove, 1 / factor);
     int[] rows = listRows().filter(row -> isLowered.test(payments, row)).toArray();
@@ -267,13 +259,12 @@ final class LevelMove {
     return Arrays.stream(rows).mapToDouble(row -> scores[row]).sum() / Arrays.stream(scores).sum();
   }
 
-  private boolean isConcentrated(Scores frauds, BiPredicate<Scores, Integer> isInside) {
+  private boolean isConcentrated(
+      List<RecordSample.Row> fraudRows, BiPredicate<Scores, Integer> isInside) {
+    Scores frauds = computeScores.apply(fraudRows);
     double share =
-        listRows()
-                .filter(row -> isInside.test(payments, row))
-                .mapToDouble(row -> payments.anchor()[row])
-                .sum()
-            / Arrays.stream(payments.anchor()).sum();
+        computeShare(
+            payments.anchor(), listRows().filter(row -> isInside.test(payments, row)).toArray());
     int insideCount = 0;
     for (int count = 1; count <= frauds.anchor().length; count++) {
       insideCount += isInside.test(frauds, count - 1) ? 1 : 0;
@@ -287,13 +278,12 @@ final class LevelMove {
     return false;
   }
 
-  private double findFactor(
-      IntPredicate isIncluded, double initialFactor, double minMove, double maxMove) {
+  /** High scores move less than their odds, so one step falls short. */
+  private double findFactor(IntPredicate isIncluded, double rate) {
     int[] rows = listRows().filter(isIncluded).toArray();
-    double factor = initialFactor;
-    for (int count = 0; count < CORRECTION_COUNT; count++) {
-      double move = computeMove(rows, factor);
-      factor *= Math.clamp(move, minMove, maxMove) / move;
+    double factor = 1;
+    for (int count = 0; count < 8; count++) {
+      factor *= rate / meanAnchorScore / computeMove(rows, factor);
     }
     return factor;
   }

@@ -131,6 +131,11 @@ final class Nowcast {
     return findings;
   }
 
+  /** Returns whether a change of the labels has neither ended nor been settled. */
+  boolean hasSuspect() {
+    return suspect != null;
+  }
+
   /** Returns the triangles of the last estimate, by source. */
   List<Triangle> getTriangles() {
     return triangles;
@@ -170,7 +175,8 @@ final class Nowcast {
       return null;
     }
     curves.forEach(curve -> curve.dropPeriods(firstDay));
-    TriangleFit fit = new TriangleFit(triangles, curves, levels, firstDay, today);
+    TriangleFit fit =
+        new TriangleFit(triangles, curves, levels, firstDay, today, mix::computeStepVariance);
     double supportedLevel =
         levels.isEmpty() ? Double.NaN : supportedRatio * levels.lastEntry().getValue();
     resolutions.forEach(statement -> applyResolution(statement, fit, today));
@@ -261,13 +267,19 @@ final class Nowcast {
     FaultSearch search = new FaultSearch(triangles, fit, firstOnsetDay, today);
     Fault fault = search.findPlausibleFault();
     Fault previous = suspect;
+    if (fault != null && previous != null && hasEnded(previous, fault, fit)) {
+      for (int source : previous.sourceIndexes()) {
+        curves.get(source).excludeCells(previous.onset(), fault.onset());
+      }
+      suspect = null;
+      fit.fitWithout(null);
+      return searchFaults(fit, today);
+    }
     if (fault != null && !fault.equals(previous)) {
       fit.fitWithout(fault);
     }
     suspect =
-        fault != null
-                && fault.sourceIndexes().stream()
-                    .anyMatch(source -> compareSuspect(fault, source, fit).isSignificant())
+        fault != null && isSignificant(fault.sourceIndexes(), fault.onset()::containsCell, fit)
             ? fault
             : null;
     if (suspect != null
@@ -280,6 +292,21 @@ final class Nowcast {
     return Objects.equals(suspect, previous)
         ? search
         : new FaultSearch(triangles, fit, firstOnsetDay, today);
+  }
+
+  /**
+   * Returns whether {@code later} is only the return of the labels that {@code earlier} changed.
+   */
+  private boolean hasEnded(Fault earlier, Fault later, TriangleFit fit) {
+    return later.sourceIndexes().equals(earlier.sourceIndexes())
+        && earlier.sourceIndexes().stream()
+            .allMatch(source -> curves.get(source).getChange() == null)
+        && later.onset().day() > earlier.onset().day()
+        && !isSignificant(later.sourceIndexes(), later.onset()::containsCell, fit)
+        && isSignificant(
+            earlier.sourceIndexes(),
+            cell -> earlier.onset().containsCell(cell) && !later.onset().containsCell(cell),
+            fit);
   }
 
   /** Returns whether {@code fault} has become a change of its sources' curves, or one of fraud. */
@@ -450,12 +477,17 @@ final class Nowcast {
     return level;
   }
 
-  private Discrepancy compareSuspect(Fault fault, int source, TriangleFit fit) {
-    return Discrepancy.compute(
-        selectCells(source, fault.onset()::containsCell),
-        curves.get(source).getRates(),
-        fit::getDailyLevel,
-        cell -> cell.weight);
+  private boolean isSignificant(
+      List<Integer> sourceIndexes, Predicate<Cell> isIncluded, TriangleFit fit) {
+    return sourceIndexes.stream()
+        .anyMatch(
+            source ->
+                Discrepancy.compute(
+                        selectCells(source, isIncluded),
+                        curves.get(source).getRates(),
+                        fit::getDailyLevel,
+                        cell -> cell.weight)
+                    .isSignificant());
   }
 
   private static Discrepancy compareCells(

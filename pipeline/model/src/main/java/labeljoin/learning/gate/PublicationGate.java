@@ -47,14 +47,15 @@ public final class PublicationGate {
       DeclineForecast.@Nullable State declines,
       @Nullable List<RecordSample.Row> sourceFraudRows,
       RateEstimator.@Nullable State estimator,
-      @Nullable Declarations declarations) {}
+      @Nullable Declarations declarations,
+      float lastShift) {}
 
   /**
    * The anchors. Only release 0.3 wrote the other components.
    *
    * @param firstBaselineDay the labels of earlier days are from before an accepted change
    */
-  record Reference(List<LevelGuard.Anchor> anchors, @Nullable Hold hold, int firstBaselineDay) {
+  record Reference(List<Anchor> anchors, @Nullable Hold hold, int firstBaselineDay) {
     RateEstimator.State convertToEstimator() {
       return RateEstimator.State.createInitial(
           hold == null || hold.sourceIndexes().isEmpty()
@@ -86,6 +87,9 @@ public final class PublicationGate {
   private long acceptedCut;
   private Declarations declarations;
 
+  /** The logarithm of the last factor on a candidate's odds. */
+  private float lastShift;
+
   /** Each source's latest rows of {@code fraudSample}, which stay when its labels stop. */
   private List<RecordSample.Row> sourceFraudRows;
 
@@ -103,7 +107,8 @@ public final class PublicationGate {
             null,
             null,
             null,
-            null));
+            null,
+            0));
   }
 
   private PublicationGate(PipelineConfig config, State state) {
@@ -121,6 +126,7 @@ public final class PublicationGate {
     sample = new RecordSample(state.rows(), SAMPLE_CAPACITY);
     fraudSample = new RecordSample(state.fraudRows(), FRAUD_SAMPLE_CAPACITY);
     acceptedCut = state.acceptedCut();
+    lastShift = state.lastShift();
     sourceFraudRows = Objects.requireNonNullElse(state.sourceFraudRows(), List.of());
   }
 
@@ -142,7 +148,8 @@ public final class PublicationGate {
             declines.getState(),
             sourceFraudRows,
             estimator.getState(),
-            declarations));
+            declarations,
+            lastShift));
   }
 
   /** Returns the cut of the last statement of the operator that a round has applied. */
@@ -240,7 +247,12 @@ public final class PublicationGate {
     LevelGuard.Correction correction =
         candidate == null || labels.support() == null
             ? LevelGuard.Correction.NONE
-            : level.reviewCandidate(loadModel(candidate), labels.support(), findings, samples);
+            : level.reviewCandidate(
+                loadModel(candidate),
+                labels.support(),
+                findings,
+                samples,
+                StrictMath.exp(lastShift));
     List<String> warnings =
         new ArrayList<>(findings.stream().map(SourceFinding::description).toList());
     Map<String, String> notes = new TreeMap<>();
@@ -263,9 +275,22 @@ public final class PublicationGate {
     String holdReason =
         Optional.ofNullable(checkHighScores(candidate, findings, schema, warnings))
             .orElse(correction.holdReason());
-    if (holdReason == null && candidate != null && refitted) {
-      addPassedModel(candidate, labels, samples, today);
+    Anchor passed = estimator.getMix().getModel();
+    if (holdReason == null && candidate != null) {
+      lastShift = shift;
+      RateInterval interval = labels.interval();
+      passed =
+          new Anchor(
+              today,
+              candidate.artifact(),
+              history.countRetractions(today - FeedChecks.BASELINE_DAY_COUNT, today),
+              schema.features().size(),
+              interval == null ? 1 : interval.priorShare());
+      if (refitted && interval != null && (findings.isEmpty() || level.getAnchors().isEmpty())) {
+        level.addAnchor(passed);
+      }
     }
+    estimator.linkModels(passed, resolutions);
     List<Double> matchRates = checkMatches(cut, findings, warnings);
     warnings.addAll(estimator.listNewMerchants(sample.getRows(), schema, declarations));
     return new Verdict(
@@ -279,36 +304,6 @@ public final class PublicationGate {
         matchRates,
         declines.finishRound(today),
         declines.listAdditiveSources());
-  }
-
-  private void addPassedModel(
-      RoundResult.Candidate candidate,
-      RateEstimator.Result labels,
-      LevelGuard.Samples samples,
-      int today) {
-    estimator.getMix().replaceModel(candidate.artifact(), samples.payments(), samples.schema());
-    RateInterval interval = labels.interval();
-    if (interval == null) {
-      return;
-    }
-    Model model = loadModel(candidate);
-    level.addPassedModel(
-        model,
-        !labels.findings().isEmpty() && !level.getAnchors().isEmpty()
-            ? null
-            : new LevelGuard.Anchor(
-                today,
-                candidate.artifact(),
-                history.countRetractions(today - FeedChecks.BASELINE_DAY_COUNT, today),
-                Arrays.stream(
-                        RecordSample.computeScores(samples.payments(), samples.schema(), model))
-                    .average()
-                    .orElseThrow(),
-                samples.schema().features().size(),
-                interval.priorShare(),
-                0,
-                0),
-        samples);
   }
 
   /**

@@ -116,6 +116,14 @@ final class RateEstimator {
     return mix;
   }
 
+  /** See {@link TrafficMix#linkModels}. A statement of a fault disputes the labels too. */
+  void linkModels(Anchor passed, List<Resolution> resolutions) {
+    mix.linkModels(
+        today,
+        passed,
+        nowcast.hasSuspect() || !resolutions.stream().allMatch(Resolution::acceptsLabels));
+  }
+
   void addActivity(JoinActivity activity) {
     roundRedundantCount -= activity.reportedFraudCounts()[config.windows().size() - 1];
     for (DailyCount count : activity.dailyCounts()) {
@@ -138,7 +146,7 @@ final class RateEstimator {
    */
   Result finishRound(
       int[] completeDays,
-      LevelGuard.@Nullable Anchor anchor,
+      @Nullable Anchor anchor,
       List<RecordSample.Row> payments,
       Schema schema,
       Declarations declarations,
@@ -200,13 +208,13 @@ final class RateEstimator {
         new LevelGuard.Support(
             estimate.level() * rates[0] * recent.getMin() / tolerance,
             estimate.level() * rates[1] * recent.getMax() * tolerance,
-            recent.getMin() < recent.getMax()),
+            mix.getModel()),
         measured,
         createInterval(estimate, development, computeRates(development, approved, schema)));
   }
 
   private List<SourceFinding> listFindings(
-      int[] completeDays, LevelGuard.@Nullable Anchor anchor, int firstDay) {
+      int[] completeDays, @Nullable Anchor anchor, int firstDay) {
     int endDay =
         Math.min(
             today - LevelGuard.ANCHOR_SPACING_DAY_COUNT, anchor == null ? today : anchor.day());

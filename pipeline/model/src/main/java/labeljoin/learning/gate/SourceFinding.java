@@ -26,6 +26,10 @@ record SourceFinding(int sourceIndex, Kind kind, double ratio, String descriptio
     return ratio <= 1;
   }
 
+  boolean isDeclared() {
+    return kind == Kind.DECLARED;
+  }
+
   /** Returns whether the source's labels are wrong, rather than fewer, more or later. */
   boolean isBroken() {
     return kind != Kind.AMBIGUOUS && kind != Kind.CHANGED;

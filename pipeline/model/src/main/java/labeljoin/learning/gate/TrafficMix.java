@@ -19,7 +19,6 @@ import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.learning.model.Artifacts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * declined, or a large merchant joins or leaves.
  *
  * <p>Each large merchant is a stratum, and the other merchants are one. An approved payment's
- * <i>exposure</i> is its score by the last published model. Each new model is chain-linked to the
- * last, as in a price index, so it changes no stratum's mean. A source's <i>risk</i> in a stratum
- * compares it with the small merchants on the same event days, so that neither the level nor the
- * source's delays enter it.
+ * <i>exposure</i> is its score by a published model. Each day the next model is chain-linked to it,
+ * as in a price index, on payments that neither was trained on. Only the index's steps are kept,
+ * since a model's mean score also drifts as it ages and as features do. A source's <i>risk</i> in a
+ * stratum compares it with the small merchants on the same event days, so that neither the level
+ * nor the source's delays enter it.
  */
 final class TrafficMix {
   /** One stratum's sums on one event day. The fields are the saved state. */
@@ -46,10 +46,26 @@ final class TrafficMix {
   static final class Stratum {
     private double exposurePerScore = 1;
     private final TreeMap<Integer, Day> days = new TreeMap<>();
+
+    /** The exposure per payment since the last step; 0 before the first link. */
+    private double usualExposure;
+
+    private Link link = new Link();
   }
 
-  /** The saved form; {@code strata} are by merchant id. */
-  record State(byte[] artifact, TreeMap<String, Stratum> strata) {}
+  /** Sums over the payments since the last link. The fields are the saved state. */
+  static final class Link {
+    private double paymentCount;
+    private double scoreSum;
+    private double squaredScoreSum;
+    private double nextScoreSum;
+  }
+
+  /**
+   * The saved form; {@code strata} are by merchant id, and {@code linkDay} is that of the last
+   * link.
+   */
+  record State(Anchor current, Anchor next, int linkDay, TreeMap<String, Stratum> strata) {}
 
   /** A merchant whose fraud a source does not seem to report. */
   record Omission(int sourceIndex, String merchantId, double expectedCount) {}
@@ -61,12 +77,19 @@ final class TrafficMix {
   private static final int MAX_STRATUM_COUNT = 64;
   private static final int ITERATION_COUNT = 10;
 
+  /** A smaller move of the index is drift, and so is one within four standard errors. */
+  private static final double MIN_LOG_STEP = 0.1;
+
+  /** A link on this many payments removes half of the index's drift. */
+  private static final double DRIFT_PAYMENT_COUNT = 20_000;
+
   /** A source omits a merchant if it reports under this share of the frauds that are expected. */
   private static final double MAX_OMITTED_SHARE = 0.1;
 
   private final TreeMap<String, Stratum> strata;
-  private byte[] artifact;
-  private Model model;
+  private Anchor current;
+  private Anchor next;
+  private int linkDay;
 
   /** By stratum and source, as of {@link #fitRisks}. */
   private final Map<String, double[]> risks = new TreeMap<>();
@@ -75,13 +98,19 @@ final class TrafficMix {
 
   /** {@code state} is null for a new gate, and for one of release 0.3. */
   TrafficMix(@Nullable State state) {
-    artifact = state == null ? Artifacts.createPrior() : state.artifact();
+    current = state == null ? Anchor.PRIOR : state.current();
+    next = state == null ? Anchor.PRIOR : state.next();
+    linkDay = state == null ? 0 : state.linkDay();
     strata = state == null ? new TreeMap<>(Map.of(OTHERS, new Stratum())) : state.strata();
-    model = Artifacts.load(artifact, List.of());
   }
 
   State getState() {
-    return new State(artifact, strata);
+    return new State(current, next, linkDay, strata);
+  }
+
+  /** Returns the model whose scores are the exposures. */
+  Anchor getModel() {
+    return current;
   }
 
   /** Gives each large merchant of {@code records} a stratum for its further payments. */
@@ -112,6 +141,8 @@ final class TrafficMix {
             .toList(),
         schema);
     PredictionRecord record = new PredictionRecord(schema);
+    Model model = current.loadModel();
+    Model nextModel = next.loadModel();
     for (TrainingChange change : chunk) {
       boolean sampled = Long.numberOfTrailingZeros(change.idHash()) >= sampleShift;
       boolean isNew = RecordSample.isEligible(change, sampleShift);
@@ -130,14 +161,16 @@ final class TrafficMix {
       }
       Day day = stratum.days.computeIfAbsent(eventDay, _ -> new Day());
       day.paymentCount += isNew ? 1 << sampleShift : 0;
+      stratum.link.paymentCount += isNew ? 1 << sampleShift : 0;
       if (approvalChange != 0) {
-        day.exposure =
-            Math.max(
-                0,
-                day.exposure
-                    + stratum.exposurePerScore
-                        * (approvalChange << sampleShift)
-                        * model.score(record));
+        double weight = approvalChange << sampleShift;
+        double score = model.score(record);
+        day.exposure = Math.max(0, day.exposure + stratum.exposurePerScore * weight * score);
+        if (isNew) {
+          stratum.link.scoreSum += weight * score;
+          stratum.link.squaredScoreSum += weight * weight * score * score;
+          stratum.link.nextScoreSum += weight * nextModel.score(record);
+        }
       }
       day.fraudCounts.merge(oldSource, -1.0, Double::sum);
       day.fraudCounts.merge(newSource, 1.0, Double::sum);
@@ -151,33 +184,47 @@ final class TrafficMix {
    * over all payments.
    */
   List<RecordSample.Row> selectComparableRows(List<RecordSample.Row> rows, Schema schema) {
-    boolean includesDeclined = LevelGuard.readsRetiredFeature(artifact, schema);
+    boolean includesDeclined = current.readsRetiredFeature(schema);
     return rows.stream().filter(row -> includesDeclined || !row.declined()).toList();
   }
 
-  /** Scores further payments with {@code newArtifact}, which is linked on {@code rows}. */
-  void replaceModel(byte[] newArtifact, List<RecordSample.Row> rows, Schema schema) {
-    Model newModel = Artifacts.load(newArtifact, List.of());
-    PredictionRecord record = new PredictionRecord(schema);
-    Map<Stratum, double[]> sums = new HashMap<>();
-    double[] totals = {Double.MIN_NORMAL, Double.MIN_NORMAL};
-    for (RecordSample.Row row : selectComparableRows(rows, schema)) {
-      Stratum stratum = getStratum(getMerchantId(record.decode(row.record())));
-      double[] scores = {model.score(record), newModel.score(record)};
-      for (double[] sum :
-          List.of(
-              totals,
-              sums.computeIfAbsent(
-                  stratum, _ -> new double[] {Double.MIN_NORMAL, Double.MIN_NORMAL}))) {
-        Arrays.setAll(sum, index -> sum[index] + scores[index]);
-      }
+  /**
+   * Links the next model once a day, and makes {@code passed} the one after it.
+   *
+   * @param isDisputed whether the newest labels are. A link to a model that has learned them would
+   *     keep their change in the level after its end
+   */
+  void linkModels(int today, Anchor passed, boolean isDisputed) {
+    if (isDisputed) {
+      next = current;
+      strata.values().forEach(stratum -> stratum.link.nextScoreSum = stratum.link.scoreSum);
+    }
+    Link others = getStratum(OTHERS).link;
+    if (today == linkDay
+        || strata.values().stream().mapToDouble(stratum -> stratum.link.paymentCount).sum()
+            < LevelGuard.MIN_ROW_COUNT) {
+      return;
     }
     for (Stratum stratum : strata.values()) {
-      double[] sum = sums.getOrDefault(stratum, totals);
-      stratum.exposurePerScore *= sum[0] / sum[1];
+      Link link = stratum.link.nextScoreSum > 0 ? stratum.link : others;
+      if (link == stratum.link && link.scoreSum > 0) {
+        double exposure = stratum.exposurePerScore * link.scoreSum / link.paymentCount;
+        double drift = StrictMath.log(exposure / stratum.usualExposure);
+        if (Math.abs(drift)
+            > StrictMath.hypot(MIN_LOG_STEP, 4 * Math.sqrt(link.squaredScoreSum) / link.scoreSum)) {
+          stratum.usualExposure = exposure;
+        } else {
+          stratum.exposurePerScore /=
+              StrictMath.exp(drift * link.paymentCount / (link.paymentCount + DRIFT_PAYMENT_COUNT));
+        }
+      }
+      stratum.exposurePerScore *=
+          (link.scoreSum + Double.MIN_NORMAL) / (link.nextScoreSum + Double.MIN_NORMAL);
+      stratum.link = new Link();
     }
-    artifact = newArtifact;
-    model = newModel;
+    current = next;
+    next = isDisputed ? current : passed;
+    linkDay = today;
   }
 
   /**
@@ -246,6 +293,18 @@ final class TrafficMix {
   }
 
   /**
+   * Returns the variance of the error in the step of the log exposure to {@code eventDay}. Scores
+   * also move when a feature drifts, so the labels may follow any part of that step.
+   */
+  double computeStepVariance(int eventDay) {
+    Day day = getStratum(OTHERS).days.getOrDefault(eventDay, new Day());
+    Day previous = getStratum(OTHERS).days.getOrDefault(eventDay - 1, day);
+    double step =
+        StrictMath.log(day.exposure / day.paymentCount * previous.paymentCount / previous.exposure);
+    return Double.isFinite(step) ? step * step / 4 : 0;
+  }
+
+  /**
    * Returns the small merchants' exposure per payment on the last week's days, over that of the
    * newest day. Days that differ little count as 1. A change may be one of risk or of a feature's
    * meaning, and until labels have shown which, the level may belong to any of those days.
@@ -268,6 +327,7 @@ final class TrafficMix {
   /** Returns the mean exposure of {@code rows}, by source. */
   double[] computeMeanExposures(List<RecordSample.Row> rows, Schema schema) {
     PredictionRecord record = new PredictionRecord(schema);
+    Model model = current.loadModel();
     double[] means = new double[getRisks(OTHERS).length];
     for (RecordSample.Row row : rows) {
       String id = getMerchantId(record.decode(row.record()));

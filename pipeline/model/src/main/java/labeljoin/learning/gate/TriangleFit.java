@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import labeljoin.learning.gate.FaultSearch.Fault;
@@ -35,7 +36,8 @@ final class TriangleFit {
   private final int today;
   private final double[] weekdayFactors = new double[7];
   private double[] levels;
-  private double driftSigma;
+  private final double[] exposureVariances;
+  private double[] stepVariances;
 
   /** {@code lastLevels} are by event day, and may lack any. */
   TriangleFit(
@@ -43,7 +45,10 @@ final class TriangleFit {
       List<DelayCurve> curves,
       NavigableMap<Integer, Double> lastLevels,
       int firstDay,
-      int today) {
+      int today,
+      IntToDoubleFunction getExposureVariance) {
+    exposureVariances = IntStream.range(firstDay, today).mapToDouble(getExposureVariance).toArray();
+    stepVariances = exposureVariances;
     this.triangles = triangles;
     this.curves = curves;
     this.firstDay = firstDay;
@@ -61,8 +66,11 @@ final class TriangleFit {
     return levels[Math.clamp(eventDay - firstDay, 0, levels.length - 1)];
   }
 
-  double getDriftSigma() {
-    return driftSigma;
+  /** Returns the variance of the log level's step to each day from {@code fromDay} on. */
+  double[] getStepVariances(int fromDay) {
+    return IntStream.range(fromDay, today)
+        .mapToDouble(day -> stepVariances[Math.max(0, day - firstDay)])
+        .toArray();
   }
 
   /** Returns the same with the day's weekday factor. */
@@ -136,9 +144,9 @@ final class TriangleFit {
         expectedCounts[cell.eventDay - firstDay] += weight * cell.expectedCount;
       }
     }
-    driftSigma = LevelFilter.estimateDrift(counts, expectedCounts);
+    stepVariances = LevelFilter.estimateVariances(counts, expectedCounts, exposureVariances);
     double[] oldLevels = levels;
-    levels = LevelFilter.smoothLevels(counts, expectedCounts, driftSigma);
+    levels = LevelFilter.smoothLevels(counts, expectedCounts, stepVariances);
     fitWeekdays(counts, expectedCounts);
     double scale = computeSettledMean(oldLevels) / computeSettledMean(levels);
     Arrays.setAll(levels, index -> scale * levels[index]);

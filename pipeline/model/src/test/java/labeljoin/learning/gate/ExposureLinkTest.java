@@ -2,25 +2,29 @@ package labeljoin.learning.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests that linking a new model to the last one does not look like a change of the labels. */
 class ExposureLinkTest {
-  private static final Schema SCHEMA = GateDriver.CONFIG.initialSchema();
+
   private static final int ROWS_PER_DAY = 1000;
   private static final int DAY_COUNT = 8;
+  private static final Schema SCHEMA =
+      new Schema(
+          IntStream.range(0, DAY_COUNT)
+              .mapToObj(day -> new Schema.Feature("chance" + day, FeatureType.BOOL, false))
+              .toList());
 
   @Test
   void modelsThatIgnoreAChanceFeatureKeepTheExposure() {
@@ -28,9 +32,6 @@ class ExposureLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-1: each model is linked on rows that it was trained on",
-      withExceptions = AssertionError.class)
   void modelsThatOverfitAChanceFeatureKeepTheExposure() {
     assertThat(computeExposureRatio(20)).isBetween(0.8, 1.25);
   }
@@ -41,9 +42,6 @@ class ExposureLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-2: the link keeps an attack in the level after its payments have gone",
-      withExceptions = AssertionError.class)
   void aBlockedAttackLeavesNoWarningWithOneSource() {
     assertThat(playBlockedAttack(new GateDriver(1, 7500, 1, 0, 0)).warnings()).isEmpty();
   }
@@ -59,17 +57,18 @@ class ExposureLinkTest {
   }
 
   /**
-   * Returns the last day's mean exposure over the first day's. On each day, 1% of the rows have one
-   * of two alternating features, whose odds that day's model multiplies by {@code oddsFactor}.
+   * Returns the last day's mean exposure over the first day's. On each day, 1% of the rows have a
+   * feature of that day, whose odds that day's model multiplies by {@code oddsFactor}.
    */
   private static double computeExposureRatio(double oddsFactor) {
     TrafficMix mix = new TrafficMix(null);
     for (int day = 0; day < DAY_COUNT; day++) {
       List<TrainingChange> changes = createChanges(day);
-      RecordSample sample = new RecordSample(new ArrayList<>(), ROWS_PER_DAY);
-      changes.forEach(change -> sample.addRecord(change, change.eventTime()));
       mix.addChanges(changes, SCHEMA, 0);
-      mix.replaceModel(createArtifact(day % 2, oddsFactor), sample.getRows(), SCHEMA);
+      mix.linkModels(
+          day + 1,
+          new Anchor(day, createArtifact(day, oddsFactor), List.of(), DAY_COUNT, 0),
+          false);
     }
     mix.fitRisks(0, 1, (_, _) -> true);
     return mix.computeMeanExposure(0, DAY_COUNT - 1) / mix.computeMeanExposure(0, 0);
@@ -77,11 +76,11 @@ class ExposureLinkTest {
 
   private static List<TrainingChange> createChanges(int day) {
     PredictionRecord record = new PredictionRecord(SCHEMA);
-    record.setBits(1 - day % 2, 0);
+    IntStream.range(0, DAY_COUNT).forEach(index -> record.setBits(index, 0));
     return IntStream.range(0, ROWS_PER_DAY)
         .mapToObj(
             row -> {
-              record.setBits(day % 2, row % 100 == 0 ? 1 : 0);
+              record.setBits(day, row % 100 == 0 ? 1 : 0);
               return new TrainingChange(
                   (long) day * ROWS_PER_DAY + row,
                   day * DailyCount.DAY_MILLIS + row,

@@ -152,11 +152,9 @@ final class GateDriver {
   void restartFromOldRelease() {
     PublicationGate.State state =
         PublicationGate.ENVELOPE.decode(gate.saveState(), PublicationGate.State.class);
-    List<LevelGuard.Anchor> anchors = state.level().anchors();
+    List<Anchor> anchors = state.level().anchors();
     anchors.replaceAll(
-        anchor ->
-            new LevelGuard.Anchor(
-                anchor.day(), anchor.artifact(), anchor.retractions(), 0, 0, 0, 0, 0));
+        anchor -> new Anchor(anchor.day(), anchor.artifact(), anchor.retractions(), 0, 0));
     PublicationGate.Hold hold =
         lastVerdict.acceptable()
             ? new PublicationGate.Hold(anchors.getFirst().day(), List.of(ISSUER))
@@ -175,7 +173,8 @@ final class GateDriver {
                     null,
                     null,
                     null,
-                    null)));
+                    null,
+                    0)));
   }
 
   /** Restarts the gate as if the second feature had been added after its anchors. */
@@ -186,16 +185,7 @@ final class GateDriver {
         .level()
         .anchors()
         .replaceAll(
-            anchor ->
-                new LevelGuard.Anchor(
-                    anchor.day(),
-                    anchor.artifact(),
-                    anchor.retractions(),
-                    anchor.meanScore(),
-                    1,
-                    0,
-                    anchor.minLogLift(),
-                    anchor.maxLogLift()));
+            anchor -> new Anchor(anchor.day(), anchor.artifact(), anchor.retractions(), 1, 0));
     gate = PublicationGate.restore(CONFIG, PublicationGate.ENVELOPE.encode(state));
   }
 

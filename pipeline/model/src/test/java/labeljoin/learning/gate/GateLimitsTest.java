@@ -93,9 +93,6 @@ class GateLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-12: during a finding, the nowcast's sampling error moves a calibrated model",
-      withExceptions = AssertionError.class)
   void aRetractedFloodLeavesACalibratedModelUnchanged() {
     GateDriver flooded = new GateDriver(8, 7500);
     flooded.labelFactor =
@@ -120,9 +117,6 @@ class GateLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-13: a segment that one source has just begun to report is not in the anchor",
-      withExceptions = AssertionError.class)
   void lostLabelsDoNotLowerANewSegmentThatOnlyTheirSourceReports() {
     GateDriver driver = createWithThreeSources();
     driver.issuerOwnsSegment = true;

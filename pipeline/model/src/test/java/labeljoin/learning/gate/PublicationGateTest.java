@@ -11,7 +11,6 @@ import labeljoin.core.record.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The candidates here are as wrong as a test says, so no test depends on the learner. */
 class PublicationGateTest {
@@ -242,9 +241,6 @@ class PublicationGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "learning-4: no ranking is checked against an anchor that a retirement has skewed",
-      withExceptions = AssertionError.class)
   void retiringAStrongFeatureDoesNotExcuseAFlattenedRanking() {
     driver.attackedRate = 0.3;
     driver.attackedFactor = 40;

@@ -45,6 +45,7 @@ class StoredFormatsTest {
           "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/fraudCount",
           "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/delivered",
           "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/suspect",
+          "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/meanScore",
           "labeljoin.learning.gate.PublicationGate$State/level/anchors/0/frontierDay",
           "labeljoin.learning.learner.Learner$State/formerFits",
           "labeljoin.learning.learner.Learner$State/fit/refusalCount");
