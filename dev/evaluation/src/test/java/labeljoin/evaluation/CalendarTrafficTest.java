@@ -181,9 +181,6 @@ class CalendarTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-11: during a finding, an anchor that lacks a strong feature sets the level",
-      withExceptions = AssertionError.class)
   void isCalibratedWhileAHolidayPostponesAWeeklyFile() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),

@@ -181,7 +181,7 @@ final class LevelGuard {
         corrected && !move.lowersFallenSegments() ? MAX_CORRECTED_FALLEN_SHARE : MAX_FALLEN_SHARE;
     // A source that only adds labels cannot lower a segment, unless the correction does.
     boolean lowersSegment =
-        corrected || findings.stream().anyMatch(SourceFinding::losesLabels)
+        (corrected || findings.stream().anyMatch(SourceFinding::losesLabels))
             ? move.computeShareLostToFall(factor) > maxFallenShare
             : fallsShort;
     List<RecordSample.Row> trustedFrauds =
