@@ -91,11 +91,16 @@ public record Node(
           "joiner",
           (role, roleState) -> Joiner.start(role, roleState, cuts, new ReplicaLocator(roleState)));
     }
+    Runnable startTrainer =
+        () ->
+            supervisor.startRole(
+                "trainer",
+                (role, roleState) ->
+                    Trainer.start(role, roleState, cuts, new JoinClient(role, roleState), archive));
     if (self.hasRole(Role.TRAINER)) {
-      supervisor.startRole(
-          "trainer",
-          (role, roleState) ->
-              Trainer.start(role, roleState, cuts, new JoinClient(role, roleState), archive));
+      startTrainer.run();
+    } else if (self.hasRole(Role.JOINER)) {
+      Trainer.awaitAssignment(self.id(), state, supervisor.getLoop(), startTrainer);
     }
     if (self.hasRole(Role.COORDINATOR)) {
       ClusterMetrics.register(context, state);

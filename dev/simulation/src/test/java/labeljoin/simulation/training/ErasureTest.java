@@ -2,11 +2,8 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import labeljoin.testkit.SimulatedMachine;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
@@ -49,12 +46,12 @@ class ErasureTest {
           TIMEOUT_MILLIS);
     }
     fixture.simulator.runForMillis(DAY / 2 / SPEED);
-    assertThat(listMarkedFiles()).anyMatch(path -> path.contains("join"));
+    assertThat(fixture.listFilesContaining(MARKER)).anyMatch(path -> path.contains("join"));
 
     fixture.simulator.runForMillis(
         (eventTime + RETENTION * 9 / 8 - fixture.simulator.getEventTime()) / SPEED);
 
-    assertThat(listMarkedFiles()).isEmpty();
+    assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
     for (int index = 0; index < 8; index++) {
       assertThat(fixture.reader.getPrediction("live" + index).records())
           .extracting(record -> record.request().features().get("card"))
@@ -65,21 +62,5 @@ class ErasureTest {
   private void score(String requestId, long eventTime, String card, int attempt) {
     var request = new ScoreRequest(requestId, eventTime, "m", Map.of("card", card), attempt);
     fixture.simulator.await(fixture.cluster.score("n1", request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
-  }
-
-  private List<String> listMarkedFiles() {
-    List<String> paths = new ArrayList<>();
-    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
-      machine
-          .getDisk()
-          .takeSnapshot()
-          .forEach(
-              (path, content) -> {
-                if (new String(content, StandardCharsets.ISO_8859_1).contains(MARKER)) {
-                  paths.add(machine.getId() + "/" + path);
-                }
-              });
-    }
-    return paths;
   }
 }

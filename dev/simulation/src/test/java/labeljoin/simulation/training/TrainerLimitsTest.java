@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.ClusterSpec;
+import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Role;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.testkit.TestClusters;
 import labeljoin.workload.api.ModelManifest;
+import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,11 +106,16 @@ class TrainerLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"running", "paused", "held", "idle"})
+  @ValueSource(strings = {"running", "paused", "held", "idle", "short retention"})
   void anExpiredRecordLeavesTheCheckpointsWithinAnEighthOfTheRetention(String state) {
+    String windows = state.equals("short retention") ? "45h]" : "12h]";
     TrainingFixture fixture =
         new TrainingFixture(
-            5, 3, SteadyTraffic.CONFIG_YAML.replace("retention: 20d", "retention: 2d"));
+            5,
+            3,
+            SteadyTraffic.CONFIG_YAML
+                .replace("retention: 20d", "retention: 2d")
+                .replace("12h]", windows));
     long retention = fixture.simulator.getCluster().config().retentionMillis();
     fixture.simulator.runForMillis(20_000);
     long endTime = fixture.simulator.getEventTime();
@@ -120,12 +133,63 @@ class TrainerLimitsTest {
 
     fixture.simulator.waitUntil(
         "the time has passed",
-        () -> fixture.simulator.getEventTime() >= endTime + retention * 9 / 8,
+        () ->
+            state.equals("short retention")
+                // The last window postpones the expiry.
+                ? fixture.cluster.getNode("n1").state().get(StateKeys.NEWEST_CUT).getExpiryTime()
+                    >= endTime + retention / 8
+                : fixture.simulator.getEventTime() >= endTime + retention * 9 / 8,
         100_000);
     assertThat(findCheckpointedIds(fixture).stream().filter(requestIds::contains)).isEmpty();
-    if (state.equals("running")) {
+    if (state.equals("running") || state.equals("short retention")) {
       fixture.assertReproducible(fixture.getProgress().modelVersion());
     }
+  }
+
+  @Test
+  void withoutATrainerAJoinerTrainsSoThatExpiredRecordsAreErased() {
+    PipelineConfig config =
+        ConfigParser.parse(SteadyTraffic.CONFIG_YAML.replace("retention: 20d", "retention: 2d"));
+    List<Role> roles = List.of(Role.SCORER, Role.JOINER, Role.COORDINATOR);
+    List<NodeSpec> nodes =
+        TestClusters.createSpec(4).initialNodes().stream()
+            .map(
+                node ->
+                    new NodeSpec(
+                        node.id(),
+                        node.zone(),
+                        node.id().equals("n4") ? List.of(Role.TRAINER) : roles,
+                        node.host(),
+                        node.basePort()))
+            .toList();
+    TrainingFixture fixture =
+        new TrainingFixture(5, new ClusterSpec("test", 42, 1_800_000_000_000L, config, nodes));
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    String marker = "MarkedPayment/Zq";
+    long eventTime = fixture.simulator.getEventTime();
+    ScoreRequest request = new ScoreRequest(marker, eventTime, "m", Map.of(), 0);
+    fixture.simulator.await(fixture.cluster.score("n1", request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    assertThat(fixture.listFilesContaining(marker)).isNotEmpty();
+
+    fixture.simulator.getMachine("n4").kill();
+    fixture.waitForVersions(5, TIMEOUT_MILLIS);
+    fixture.assertExactCounts(fixture.reader.getManifests(0).getLast());
+    fixture.simulator.waitUntil(
+        "the deadline for erasure has passed",
+        () ->
+            fixture.simulator.getEventTime()
+                >= eventTime + config.retentionMillis() * 11 / 10 + config.dedupeWindowMillis(),
+        100_000);
+
+    assertThat(fixture.listFilesContaining(marker)).isEmpty();
+    fixture.cluster.start("n4");
+    fixture.waitForProgress(
+        "the trainer has taken over",
+        progress -> "n4".equals(progress.trainerNodeId()),
+        TIMEOUT_MILLIS);
+    fixture.waitForVersions(2, TIMEOUT_MILLIS);
+    fixture.assertReproducible(fixture.getProgress().modelVersion());
   }
 
   /**

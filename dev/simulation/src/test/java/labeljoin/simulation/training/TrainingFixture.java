@@ -2,6 +2,7 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -43,8 +45,11 @@ final class TrainingFixture {
   }
 
   TrainingFixture(long seed, int nodeCount, String configYaml) {
-    simulator =
-        new Simulator(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(configYaml)));
+    this(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(configYaml)));
+  }
+
+  TrainingFixture(long seed, ClusterSpec spec) {
+    simulator = new Simulator(seed, spec);
     cluster = new SimulatedCluster(simulator);
     reader = new SimulatedReader(cluster);
     traffic = new SteadyTraffic(cluster);
@@ -103,6 +108,22 @@ final class TrainingFixture {
   void assertReproducible(int version) {
     ModelAdmin.Reproduction reproduction = runAdminCommand(admin -> admin.reproduce(version));
     assertThat(reproduction.actualSha256()).isEqualTo(reproduction.expectedSha256());
+  }
+
+  List<String> listFilesContaining(String text) {
+    List<String> paths = new ArrayList<>();
+    for (SimulatedMachine machine : simulator.getMachines()) {
+      machine
+          .getDisk()
+          .takeSnapshot()
+          .forEach(
+              (path, content) -> {
+                if (new String(content, StandardCharsets.ISO_8859_1).contains(text)) {
+                  paths.add(machine.getId() + "/" + path);
+                }
+              });
+    }
+    return paths;
   }
 
   /** Compares the manifest's counts with the examples as of its cut. */

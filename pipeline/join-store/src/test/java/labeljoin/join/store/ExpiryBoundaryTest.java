@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records, labels, examples and cuts that depend on something that has expired. */
 class ExpiryBoundaryTest {
@@ -454,20 +453,6 @@ class ExpiryBoundaryTest {
     }
     assertThatThrownBy(() -> fixture.readAll(store -> store.readActivity(0, 1)))
         .hasMessageContaining("expired");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K43: the join keeps what no trainer has read",
-      withExceptions = AssertionError.class)
-  void anExpiredRecordIsErasedWithoutATrainer() {
-    fixture.applyCut(List.of(createPayment(ORIGIN)));
-    for (int count = 0; count < 3; count++) {
-      fixture.advanceTime(fixture.time + 100 * DAY);
-      fixture.finishMaintenance(0);
-      fixture.reopenStore(0);
-    }
-    assertThat(hasBlocks()).isFalse();
   }
 
   private void passDaysWithoutWatermarks(int dayCount) {

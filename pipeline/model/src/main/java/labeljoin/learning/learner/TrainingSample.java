@@ -59,6 +59,7 @@ final class TrainingSample {
   private long newestTime;
   private long costSinceThinning;
   private int featureCount;
+  private long expiryTime = Times.NONE;
   private int scale = 1;
   private long[] frontiers = {};
 
@@ -101,14 +102,20 @@ final class TrainingSample {
   void beginRound(CutSummary cut, Schema schema, int sampleShift, int capacityScale) {
     scale = capacityScale;
     frontiers = cut.frontiers();
+    expiryTime = cut.getExpiryTime();
     featureCount = schema.features().size();
     // Older negatives outside this round's sample would miss their changes, so they go too.
     shifts.applyLevel(sampleShift, Arrays.stream(frontiers).max().orElseThrow());
   }
 
-  /** Forgets the records that are older than {@link #getMaxAgeMillis} at {@code time}. */
+  /**
+   * Forgets the records that are older than {@link #getMaxAgeMillis} at {@code time}, or that must
+   * soon have left the disks.
+   */
   void expireRows(long time) {
-    rows.removeRowsBefore(time - getMaxAgeMillis());
+    long overhangMillis = config.retentionMillis() / 64 * 3;
+    rows.removeRowsBefore(
+        Math.max(time - getMaxAgeMillis() + overhangMillis, expiryTime) - overhangMillis);
   }
 
   /** Returns the retention, unless that would leave few rows with the longest window's example. */

@@ -9,6 +9,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.trainer.TrainingProtocol.RecoveryPoint;
@@ -56,6 +57,15 @@ final class RoundLedger {
 
   long getCheckpointCut() {
     return checkpoints.getCommitted().newest().cut();
+  }
+
+  /** Returns whether the join is about to keep expired records for the newest checkpoint. */
+  boolean isCheckpointOverdue(long time) {
+    NodeContext context = term.getContext();
+    long originTime =
+        context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis());
+    return Math.max(originTime, checkpoints.getCommitted().newest().cutTime())
+        < time - PipelineConfig.getCurrent(term).retentionMillis() / 32;
   }
 
   /** Commits {@code round} unless one with its number exists, and returns the committed one. */
@@ -138,7 +148,7 @@ final class RoundLedger {
   }
 
   /**
-   * Deletes the base checkpoints that hold a record which expired 3/32 of the retention before
+   * Deletes the base checkpoints that hold a record which expired 3/64 of the retention before
    * {@code expiryTime}, those before them, and their rounds. The newest one stays.
    */
   CompletableFuture<?> expireCheckpoints(long expiryTime) {
@@ -167,9 +177,9 @@ final class RoundLedger {
 
   private boolean isOverdue(CheckpointPointer base, long expiryTime) {
     long retentionMillis = PipelineConfig.getCurrent(term).retentionMillis();
-    // Versions can be reproduced for about this long. It leaves 1/32 of the retention for the
-    // rounds, so that a record is gone within 1/8.
-    long graceMillis = retentionMillis / 32 * 3;
+    // Versions can be reproduced for about this long. The sample may keep an expired record for as
+    // long. That leaves 1/32 of the retention for the rounds, so that a record is gone within 1/8.
+    long graceMillis = retentionMillis / 64 * 3;
     return base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime;
   }
 }

@@ -3,6 +3,7 @@ package labeljoin.learning.trainer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -80,6 +81,20 @@ public final class Trainer {
             trainer.loop,
             (_, query) -> trainer.computeThreshold(query));
     return trainer;
+  }
+
+  /** Runs {@code listener} on {@code loop}, the first time that this node is assigned to train. */
+  public static void awaitAssignment(
+      String nodeId, ClusterState state, EventLoop loop, Runnable listener) {
+    AtomicBoolean assigned = new AtomicBoolean();
+    state.subscribe(
+        TrainingProtocol.ASSIGNMENT,
+        loop,
+        assignment -> {
+          if (nodeId.equals(assignment.trainerNodeId()) && !assigned.getAndSet(true)) {
+            listener.run();
+          }
+        });
   }
 
   private CompletableFuture<Threshold> computeThreshold(ThresholdQuery query) {

@@ -53,11 +53,22 @@ final class TrainerSelector {
 
   /**
    * Returns the node that should train: {@code currentNodeId} while it works or has no standby, or
-   * null if none is up.
+   * null if none is up. While no trainer is up, a joiner trains once {@code isOverdue}, since the
+   * join erases nothing that training has not read.
    */
-  @Nullable String selectTrainer(@Nullable String currentNodeId, Membership membership) {
+  @Nullable String selectTrainer(
+      @Nullable String currentNodeId, Membership membership, boolean isOverdue) {
     List<Member> upTrainers =
         membership.getMembers(Role.TRAINER).stream().filter(Member::up).toList();
+    List<Member> joiners = membership.getMembers(Role.JOINER);
+    if (upTrainers.isEmpty()
+        && (isOverdue
+            || joiners.stream()
+                .map(Member::spec)
+                .anyMatch(
+                    spec -> spec.id().equals(currentNodeId) && !spec.hasRole(Role.TRAINER)))) {
+      upTrainers = joiners.stream().filter(Member::up).toList();
+    }
     boolean allDraining = upTrainers.stream().allMatch(Member::draining);
     List<String> nodeIds =
         upTrainers.stream()

@@ -419,7 +419,9 @@ public final class TrainingCoordinator implements ControllerModule {
       Assignment current = assignment.getLatest();
       String nodeId =
           selector.selectTrainer(
-              current.trainerNodeId(), Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)));
+              current.trainerNodeId(),
+              Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)),
+              rounds.isCheckpointOverdue(term.getEventTime()));
       if (!Objects.equals(nodeId, current.trainerNodeId())) {
         runInBackground(setAssignment(current.withTrainer(nodeId)));
       }

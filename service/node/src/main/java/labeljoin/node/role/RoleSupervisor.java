@@ -46,6 +46,11 @@ public final class RoleSupervisor {
     return supervisor;
   }
 
+  /** Returns the loop on which roles restart. */
+  public EventLoop getLoop() {
+    return loop;
+  }
+
   /**
    * {@code starter} must not block, and must give the role no other context or state than its
    * arguments.
