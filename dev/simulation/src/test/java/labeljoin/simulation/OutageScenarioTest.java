@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,39 @@ class OutageScenarioTest {
     others.forEach(machine -> cluster.start(machine.getId()));
     probeScorers(cluster.getScorerIds(), 20);
 
+    scenario.assertAuditPasses();
+  }
+
+  /**
+   * With the simulator's tiny blocks the join is larger than the log, so the backlog needs more
+   * disk.
+   */
+  @Test
+  void truncatesALogThatHasFilledTheJoinersDisks() {
+    startCluster(3);
+    for (SimulatedMachine machine : simulator.getMachines()) {
+      machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + (2 << 20));
+    }
+    simulator.getMetadata().setFailureProbability(1);
+    simulator.waitUntil(
+        "no scorer can log",
+        () ->
+            cluster.getScorerIds().stream()
+                .noneMatch(id -> cluster.getScorer(id).services().log().isWritable()),
+        10 * TIMEOUT_MILLIS);
+
+    SimulatedProcess process = simulator.getMachine("n1").getProcess();
+    double fullLogBytes = process.getMetrics().getValue("log_stored_bytes");
+    long joinedCut = cluster.getNode("n1").state().get(StateKeys.JOIN_PROGRESS).joinedCut();
+    simulator.getMetadata().setFailureProbability(0);
+    cluster.waitForStatus(
+        "a cut of the backlog is checkpointed, and the log is truncated",
+        status ->
+            status.join().checkpointedCut() > joinedCut
+                && process.getMetrics().getValue("log_stored_bytes") < fullLogBytes,
+        TIMEOUT_MILLIS);
+
+    simulator.getMachines().forEach(machine -> machine.getDisk().setCapacityBytes(Long.MAX_VALUE));
     scenario.assertAuditPasses();
   }
 

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry gets the first answer. */
 class RetryScenarioTest {
@@ -498,15 +497,26 @@ class RetryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "state-71c: a joiner that reaches no scorer gets its partitions back",
-      withExceptions = AssertionError.class)
   void cutsAreJoinedWhileOneJoinerReachesNoScorer() {
     String joinerId = scenario.findMachine("joiner").getId();
     cluster.getScorerIds().forEach(id -> simulator.getNetwork().blockCalls(joinerId, id));
     simulator.runForMillis(20_000);
 
     assertThat(scenario.measureGaps(30_000).cutMillis()).isLessThan(5000);
+    assertThat(cluster.readStatus().health().formatReasons())
+        .anyMatch(reason -> reason.contains(joinerId + " is unavailable: it reaches no scorer"));
+
+    simulator.getNetwork().heal();
+    simulator.waitUntil(
+        joinerId + " owns partitions again",
+        () ->
+            simulator
+                    .getMachine(joinerId)
+                    .getProcess()
+                    .getMetrics()
+                    .getValue("join_owned_partitions")
+                > 0,
+        Scenario.TIMEOUT_MILLIS);
   }
 
   /** Sends old payments for 50 s, each of which must be answered without a wait. */

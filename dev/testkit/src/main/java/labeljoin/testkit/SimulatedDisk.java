@@ -56,6 +56,7 @@ public final class SimulatedDisk {
   private long syncMicros = 500;
   private boolean full;
   private long usableBytes = 1L << 40;
+  private long capacityBytes = Long.MAX_VALUE;
   private long readMicros;
   private long readCount;
   private long readByteCount;
@@ -123,6 +124,24 @@ public final class SimulatedDisk {
   /** Sets the free space that the disk reports. Writes succeed whatever it is. */
   public void setUsableBytes(long byteCount) {
     usableBytes = byteCount;
+  }
+
+  /** Makes the disk full once its files have {@code byteCount} bytes. */
+  public void setCapacityBytes(long byteCount) {
+    capacityBytes = byteCount;
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
+  }
+
+  private long computeUsableBytes() {
+    if (full) {
+      return 0;
+    }
+    return capacityBytes == Long.MAX_VALUE
+        ? usableBytes
+        : Math.max(0, capacityBytes - getUsedBytes());
   }
 
   /** Sets the time for which a read blocks its loop. */
@@ -284,7 +303,7 @@ public final class SimulatedDisk {
 
     @Override
     public long getUsableBytes() {
-      return full ? 0 : usableBytes;
+      return computeUsableBytes();
     }
 
     private SimulatedFile getFile(String path) {
@@ -320,7 +339,7 @@ public final class SimulatedDisk {
     private void beginMutation(boolean needsSpace) {
       checkPower();
       beginCall();
-      if (needsSpace && full) {
+      if (needsSpace && (full || (capacityBytes != Long.MAX_VALUE && computeUsableBytes() == 0))) {
         throw InjectedFailure.create("No space left on device");
       }
     }

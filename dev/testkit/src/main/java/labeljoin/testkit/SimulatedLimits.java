@@ -39,7 +39,7 @@ final class SimulatedLimits {
               /* maxScanPageBytes= */ 2 << 10,
               /* fileCollectionMillis= */ 1000,
               /* failureMemoryMillis= */ 3000,
-              /* minUsableBytes= */ 1,
+              /* minUsableBytes= */ 1 << 20,
               /* stableMillis= */ 1500,
               /* replacementMillis= */ 10_000,
               /* handoverMillis= */ 3000),

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import labeljoin.control.agent.StoredHistory;
 import labeljoin.core.ErrorCode;
@@ -37,7 +37,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZooKeeperServiceTest {
   private static final int ABSENT = MetadataStore.ABSENT_VERSION;
@@ -174,27 +173,35 @@ class ZooKeeperServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "log-113: a server reads objections only if it knows that it is elected",
-      withExceptions = AssertionError.class)
   void stopsForTheObjectionsOfAMajorityWhoseVotesItLacks() throws Exception {
     ensemble.stopServers(0, 1, 2);
     ensemble.startServers(2);
     ensemble.waitUntilVoting(2);
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
-
     ensemble.objectUntil(
         0,
         2,
         () -> {
+          AtomicInteger roundCount = new AtomicInteger();
+          // Each objection is repeated, since it may expire on a slow machine.
           ensemble.objectUntil(
               1,
               2,
-              () -> hasWaitReason(2, "cannot follow it") || System.nanoTime() - deadlineNanos > 0);
-          return true;
+              () -> roundCount.incrementAndGet() > 50 || hasWaitReason(2, "cannot follow it"));
+          return hasWaitReason(2, "cannot follow it");
         });
+  }
 
-    assertThat(hasWaitReason(2, "cannot follow it")).isTrue();
+  @Test
+  void aRebootedMajorityNamesTheCommandBesideANewerServerThatCannotVote() throws Exception {
+    ensemble.stopServers(0, 1, 2);
+    ensemble.rebootMachines(0, 1);
+    try (PeerNetwork _ = ensemble.startNodeWithoutVote(2, Long.MAX_VALUE)) {
+      ensemble.startServers(0, 1);
+      TestEnsemble.waitUntil("server 1 names the command", () -> hasWaitReason(1, "confirm n1"));
+      ensemble.confirmDisk(0);
+      ensemble.confirmDisk(1);
+      ensemble.writeValue(1, "after-confirmation", "1");
+    }
   }
 
   /** No node has acted on the write long enough to save its position. */

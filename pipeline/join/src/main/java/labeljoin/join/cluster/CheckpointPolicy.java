@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.join.store.HashRange;
 
 /**
  * Decides when a partition writes a checkpoint. The limits bound the replay after a failover. Each
@@ -19,6 +20,7 @@ final class CheckpointPolicy {
   private final RandomGenerator random;
   private final Supplier<Membership> membership;
   private final long maxBytes;
+  private final long minUsableBytes;
   private final long maxAgeMillis;
   private final long maxIdleAgeMillis;
   private long appliedBytes;
@@ -32,6 +34,7 @@ final class CheckpointPolicy {
     clock = context.getClock();
     random = context.createRandom();
     maxBytes = context.getLimits().join().checkpointBytes();
+    minUsableBytes = context.getLimits().join().minUsableBytes();
     maxAgeMillis = context.getLimits().join().checkpointAgeMillis();
     maxIdleAgeMillis = context.getLimits().join().idleCheckpointAgeMillis();
     recordCheckpoint();
@@ -65,6 +68,16 @@ final class CheckpointPolicy {
     }
     return appliedBytes >= maxBytes * (replaying ? 2 : limitFactor)
         || ageMillis >= limitFactor * maxAgeMillis;
+  }
+
+  /**
+   * Returns whether all partitions together, at the rate of {@code range}, have applied a quarter
+   * of the disk's spare space. Only a checkpoint truncates the log, which may be what fills the
+   * disk.
+   */
+  boolean isCheckpointNeededForSpace(HashRange range, long usableBytes) {
+    long totalBytes = appliedBytes * HashRange.SLOT_COUNT / range.getSlotCount();
+    return appliedBytes > 0 && totalBytes >= (usableBytes - minUsableBytes) / 4;
   }
 
   /**

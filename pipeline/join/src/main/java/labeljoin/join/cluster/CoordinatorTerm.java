@@ -333,7 +333,11 @@ final class CoordinatorTerm {
     List<PartitionRecord> current =
         partitionsByStartSlot.values().stream().map(partition -> partition.record).toList();
     List<PartitionRecord> changed =
-        PartitionPlanner.plan(current, joiners.listNodes()).stream()
+        PartitionPlanner.plan(
+                current,
+                joiners.listNodes(),
+                joiners.computeSpareBytes(partitionsByStartSlot.values()))
+            .stream()
             .filter(record -> !record.equals(findPartition(record).record))
             .toList();
     if (changed.stream().noneMatch(record -> findPartition(record).writing)) {

@@ -134,6 +134,11 @@ final class CutFeed {
     return fetcher.findBlockedStream();
   }
 
+  /** See {@link SegmentFetcher#findUnreachableStream}. */
+  @Nullable String findUnreachableStream() {
+    return fetcher.findUnreachableStream();
+  }
+
   /**
    * Returns whether the feed has delivered anything since the last call, or waits for a partition.
    * A partition without work is then waiting for another one.

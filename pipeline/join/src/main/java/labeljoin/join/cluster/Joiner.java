@@ -158,7 +158,7 @@ public final class Joiner {
     reportPostponingWindow();
 
     if (!state.getMembership().isLarge()
-        || monitor.findProblem() != null
+        || findProblem() != null
         || context.getClock().getMonotonicMillis() - lastReportMillis
             >= MIN_PERIODIC_REPORT_MILLIS) {
       sendReport();
@@ -169,7 +169,7 @@ public final class Joiner {
   private void reportBucketProblem() {
     String problem =
         partitions.listRunners().stream()
-            .sorted(Comparator.comparing(runner -> !runner.isWaitingForBucket()))
+            .sorted(Comparator.comparing(runner -> !runner.isWaiting()))
             .map(PartitionRunner::getBucketProblem)
             .filter(Objects::nonNull)
             .findFirst()
@@ -289,9 +289,10 @@ public final class Joiner {
             listCatalogs(CheckpointCopy.Status.HELD),
             listCatalogs(CheckpointCopy.Status.INCOMPLETE),
             owned,
-            state.get(StateKeys.NODE_STOPPING) == null ? monitor.findProblem() : "it is stopping",
+            findProblem(),
             feed.findBlockedStream(),
-            probe.getAccess());
+            probe.getAccess(),
+            monitor.getUsableBytes());
     loop.onComplete(
         state.callController(JoinerProtocol.REPORT, report, REPORT_TIMEOUT_MILLIS, loop),
         reply -> {
@@ -312,6 +313,16 @@ public final class Joiner {
                   reportInFlight = false;
                   sendReport();
                 }));
+  }
+
+  private @Nullable String findProblem() {
+    if (state.get(StateKeys.NODE_STOPPING) != null) {
+      return "it is stopping";
+    }
+    String streamId = feed.findUnreachableStream();
+    return streamId == null
+        ? monitor.findProblem()
+        : "it reaches no scorer that holds the log stream " + streamId;
   }
 
   private List<String> listCatalogs(CheckpointCopy.Status status) {

@@ -48,6 +48,10 @@ final class JoinerMonitor {
     failureMillis = clock.getMonotonicMillis();
   }
 
+  long getUsableBytes() {
+    return usableBytes;
+  }
+
   void setUsableBytes(long byteCount) {
     usableBytes = byteCount;
   }
@@ -62,8 +66,8 @@ final class JoinerMonitor {
                 runners.contains(stalled.getKey())
                     || stalled.getKey().isClosed()
                     || stalled.getKey().getProgressCount() != stalled.getValue());
-    // One store that waits for the bucket fills the feed's backlog, and so stops them all.
-    boolean waitingForBucket = runners.stream().anyMatch(PartitionRunner::isWaitingForBucket);
+    // One store that waits fills the feed's backlog, and so stops them all.
+    boolean anyWaiting = runners.stream().anyMatch(PartitionRunner::isWaiting);
     for (PartitionRunner runner : runners) {
       JoinerProtocol.OwnerReport report = runner.getReport();
       Observation previous = observations.get(runner.getRange());
@@ -75,10 +79,7 @@ final class JoinerMonitor {
               .sum();
       boolean behind = report == null || report.appliedCut() < newestCut;
       int stalledCount =
-          behind
-                  && !waitingForBucket
-                  && previous != null
-                  && previous.progressCount() == progressCount
+          behind && !anyWaiting && previous != null && previous.progressCount() == progressCount
               ? previous.stalledCheckCount() + 1
               : 0;
       current.put(runner.getRange(), new Observation(progressCount, stalledCount));

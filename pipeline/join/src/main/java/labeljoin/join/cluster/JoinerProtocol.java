@@ -27,6 +27,7 @@ final class JoinerProtocol {
    * @param incompleteCatalogs those that are known to lack a file here
    * @param problem why this node should own nothing, or null
    * @param blockedStreamId a log stream that no holder delivers, or null
+   * @param usableBytes the free space of its disk
    */
   record Report(
       long controllerEpoch,
@@ -38,7 +39,8 @@ final class JoinerProtocol {
       List<OwnerReport> ownedPartitions,
       @Nullable String problem,
       @Nullable String blockedStreamId,
-      BucketProbe.Access bucketAccess) {}
+      BucketProbe.Access bucketAccess,
+      long usableBytes) {}
 
   /**
    * The state of an open store.

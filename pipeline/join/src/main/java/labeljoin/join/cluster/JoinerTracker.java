@@ -29,6 +29,7 @@ final class JoinerTracker {
   private final Clock clock;
   private final Supplier<Membership> membership;
   private final MemberIndex members;
+  private final long minUsableBytes;
   private final long stableMillis;
   private final long replacementMillis;
   private final Map<String, Contact> contacts = new TreeMap<>();
@@ -47,6 +48,7 @@ final class JoinerTracker {
     this.membership = membership;
     clock = context.getClock();
     members = new MemberIndex(membership);
+    minUsableBytes = context.getLimits().join().minUsableBytes();
     stableMillis = context.getLimits().join().stableMillis();
     replacementMillis = context.getLimits().join().replacementMillis();
     listeningSinceMillis = clock.getMonotonicMillis();
@@ -174,6 +176,34 @@ final class JoinerTracker {
           }
         });
     return reports;
+  }
+
+  /**
+   * Returns the free space beyond the minimum that each responsive joiner will have once the copies
+   * in progress have ended.
+   */
+  Map<String, Long> computeSpareBytes(Collection<PartitionState> partitions) {
+    Map<String, Long> spareBytes = new HashMap<>();
+    getReports()
+        .forEach(
+            (nodeId, report) -> {
+              // The joiner has not measured its disk yet.
+              if (report.usableBytes() != Long.MAX_VALUE) {
+                spareBytes.put(nodeId, report.usableBytes() - minUsableBytes);
+              }
+            });
+    for (PartitionState partition : partitions) {
+      if (partition.record.formerReplicaIds().isEmpty()) {
+        continue;
+      }
+      long byteCount = partition.record.checkpoint().byteCount();
+      for (String nodeId : partition.record.listNodeIds()) {
+        long heldBytes = partition.committed.holderIds.contains(nodeId) ? byteCount : 0;
+        long plannedBytes = partition.record.replicaIds().contains(nodeId) ? byteCount : 0;
+        spareBytes.computeIfPresent(nodeId, (_, bytes) -> bytes + heldBytes - plannedBytes);
+      }
+    }
+    return spareBytes;
   }
 
   /**

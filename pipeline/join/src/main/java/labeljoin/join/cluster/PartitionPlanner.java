@@ -19,7 +19,8 @@ import labeljoin.join.store.HashRange;
  *
  * <p>A joiner's load is the number of hash slots that it serves. A partition moves only if that
  * lowers the sum of the squared loads, so planning ends. One splits only if no move helps, since
- * few large partitions are cheaper than many small ones.
+ * few large partitions are cheaper than many small ones. Disk space comes before load: see {@link
+ * SpacePlan}.
  */
 final class PartitionPlanner {
   private static final int REPLICA_COUNT = 3;
@@ -53,9 +54,12 @@ final class PartitionPlanner {
   private final List<PartitionRecord> records;
   private final Map<String, Node> nodesById = new LinkedHashMap<>();
   private final List<Node> eligibleNodes;
+  private final SpacePlan space;
   private int changeCount;
 
-  private PartitionPlanner(List<PartitionRecord> records, List<Node> nodes) {
+  private PartitionPlanner(
+      List<PartitionRecord> records, List<Node> nodes, Map<String, Long> spareBytes) {
+    space = new SpacePlan(records, spareBytes);
     this.records = new ArrayList<>(records);
     nodes.forEach(node -> nodesById.put(node.id(), node));
     eligibleNodes = nodes.stream().filter(Node::isEligible).toList();
@@ -67,7 +71,7 @@ final class PartitionPlanner {
    */
   static List<PartitionRecord> createPartitions(List<Node> nodes) {
     int count = nodes.size() * (nodes.size() <= MAX_SMALL_CLUSTER_JOINER_COUNT ? 4 : 2);
-    PartitionPlanner planner = new PartitionPlanner(List.of(), nodes);
+    PartitionPlanner planner = new PartitionPlanner(List.of(), nodes, Map.of());
     for (int index = 0; index < count; index++) {
       HashRange range =
           new HashRange(
@@ -83,8 +87,9 @@ final class PartitionPlanner {
   }
 
   /** Returns the records after a bounded number of changes, sorted by range. */
-  static List<PartitionRecord> plan(List<PartitionRecord> records, List<Node> nodes) {
-    PartitionPlanner planner = new PartitionPlanner(records, nodes);
+  static List<PartitionRecord> plan(
+      List<PartitionRecord> records, List<Node> nodes, Map<String, Long> spareBytes) {
+    PartitionPlanner planner = new PartitionPlanner(records, nodes, spareBytes);
     if (!planner.eligibleNodes.isEmpty()) {
       planner.repairReplicas(MAX_CHANGE_COUNT);
       while (planner.changeCount < MAX_CHANGE_COUNT && planner.improveBalance()) {
@@ -98,7 +103,61 @@ final class PartitionPlanner {
   private boolean improveBalance() {
     return restoreFormerReplica()
         || moveOwnerToReplica()
-        || (canStartCopy() && (balanceOwners() || balanceReplicas()));
+        || (canStartCopy() && (relieveFullJoiner() || balanceOwners() || balanceReplicas()));
+  }
+
+  /** Moves a replica from a nearly full joiner to the one of its zone with the most space. */
+  private boolean relieveFullJoiner() {
+    for (PartitionRecord record : records) {
+      for (String sourceId : record.replicaIds()) {
+        if (!space.isNearlyFull(sourceId)) {
+          continue;
+        }
+        Optional<String> targetId =
+            eligibleNodes.stream()
+                .filter(node -> node.zone().equals(getZone(sourceId)))
+                .map(Node::id)
+                .filter(id -> canReceive(id, record))
+                .max(Comparator.comparingLong(space::getSpareBytes));
+        if (targetId.isPresent()) {
+          PartitionRecord moved = addReplica(record, targetId.get());
+          replaceRecord(
+              record,
+              List.of(
+                  record.preferredOwnerId().equals(sourceId)
+                      ? moved.withPreferredOwner(targetId.get())
+                      : moved));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean canReceive(String nodeId, PartitionRecord record) {
+    return space.canReceive(nodeId, record.checkpoint().byteCount());
+  }
+
+  /**
+   * Returns the imbalance that copies can correct: the idlest joiner is one with space for any
+   * partition.
+   */
+  private Imbalance findCopyImbalance(Map<String, Integer> loads) {
+    long maxBytes =
+        records.stream().mapToLong(record -> record.checkpoint().byteCount()).max().orElse(0);
+    int receiverLoad =
+        loads.entrySet().stream()
+            .filter(entry -> space.canReceive(entry.getKey(), maxBytes))
+            .mapToInt(Map.Entry::getValue)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    Map<String, Integer> candidateLoads = new LinkedHashMap<>(loads);
+    candidateLoads
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue() <= receiverLoad && !space.canReceive(entry.getKey(), maxBytes));
+    return candidateLoads.isEmpty() ? Imbalance.NONE : Imbalance.of(candidateLoads);
   }
 
   /** Cancels an unfinished replacement of a joiner that has returned, if that narrows the gap. */
@@ -114,6 +173,7 @@ final class PartitionPlanner {
         for (String replicaId : record.replicaIds()) {
           if (getZone(replicaId).equals(getZone(formerId))
               && !replicaId.equals(record.preferredOwnerId())
+              && canReceive(formerId, record)
               && isNarrowing(record, computeGap(loads, replicaId, formerId))) {
             replaceRecord(record, List.of(addReplica(record, formerId)));
             return true;
@@ -188,6 +248,7 @@ final class PartitionPlanner {
         repaired = repaired.withPreferredOwner(ownerId);
       }
       changeCount += repaired.equals(record) ? 0 : 1;
+      space.moveReplicas(record, repaired.replicaIds());
       records.set(index, repaired);
     }
   }
@@ -208,7 +269,9 @@ final class PartitionPlanner {
     // over several nodes.
     List<Node> candidates = new ArrayList<>(eligibleNodes);
     Collections.rotate(candidates, partitionIndex * 7);
-    candidates.sort(Comparator.comparing(node -> loads.get(node.id())));
+    candidates.sort(
+        Comparator.comparing((Node node) -> !canReceive(node.id(), record))
+            .thenComparing(node -> loads.get(node.id())));
     for (Node node : candidates) {
       if (canAddReplica(chosen, node)) {
         chosen.add(node.id());
@@ -231,8 +294,7 @@ final class PartitionPlanner {
   }
 
   private boolean balanceOwners() {
-    Map<String, Integer> loads = computeOwnerLoads();
-    Imbalance imbalance = Imbalance.of(loads);
+    Imbalance imbalance = findCopyImbalance(computeOwnerLoads());
     if (!imbalance.needsMove()) {
       return false;
     }
@@ -264,7 +326,7 @@ final class PartitionPlanner {
             (id, load) ->
                 loadsByZone.computeIfAbsent(getZone(id), _ -> new LinkedHashMap<>()).put(id, load));
     for (Map<String, Integer> loads : loadsByZone.values()) {
-      Imbalance imbalance = Imbalance.of(loads);
+      Imbalance imbalance = findCopyImbalance(loads);
       Optional<PartitionRecord> movable =
           imbalance.choosePartition(
               records.stream()
@@ -296,6 +358,7 @@ final class PartitionPlanner {
   }
 
   private void replaceRecord(PartitionRecord record, List<PartitionRecord> replacements) {
+    space.moveReplicas(record, replacements.getFirst().replicaIds());
     int index = records.indexOf(record);
     records.remove(index);
     records.addAll(index, replacements);
@@ -332,6 +395,8 @@ final class PartitionPlanner {
   }
 
   private record Imbalance(String busiestId, String idlestId, int gap, boolean needsMove) {
+    static final Imbalance NONE = new Imbalance("", "", 0, false);
+
     static Imbalance of(Map<String, Integer> loads) {
       List<Map.Entry<String, Integer>> sorted =
           loads.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();

@@ -74,6 +74,10 @@ final class PartitionRunner implements CutFeed.Sink {
   private final AtomicLong finishedTaskCount = new AtomicLong();
   private volatile JoinerProtocol.@Nullable OwnerReport report;
   private volatile long committedCut;
+
+  /** No update runs until the checkpoint of this cut is committed. */
+  private volatile long awaitedCut;
+
   private volatile boolean retired;
   private volatile boolean closed;
   private volatile @Nullable PartitionStore store;
@@ -213,7 +217,8 @@ final class PartitionRunner implements CutFeed.Sink {
     return postponingWindow;
   }
 
-  boolean isWaitingForBucket() {
+  /** Returns whether the store waits for the bucket, or for the commit of its checkpoint. */
+  boolean isWaiting() {
     return updates.isPaused();
   }
 
@@ -228,7 +233,11 @@ final class PartitionRunner implements CutFeed.Sink {
   }
 
   void setCommittedCut(long cut) {
+    long previousCut = committedCut;
     committedCut = cut;
+    if (previousCut < awaitedCut && cut >= awaitedCut) {
+      loop.execute(updates::resume);
+    }
   }
 
   @Override
@@ -284,11 +293,18 @@ final class PartitionRunner implements CutFeed.Sink {
             writeSnapshot(openStore, cutHash);
           }
           publishReport(openStore);
+          boolean lacksSpace =
+              policy.isCheckpointNeededForSpace(getRange(), context.getDisk().getUsableBytes());
           if (!isBackupCut
               && newestCheckpoint.cut() <= committedCut
-              && policy.isCheckpointDue(openStore.getAppliedCut() <= getJoinedCut())) {
+              && (lacksSpace
+                  || policy.isCheckpointDue(openStore.getAppliedCut() <= getJoinedCut()))) {
             writeCheckpoint(openStore, cutHash);
             publishReport(openStore);
+          }
+          if (lacksSpace) {
+            // Further cuts could fill the disk before the checkpoints of the peers are copied.
+            awaitedCut = newestCheckpoint.cut();
           }
           scanCursors.removeIdleCursors();
           scheduleMaintenance();
@@ -371,12 +387,15 @@ final class PartitionRunner implements CutFeed.Sink {
     updates.addTask(new Update(NO_ENTRIES, update, onDone));
   }
 
-  /** Returns false if the update waits for the bucket. */
+  /** Returns false if the update waits for the bucket or for {@link #awaitedCut}. */
   private boolean runUpdate(Update update) {
-    int startPosition = update.entries.position();
+    if (committedCut < awaitedCut && !closed && !retired) {
+      return false;
+    }
+
     runGuarded(() -> update.action.accept(Objects.requireNonNull(store)));
     finishedTaskCount.incrementAndGet();
-    if (!update.entries.hasRemaining() || update.entries.position() > startPosition) {}
+
     if (update.entries.hasRemaining() && !closed && !retired) {
       return false;
     }

@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.log.LogLocator;
+import labeljoin.core.log.Segment;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
@@ -64,6 +66,11 @@ final class SegmentFetcher {
   /** Bytes that are fetched and not yet taken, or expected from requests in flight. */
   private long bufferedBytes;
 
+  /** The segment of a discarded read that no holder had delivered, until one of them answers. */
+  private @Nullable Segment probedSegment;
+
+  private boolean probeFailed;
+
   SegmentFetcher(
       NodeContext context,
       ClusterState state,
@@ -111,11 +118,49 @@ final class SegmentFetcher {
   }
 
   void discardReads() {
+    SegmentRead first = reads.peekFirst();
+    if (first != null && first.failedRoundCount > 0 && probedSegment == null) {
+      probedSegment = first.segment;
+      probeHolders(first.segment);
+    }
     for (SegmentRead read : reads) {
       read.discarded = true;
       read.parts.forEach(part -> bufferedBytes -= part.getByteCount());
     }
     reads.clear();
+  }
+
+  /**
+   * Returns a stream whose holders are up, but answer no call of this node. It outlasts the reads,
+   * so that a joiner that has lost its partitions for this cause does not get them back.
+   */
+  @Nullable String findUnreachableStream() {
+    return probedSegment != null && probeFailed ? probedSegment.streamId() : null;
+  }
+
+  private void probeHolders(Segment segment) {
+    ShuffleProtocol.Request request = new ShuffleProtocol.Request(List.of(), List.of(), 0);
+    List<CompletableFuture<Boolean>> answers =
+        locator.findHolders(segment).stream()
+            .filter(members::isUp)
+            .map(
+                holderId ->
+                    context
+                        .getNetwork()
+                        .call(holderId, ShuffleProtocol.READ, request, BASE_TIMEOUT_MILLIS, loop)
+                        .handle((_, failure) -> failure == null))
+            .toList();
+    loop.onComplete(
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
+        _ -> {
+          probeFailed = !answers.isEmpty() && answers.stream().noneMatch(CompletableFuture::join);
+          if (probeFailed) {
+            loop.scheduleMillis(BASE_TIMEOUT_MILLIS, () -> probeHolders(segment));
+          } else {
+            probedSegment = null;
+          }
+        },
+        _ -> {});
   }
 
   /** Returns the stream of the first read if every holder keeps failing it. */

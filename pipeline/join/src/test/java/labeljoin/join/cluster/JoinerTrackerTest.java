@@ -56,6 +56,7 @@ class JoinerTrackerTest {
         List.of(),
         null,
         null,
-        BucketProbe.Access.UNKNOWN);
+        BucketProbe.Access.UNKNOWN,
+        Long.MAX_VALUE);
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.join.cluster.PartitionPlanner.Node;
@@ -46,7 +47,7 @@ class PartitionPlannerTest {
     List<Node> nodes = new ArrayList<>(createNodes(9));
     List<PartitionRecord> records = PartitionPlanner.createPartitions(nodes);
     nodes.set(0, new Node("n0", "zone-0", State.INELIGIBLE));
-    assertThat(PartitionPlanner.plan(records, nodes))
+    assertThat(PartitionPlanner.plan(records, nodes, Map.of()))
         .anyMatch(record -> record.formerReplicaIds().contains("n0"));
     assertBalanced(planUntilStable(records, nodes), nodes.subList(1, 9));
   }
@@ -69,12 +70,12 @@ class PartitionPlannerTest {
     for (int index = 3; index < nodes.size(); index += 3) {
       nodes.set(index, new Node("n" + index, "zone-0", State.INELIGIBLE));
     }
-    List<PartitionRecord> records = PartitionPlanner.plan(initial, nodes);
+    List<PartitionRecord> records = PartitionPlanner.plan(initial, nodes, Map.of());
     assertThat(records).allMatch(record -> record.replicaIds().contains("n0"));
 
     // No copy completes meanwhile.
-    records = PartitionPlanner.plan(records, createNodes(48));
-    records = PartitionPlanner.plan(records, createNodes(48));
+    records = PartitionPlanner.plan(records, createNodes(48), Map.of());
+    records = PartitionPlanner.plan(records, createNodes(48), Map.of());
     assertThat(records)
         .filteredOn(record -> record.replicaIds().contains("n0"))
         .hasSizeLessThan(2 * initial.size() / 16);
@@ -88,11 +89,74 @@ class PartitionPlannerTest {
   @Test
   void dropsARemovedZone() {
     List<PartitionRecord> records = PartitionPlanner.createPartitions(createNodes(3));
-    assertThat(PartitionPlanner.plan(records, createNodes(2)))
+    assertThat(PartitionPlanner.plan(records, createNodes(2), Map.of()))
         .allMatch(
             record ->
                 record.replicaIds().equals(List.of("n0", "n1"))
                     && record.formerReplicaIds().isEmpty());
+  }
+
+  @Test
+  void addedJoinersRelieveFullOnes() {
+    Map<String, Long> capacities =
+        Map.of("n0", 300L, "n1", 300L, "n2", 300L, "n3", 5000L, "n4", 5000L, "n5", 5000L);
+    List<PartitionRecord> records = planWithinCapacities(createPartitionsOf100Bytes(3), capacities);
+    capacities.forEach(
+        (id, capacity) ->
+            assertThat(sumBytes(records, id)).as(id).isBetween(1L, capacity * 10 / 11));
+  }
+
+  @Test
+  void aJoinerGetsNoMoreThanItsDiskHolds() {
+    Map<String, Long> capacities =
+        Map.of("n0", 5000L, "n1", 5000L, "n2", 5000L, "n3", 250L, "n4", 0L);
+    List<PartitionRecord> records = planWithinCapacities(createPartitionsOf100Bytes(3), capacities);
+    assertThat(sumBytes(records, "n3")).isBetween(1L, 208L);
+    assertThat(sumBytes(records, "n4")).isZero();
+  }
+
+  @Test
+  void planningEndsWithAnyCapacities() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 300; trial++) {
+      Map<String, Long> capacities = new HashMap<>();
+      createNodes(random.nextInt(3, 13))
+          .forEach(node -> capacities.put(node.id(), random.nextLong(2000)));
+      assertThat(planWithinCapacities(createPartitionsOf100Bytes(3), capacities))
+          .hasSizeLessThanOrEqualTo(8 * capacities.size());
+    }
+  }
+
+  private static List<PartitionRecord> createPartitionsOf100Bytes(int nodeCount) {
+    return PartitionPlanner.createPartitions(createNodes(nodeCount)).stream()
+        .map(record -> record.withCheckpoint(new CheckpointPointer(1, 1, null, 100, 0)))
+        .toList();
+  }
+
+  /** Like {@link #planUntilStable}, with disks of {@code capacities} bytes by node id. */
+  private static List<PartitionRecord> planWithinCapacities(
+      List<PartitionRecord> initial, Map<String, Long> capacities) {
+    List<PartitionRecord> records = initial;
+    for (int step = 0; step < 200; step++) {
+      Map<String, Long> spareBytes = new HashMap<>();
+      for (String nodeId : capacities.keySet()) {
+        spareBytes.put(nodeId, capacities.get(nodeId) - sumBytes(records, nodeId));
+      }
+      List<PartitionRecord> planned =
+          PartitionPlanner.plan(records, createNodes(capacities.size()), spareBytes);
+      if (planned.equals(records)) {
+        return records;
+      }
+      records = planned.stream().map(record -> record.withFormerReplicas(List.of())).toList();
+    }
+    throw new AssertionError("planning for the capacities " + capacities + " does not end");
+  }
+
+  private static long sumBytes(List<PartitionRecord> records, String nodeId) {
+    return records.stream()
+        .filter(record -> record.replicaIds().contains(nodeId))
+        .mapToLong(record -> record.checkpoint().byteCount())
+        .sum();
   }
 
   private static List<Node> createNodes(int count) {
@@ -106,7 +170,7 @@ class PartitionPlannerTest {
       List<PartitionRecord> initial, List<Node> nodes) {
     List<PartitionRecord> records = initial;
     for (int step = 0; step < 200; step++) {
-      List<PartitionRecord> planned = PartitionPlanner.plan(records, nodes);
+      List<PartitionRecord> planned = PartitionPlanner.plan(records, nodes, Map.of());
       if (planned.equals(records)) {
         return records;
       }

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Role;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.Disk;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * <p>The saved {@link Listing} names a file before the first write to it, and omits it before it is
  * recycled. So a listed file that is missing is always lost data. A new file is filled with zeros,
  * so that a commit's fsync has no file metadata to write, and a recycled one needs not even that.
+ *
+ * <p>Only the join's checkpoints truncate the log. So on a joiner's disk the log neither takes nor
+ * keeps the space that the join needs to write them.
  */
 public final class WalDirectory {
   /** The persistent state. */
@@ -75,6 +79,9 @@ public final class WalDirectory {
    */
   private final LongSupplier maxFileAgeMillis;
 
+  /** The free space that this node's joiner needs, or 0 if none uses this disk. */
+  private final long joinerMinBytes;
+
   private long nextSequence;
   private long nextFileBytes;
   private long lastTakenMillis;
@@ -87,6 +94,7 @@ public final class WalDirectory {
 
   private @Nullable PreparedFile preallocatedFile;
   private boolean outOfSpace;
+  private boolean checkingSpace;
   private Runnable onFileReady = () -> {};
 
   /**
@@ -112,6 +120,10 @@ public final class WalDirectory {
               limits.truncationSlackMillis(),
               (long) (config.retentionMillis() / config.clockSpeed() / 48));
         };
+    this.joinerMinBytes =
+        context.getSelf().hasRole(Role.JOINER) && context.isLogDiskShared()
+            ? context.getLimits().join().minUsableBytes()
+            : 0;
     this.random = context.createRandom();
     this.loop = loop;
     this.maintenanceLoop = maintenanceLoop;
@@ -181,9 +193,39 @@ public final class WalDirectory {
     // The retained log varies with the checkpoints, so a busy one keeps files for its next peak.
     if (ageMillis > maxFileAgeMillis.getAsLong()
         || (freeFiles.size() > files.size() / 2 && ageMillis > FREE_FILE_LIFETIME_MILLIS)) {
-      WalFileId id = freeFiles.removeFirst().id();
-      maintenanceLoop.execute(() -> deleteFile(id));
+      deleteOldestFreeFile();
     }
+    if (joinerMinBytes > 0 && !freeFiles.isEmpty() && !checkingSpace) {
+      deleteFreeFilesIfJoinNeedsSpace();
+    }
+  }
+
+  private void deleteFreeFilesIfJoinNeedsSpace() {
+    checkingSpace = true;
+    loop.onComplete(
+        maintenanceLoop.submit(disk::getUsableBytes),
+        usableBytes -> {
+          checkingSpace = false;
+          while (usableBytes < computeJoinReserveBytes() && !freeFiles.isEmpty()) {
+            deleteOldestFreeFile();
+          }
+        },
+        _ -> checkingSpace = false);
+  }
+
+  private void deleteOldestFreeFile() {
+    WalFileId id = freeFiles.removeFirst().id();
+    maintenanceLoop.execute(() -> deleteFile(id));
+  }
+
+  /**
+   * Returns the free space in which the join can store this log, or as much of it as the join
+   * applies before the first truncation: the cut that it checkpoints, and the next.
+   */
+  private long computeJoinReserveBytes() {
+    return joinerMinBytes == 0
+        ? 0
+        : joinerMinBytes + Math.min(getStoredBytes(), 2 * limits.maxCutBytes());
   }
 
   private void freeFile(WalFile file) {
@@ -231,8 +273,9 @@ public final class WalDirectory {
     WalFileId id = new WalFileId(nextSequence++, random.nextLong());
     FreeFile free = freeFiles.pollLast();
     long fileBytes = nextFileBytes;
+    long joinReserveBytes = computeJoinReserveBytes();
     loop.onComplete(
-        maintenanceLoop.submit(() -> prepareFile(id, free, fileBytes)),
+        maintenanceLoop.submit(() -> prepareFile(id, free, fileBytes, joinReserveBytes)),
         prepared -> {
           outOfSpace = false;
           files.put(id.sequence(), prepared.file());
@@ -253,12 +296,16 @@ public final class WalDirectory {
         });
   }
 
-  private PreparedFile prepareFile(WalFileId id, @Nullable FreeFile free, long fileBytes) {
+  private PreparedFile prepareFile(
+      WalFileId id, @Nullable FreeFile free, long fileBytes, long joinReserveBytes) {
     try {
+      if (free != null && disk.getUsableBytes() < joinReserveBytes) {
+        disk.delete(free.id().getPath());
+      }
       if (free != null && disk.exists(free.id().getPath())) {
         disk.rename(free.id().getPath(), id.getPath());
       } else {
-        createZeroFilledFile(id, fileBytes);
+        createZeroFilledFile(id, fileBytes, Math.max(joinReserveBytes, limits.reservedDiskBytes()));
       }
       disk.syncDirectory(WalFileId.DIRECTORY);
       DiskFile handle = disk.open(id.getPath());
@@ -269,11 +316,12 @@ public final class WalDirectory {
     }
   }
 
-  private void createZeroFilledFile(WalFileId id, long fileBytes) {
+  private void createZeroFilledFile(WalFileId id, long fileBytes, long reserveBytes) {
     long usableBytes = disk.getUsableBytes();
-    if (usableBytes < fileBytes + limits.reservedDiskBytes()) {
+    if (usableBytes < fileBytes + reserveBytes) {
       throw ServiceException.unavailable(
-          "cannot allocate " + id.getPath() + ": only " + usableBytes + " bytes are free");
+          "cannot allocate %s: only %d bytes are free, and the other components need %d"
+              .formatted(id.getPath(), usableBytes, reserveBytes));
     }
     ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(fileBytes, ZERO_WRITE_BYTES));
     try (DiskFile file = disk.create(id.getPath())) {

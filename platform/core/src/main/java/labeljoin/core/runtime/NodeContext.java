@@ -27,6 +27,11 @@ public interface NodeContext {
     return getDisk();
   }
 
+  /** Returns whether {@link #getLogDisk} and {@link #getDisk} share their free space. */
+  default boolean isLogDiskShared() {
+    return getLogDisk().equals(getDisk());
+  }
+
   /**
    * Returns the identity directory, which outlasts the loss or rollback of {@link #getDisk}. It
    * holds only the small positions that expose an older data directory.

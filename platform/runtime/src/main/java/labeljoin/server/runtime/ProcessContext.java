@@ -1,6 +1,7 @@
 package labeljoin.server.runtime;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -73,6 +74,7 @@ public final class ProcessContext implements NodeContext {
   private final NodeSpec self;
   private final Disk disk;
   private final Disk logDisk;
+  private final boolean logDiskShared;
   private final Disk identityDisk;
   private final RuntimeStore runtimeStore;
   private final Network network;
@@ -102,6 +104,7 @@ public final class ProcessContext implements NodeContext {
     this.firstStart = firstStart;
     disk = new FileDisk(dataDirectory, ProcessContext::halt);
     logDisk = logDirectory == null ? disk : new FileDisk(logDirectory, ProcessContext::halt);
+    logDiskShared = logDirectory == null || isSameDevice(dataDirectory, logDirectory);
     identityDisk = new FileDisk(identityDirectory, ProcessContext::halt);
     clusterClock = new ClusterClock(SYSTEM_CLOCK, cluster);
   }
@@ -146,6 +149,19 @@ public final class ProcessContext implements NodeContext {
   @Override
   public Disk getLogDisk() {
     return logDisk;
+  }
+
+  @Override
+  public boolean isLogDiskShared() {
+    return logDiskShared;
+  }
+
+  private static boolean isSameDevice(Path first, Path second) {
+    try {
+      return Files.getAttribute(first, "unix:dev").equals(Files.getAttribute(second, "unix:dev"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * OLDER, UNVERIFIED -> CURRENT   once the server has synchronized with a quorum
  * </pre>
  *
- * <p>{@code nodes confirm} makes {@link VoteGate} treat an UNVERIFIED server as an OLDER one, so a
- * higher zxid that some node knows of is still required. Thread-safe.
+ * <p>{@code nodes confirm} makes {@link VoteGate} let an UNVERIFIED server go on without the other
+ * coordinators. A higher zxid that some node has acted on is still required. Thread-safe.
  */
 final class DiskVerifier {
   private static final String NAME = "zookeeper-position";

@@ -1,9 +1,12 @@
 package labeljoin.server.zookeeper;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import labeljoin.control.agent.Broadcast;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -36,11 +39,18 @@ final class LeaderObjections {
       new Endpoint<>(
           "zookeeper.objection", 1, Empty.class, Reply.class, Endpoint.TrafficClass.CONTROL);
 
+  private static final Endpoint<Reply, Empty> SEND =
+      new Endpoint<>(
+          "zookeeper.send-objection", 1, Reply.class, Empty.class, Endpoint.TrafficClass.CONTROL);
+
   private final NodeContext context;
   private final EventLoop loop;
   private final List<String> coordinatorIds;
   private @Nullable Objection objection;
   private long expiryMillis;
+
+  /** By sender: until when it objects that this node's server cannot be followed. */
+  private final Map<String, Long> receivedExpiryMillis = new HashMap<>();
 
   LeaderObjections(NodeContext context, EventLoop loop) {
     this.context = context;
@@ -53,10 +63,41 @@ final class LeaderObjections {
     context
         .getNetwork()
         .serve(READ, loop, (_, _) -> CompletableFuture.completedFuture(createReply()));
+    context.getNetwork().serve(SEND, loop, this::receiveObjection);
   }
 
-  /** Replaces this server's objection; null withdraws it. */
+  private synchronized CompletableFuture<Empty> receiveObjection(String senderId, Reply sent) {
+    if (new Objection(context.getSelf().id(), Reason.UNREACHABLE).equals(sent.objection())) {
+      receivedExpiryMillis.put(senderId, context.getClock().getMonotonicMillis() + LIFETIME_MILLIS);
+    } else {
+      receivedExpiryMillis.remove(senderId);
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+
+  /**
+   * Returns whether a majority has said that it cannot follow this server. That needs no call of
+   * this node, and no knowledge of its election.
+   */
+  synchronized boolean isUnreachableForMajority() {
+    long nowMillis = context.getClock().getMonotonicMillis();
+    return 2 * receivedExpiryMillis.values().stream().filter(millis -> nowMillis < millis).count()
+        > coordinatorIds.size();
+  }
+
+  /**
+   * Replaces this server's objection, and tells the leaders that it concerns; null withdraws it.
+   */
   synchronized void setObjection(@Nullable Objection newObjection) {
+    Stream.of(objection, newObjection)
+        .filter(Objects::nonNull)
+        .map(Objection::leaderId)
+        .distinct()
+        .forEach(
+            leaderId ->
+                context
+                    .getNetwork()
+                    .call(leaderId, SEND, new Reply(newObjection), CALL_TIMEOUT_MILLIS, loop));
     objection = newObjection;
     expiryMillis = context.getClock().getMonotonicMillis() + LIFETIME_MILLIS;
   }

@@ -194,32 +194,45 @@ final class VoteGate {
     if (leader.serving() && hasMajority(servers, ServerStatus::serving)) {
       return null;
     }
-    long requiredZxid =
-        servers.values().stream()
-            .mapToLong(ServerStatus::zxid)
-            .reduce(Math.max(actedZxid, disk.getStoredZxid()), Math::max);
-    return leader.zxid() >= requiredZxid
-        ? findUnverifiedReason(servers)
+    long leaderZxid = leader.zxid();
+    long requiredZxid = Math.max(actedZxid, disk.getStoredZxid());
+    // A transaction that only other servers have was committed only if a disk has gone back.
+    if (!disk.isUnverified() || context.isCopy()) {
+      requiredZxid =
+          servers.values().stream().mapToLong(ServerStatus::zxid).reduce(requiredZxid, Math::max);
+    }
+    return leaderZxid >= requiredZxid
+        ? findUnverifiedReason(servers, leaderZxid)
         : new ServerWait(
             "the elected coordinator %s has zxid 0x%x; a coordinator with zxid 0x%x must come back"
-                .formatted(leaderId, leader.zxid(), requiredZxid));
+                .formatted(leaderId, leaderZxid, requiredZxid));
   }
 
   private static ServerWait describeSilentLeader(String leaderId) {
     return new ServerWait("the elected coordinator " + leaderId + " does not answer");
   }
 
-  /** Returns why an absent server may hold a commit that all of {@code servers} lack, or null. */
-  private @Nullable ServerWait findUnverifiedReason(Map<String, ServerStatus> servers) {
-    List<String> absentIds =
-        coordinatorIds.stream().filter(nodeId -> !servers.containsKey(nodeId)).toList();
+  /**
+   * Returns why a server that is absent or has not voted may hold a commit that the leader lacks,
+   * or null.
+   */
+  private @Nullable ServerWait findUnverifiedReason(
+      Map<String, ServerStatus> servers, long leaderZxid) {
+    boolean hasCurrentMajority = hasMajority(servers, ServerStatus::current);
+    List<String> awaitedIds =
+        coordinatorIds.stream()
+            .filter(
+                nodeId ->
+                    servers.containsKey(nodeId)
+                        ? servers.get(nodeId).zxid() > leaderZxid
+                        : !hasCurrentMajority)
+            .toList();
     return !disk.isUnverified()
             || state.get(StateKeys.DISK_CONFIRMED) != null
-            || absentIds.isEmpty()
-            || hasMajority(servers, ServerStatus::current)
+            || awaitedIds.isEmpty()
         ? null
         : new ServerWait(
-            WaitReason.Code.COORDINATOR_DISK_UNVERIFIED, String.join(" and ", absentIds));
+            WaitReason.Code.COORDINATOR_DISK_UNVERIFIED, String.join(" and ", awaitedIds));
   }
 
   /** Raises {@link #actedZxid} by what the members know, and returns how many of them answered. */

@@ -313,6 +313,8 @@ public final class ZooKeeperService implements AutoCloseable {
     }
     if (reason != null) {
       stopPeer(runningPeer, reason, null);
+    } else if (waitReason != null && objections.isUnreachableForMajority()) {
+      stopPeer(runningPeer, REJECTION_REASON, Reason.UNREACHABLE);
     } else if (waitReason != null && runningPeer.hasWonElection()) {
       loop.onComplete(
           objections.fetchMajorityObjections(),

@@ -41,7 +41,8 @@ import org.slf4j.LoggerFactory;
  * there, so it can be run again at any time.
  *
  * <p>Each chunk's labels are in a cut before its payments are sent. So no example lacks its label,
- * even if the windows of that time have closed or the import is interrupted.
+ * even if the windows of that time have closed or the import is interrupted. That flush also waits
+ * for the join, so the import is at most {@link #CONCURRENCY} chunks ahead of it.
  */
 public final class PaymentImport {
   /** The chunks in progress. The client's limit of pending requests must exceed their rows. */
@@ -223,11 +224,7 @@ public final class PaymentImport {
     long minTime = fetchMinTime();
     List<Payment> live = chunk.stream().filter(payment -> payment.eventTime() >= minTime).toList();
     long labelCount = sendLabels(live);
-    if (labelCount > 0) {
-      // Labels and payments are in different streams, so a cut could otherwise take the payments
-      // first.
-      flushCut();
-    }
+    flushCut();
     List<CompletableFuture<?>> replies =
         live.stream().<CompletableFuture<?>>map(this::sendPayment).toList();
     long paymentCount = 0;

@@ -20,7 +20,9 @@ final class LabelThrottleTest {
   private final ManualClock clock = new ManualClock();
   private long scoringRate = 1000;
   private long scoredCount = 1;
-  private final LabelThrottle throttle = new LabelThrottle(clock, () -> scoredCount);
+  private long lagCutCount;
+  private final LabelThrottle throttle =
+      new LabelThrottle(clock, () -> scoredCount, () -> lagCutCount);
 
   @ParameterizedTest
   @CsvSource({"1, 100", "1, 50000", "10, 10000", "200, 100"})
@@ -37,8 +39,24 @@ final class LabelThrottleTest {
     assertThat(admitAndGetDelayNanos(0)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 10000", "80, 2500", "100000, 2500"})
+  void slowsAReplayByTheLagOfTheJoinEvenWithoutScoring(long cutCount, long expectedRate) {
+    scoringRate = 0;
+    lagCutCount = cutCount;
+    assertThat(measureReplayRate(4, 1000)).isCloseTo(expectedRate, withinPercentage(10));
+  }
+
   @Test
-  void delaysNoFeedThatKeepsPaceWithScoring() {
+  void admitsTheLargestBatchesOfOneSenderWhileTheJoinIsDown() {
+    lagCutCount = 100_000;
+    assertThat(measureReplayRate(1, 50_000)).isBetween(9000L, 15_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "100000"})
+  void delaysNoFeedThatKeepsPaceWithScoring(long cutCount) {
+    lagCutCount = cutCount;
     scoringRate = 10 * BASE_RATE;
     for (int index = 0; index < 1000; index++) {
       advanceTo(clock.nowNanos + SECOND_NANOS / 200);

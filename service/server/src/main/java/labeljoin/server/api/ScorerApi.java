@@ -15,6 +15,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
@@ -71,7 +72,8 @@ public final class ScorerApi {
         new ScoringService(
             context, services.state(), services.log(), services.models(), services.aggregates());
     labels = new LabelService(context, services.state(), services.log());
-    labelThrottle = new LabelThrottle(context.getClock(), scoring::getLoggedCount);
+    labelThrottle =
+        new LabelThrottle(context.getClock(), scoring::getLoggedCount, this::countUnjoinedCuts);
     status = new StatusService(context, services.state(), services.cuts(), services.models());
     reads = new ReadService(context, services.state(), services.cuts(), services.join(), status);
     modelAdmin =
@@ -98,6 +100,12 @@ public final class ScorerApi {
     return aggregates != null && aggregates.isComputed(schema.features().indexOf(aggregate))
         ? "active"
         : "building";
+  }
+
+  private long countUnjoinedCuts() {
+    CutSummary newest = services.state().get(StateKeys.NEWEST_CUT);
+    JoinProgress join = services.state().get(StateKeys.JOIN_PROGRESS);
+    return newest == null || join == null ? 0 : newest.number() - join.joinedCut();
   }
 
   public PipelineConfig getConfig() {
@@ -203,9 +211,9 @@ public final class ScorerApi {
       throw ServiceException.unavailable(
           groups.isEmpty()
               ? "this scorer is in no replica group, and no two members of one answer"
-              : "no peer in another zone answers in this scorer's replica groups "
+              : "no peer in another zone accepts appends in this scorer's replica groups "
                   + groups
-                  + ", nor do two members of another group");
+                  + ", nor do two members of another group; they are unreachable, or their disks are full or stalled");
     }
   }
 
