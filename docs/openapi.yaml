@@ -330,6 +330,42 @@ paths:
       summary: Removes a node for good; 409 until its drain has finished. Scope admin.
       parameters: [{$ref: "#/components/parameters/NodeId"}]
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/nodes/{id}/replace:
+    post:
+      operationId: replaceNode
+      summary: Gives a node's id to another machine, for which `labeljoin nodes replace` then writes the identity. A repeated call changes nothing. 409 while the old machine may be needed. Scope admin.
+      parameters: [{$ref: "#/components/parameters/NodeId"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [host]
+              properties:
+                host: {type: string}
+                base_port: {type: integer, description: "Default: the node's."}
+                cluster_id: {type: string, description: The call is refused by any other cluster.}
+      responses:
+        "200":
+          description: Every node that was ever replaced.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  replaced_nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        zone: {type: string}
+                        roles: {type: array, items: {type: string}}
+                        host: {type: string}
+                        base_port: {type: integer}
+                        generation: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/clock/confirm:
     post:
       operationId: confirmClock

@@ -16,6 +16,7 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
@@ -69,6 +70,12 @@ public final class AdminClient {
   /** Permanently removes a node. Fails with {@code CONFLICT} until its drain has finished. */
   public CompletableFuture<?> removeNode(String nodeId) {
     return sendCommand(AdminService.REMOVE_NODE, new Target(nodeId));
+  }
+
+  /** Gives a node's id to another machine, and returns every node that was ever replaced. */
+  public CompletableFuture<List<NodeSpec>> replaceNode(AdminService.Replacement replacement) {
+    return sendCommand(AdminService.REPLACE_NODE, replacement)
+        .thenApply(AdminService.ReplacedNodes::nodes);
   }
 
   /** Tells a node that its disks have not gone back since it last ran. It needs no controller. */

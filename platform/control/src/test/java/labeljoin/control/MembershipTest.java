@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import labeljoin.control.admin.AdminService;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.cluster.Health;
@@ -74,6 +75,52 @@ class MembershipTest {
         .isEmpty();
     assertThat(cluster.getHealth(scorerId)).isEqualTo(Health.GOOD);
     assertThat(cluster.getHealth(NEW_NODE.id()).formatReasons().getFirst()).contains("was removed");
+  }
+
+  @Test
+  void aReplacementIsRepeatableAndOutlastsAFailover() {
+    NodeSpec old = simulator.getMachine(otherScorerId).getSpec();
+    NodeSpec expected = old.createReplacement("new-host", old.basePort());
+    var command = new AdminService.Replacement(otherScorerId, "new-host", null);
+    simulator.getMachine(otherScorerId).kill();
+    simulator.runForMillis(3000);
+    assertThat(cluster.await(admin.replaceNode(command))).containsExactly(expected);
+
+    cluster.startNode(cluster.findControllerId());
+    simulator.runForMillis(10_000);
+    assertThat(cluster.await(admin.replaceNode(command))).containsExactly(expected);
+    assertThat(
+            cluster.await(
+                admin.replaceNode(new AdminService.Replacement(otherScorerId, "new-host", 9100))))
+        .containsExactly(expected.createReplacement("new-host", 9100));
+  }
+
+  @Test
+  void aRefusedReplacementChangesNothing() {
+    String deadId = cluster.findStandbyId();
+    simulator.getMachine(deadId).kill();
+    simulator.runForMillis(3000);
+    NodeSpec scorer = simulator.getMachine(scorerId).getSpec();
+
+    assertThat(
+            cluster.awaitErrorCode(
+                admin.replaceNode(new AdminService.Replacement("unknown", "host", null))))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(
+            cluster.awaitErrorCode(
+                admin.replaceNode(
+                    new AdminService.Replacement(deadId, scorer.host(), scorer.basePort() + 5))))
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    for (String liveId : List.of(otherScorerId, cluster.findControllerId())) {
+      assertThat(
+              cluster.awaitErrorCode(
+                  admin.replaceNode(new AdminService.Replacement(liveId, "host", null))))
+          .isEqualTo(ErrorCode.CONFLICT);
+    }
+
+    assertThat(cluster.await(admin.replaceNode(new AdminService.Replacement(deadId, "host", null))))
+        .extracting(NodeSpec::id)
+        .containsExactly(deadId);
   }
 
   @Test

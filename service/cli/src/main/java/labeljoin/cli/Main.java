@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import labeljoin.adminclient.ClusterException;
+import labeljoin.cli.cluster.CertificatesCommand;
 import labeljoin.cli.cluster.ClusterCommand;
 import labeljoin.cli.cluster.InitCommand;
 import labeljoin.cli.cluster.NodeCommand;
@@ -56,6 +57,7 @@ public final class Main {
           NodeCommand.class,
           StatusCommand.class,
           NodesCommand.class,
+          CertificatesCommand.class,
           FeaturesCommand.class,
           AggregatesCommand.class,
           SourcesCommand.class,

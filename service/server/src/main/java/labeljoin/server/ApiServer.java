@@ -123,18 +123,18 @@ public final class ApiServer implements AutoCloseable {
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .handler(api.createConnectionLimit())
             .childHandler(api)
-            .bind(self.host(), self.getHttpPort())
+            .bind(resources.bindHost(), self.getHttpPort())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new UncheckedIOException(
-          "cannot listen for HTTP on " + self.host() + ":" + self.getHttpPort(),
+          "cannot listen for HTTP on " + resources.bindHost() + ":" + self.getHttpPort(),
           new IOException(bound.cause()));
     }
     closeActions.push(() -> bound.channel().close().awaitUninterruptibly());
   }
 
   private void bindGrpc(ScorerApi api, BatchScorers batchScorers, Duration requestTimeout) {
-    InetSocketAddress address = new InetSocketAddress(self.host(), self.getGrpcPort());
+    InetSocketAddress address = new InetSocketAddress(resources.bindHost(), self.getGrpcPort());
     GrpcApi server =
         GrpcApi.start(
             api,

@@ -29,9 +29,9 @@ import labeljoin.server.runtime.Posix;
 import labeljoin.server.runtime.ProcessContext;
 import labeljoin.server.runtime.ProcessMetrics;
 import labeljoin.server.runtime.PrometheusMetrics;
+import labeljoin.server.runtime.ThreadLoop;
 import labeljoin.server.security.Authorizer;
-import labeljoin.server.security.NodeCertificates;
-import labeljoin.server.security.TlsFiles;
+import labeljoin.server.security.NodeTls;
 import labeljoin.server.zookeeper.ZooKeeperService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +66,7 @@ public final class NodeProcess implements AutoCloseable {
    * loopback address alone.
    *
    * @param logDirectory holds the log, or is null if {@code dataDirectory} does
+   * @param bindHost the address to listen on, or null for the host that peers and clients use
    * @param onRefusal takes the reason, on any thread, if the cluster refuses the node later; it
    *     must end the process
    */
@@ -73,6 +74,7 @@ public final class NodeProcess implements AutoCloseable {
       IdentityDirectory identityDirectory,
       Path dataDirectory,
       @Nullable Path logDirectory,
+      @Nullable String bindHost,
       boolean allowInsecure,
       Consumer<String> onRefusal)
       throws IOException {
@@ -81,28 +83,39 @@ public final class NodeProcess implements AutoCloseable {
 
     NodeIdentity identity = identityDirectory.read();
     NodeSpec self = identity.self();
+    NodeSpec boundSelf = self.withHost(Objects.requireNonNullElse(bindHost, self.host()));
     if (!identity.usesTls()
         && !allowInsecure
-        && !InetAddress.getByName(self.host()).isLoopbackAddress()) {
+        && !InetAddress.getByName(boundSelf.host()).isLoopbackAddress()) {
       throw ServiceException.invalid(
           "host "
-              + self.host()
+              + boundSelf.host()
               + " is not a loopback address, and this cluster has no TLS. Create it without --insecure, or pass --insecure here too");
     }
+    identityDirectory.prepareState();
     DataDirectory claim =
         DataDirectory.claim(
-            dataDirectory, logDirectory, identityDirectory.path(), identity.clusterId(), self.id());
+            dataDirectory,
+            logDirectory,
+            identityDirectory.statePath(),
+            identity.clusterId(),
+            self.id());
     Path logParent = Objects.requireNonNullElse(logDirectory, dataDirectory);
     ClusterSpec cluster = identity.toClusterSpec();
     IdentityGuard guard =
         new IdentityGuard(identityDirectory, self, cluster, dataDirectory, logParent);
     String recoveryTokenHash = identityDirectory.readRecoveryTokenHash();
-    TlsFiles tls = identity.usesTls() ? identityDirectory.getTlsFiles() : null;
+    NodeTls tls = identity.usesTls() ? new NodeTls(identityDirectory.getTlsFiles(), self) : null;
+    if (tls != null) {
+      new ThreadLoop("certificates", true, ProcessContext::halt)
+          .repeatMillis(NodeTls.RELOAD_INTERVAL_MILLIS, tls::reloadFiles);
+    }
     int processorCount = Runtime.getRuntime().availableProcessors();
     PrometheusRegistry registry = new PrometheusRegistry();
     PrometheusMetrics metrics = new PrometheusMetrics(registry);
     PeerNetwork network =
-        new PeerNetwork(cluster, self, tls, Math.clamp(processorCount / 3, 1, 4), metrics, guard);
+        new PeerNetwork(
+            cluster, boundSelf, tls, Math.clamp(processorCount / 3, 1, 4), metrics, guard);
     guard.checkCoordinators(network);
     claim.markRelease();
     guard.getExitReason().thenAccept(onRefusal);
@@ -114,7 +127,7 @@ public final class NodeProcess implements AutoCloseable {
         new ProcessContext(
             cluster,
             self,
-            identityDirectory.path(),
+            identityDirectory.statePath(),
             dataDirectory,
             logDirectory,
             identityDirectory.openRuntimeStore(),
@@ -122,22 +135,31 @@ public final class NodeProcess implements AutoCloseable {
             metrics,
             firstStartCheck.confirmFirstStart(dataDirectory, logParent));
     ProcessMetrics.register(context.getMetrics(), dataDirectory, logParent);
-    double expiryMillis = tls == null ? Double.NaN : NodeCertificates.readExpiryMillis(tls);
+
     context
         .getMetrics()
         .addGauge(
             "certificate_remaining_seconds",
             "Until this node's certificate or its authority expires; NaN without TLS.",
-            () -> (expiryMillis - context.getClock().getWallMillis()) / 1000);
+            () ->
+                tls == null
+                    ? Double.NaN
+                    : (tls.getCredentials().getExpiryMillis() - context.getClock().getWallMillis())
+                        / 1000.0);
     LOG.info("starting node {} in zone {} with roles {}", self.id(), self.zone(), self.roles());
 
     Node node =
         Node.start(
             context,
             state ->
-                ZooKeeperService.start(context, dataDirectory, state, tls, guard::isForked)
+                ZooKeeperService.start(
+                        context,
+                        dataDirectory,
+                        state,
+                        new ZooKeeperService.Ensemble(
+                            boundSelf.host(), tls, guard::listCoordinators, guard::isForked))
                     .getMetadataStore());
-    guard.setState(node.state());
+    guard.setState(node.state(), network);
     firstStartCheck.setState(node.state());
     NodeServices scorer = node.scorer();
     ServerResources resources =
@@ -153,7 +175,8 @@ public final class NodeProcess implements AutoCloseable {
                 : new Authorizer(
                     () -> node.state().get(StateKeys.TOKENS),
                     recoveryTokenHash,
-                    node.state()::isCurrent));
+                    node.state()::isCurrent),
+            boundSelf.host());
     return new NodeProcess(
         claim,
         scorer == null

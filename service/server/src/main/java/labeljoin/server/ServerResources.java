@@ -2,20 +2,21 @@ package labeljoin.server;
 
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import labeljoin.core.config.NodeSpec;
 import labeljoin.server.runtime.NettyThreads;
 import labeljoin.server.security.Authorizer;
-import labeljoin.server.security.TlsFiles;
+import labeljoin.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the public servers need of the process. They bind to {@link NodeSpec#host} alone.
+ * What the public servers need of the process.
  *
  * @param clientThreads for client connections, with the channel types of {@link NettyThreads}
  * @param tls null for plain text
+ * @param bindHost the address that they listen on
  */
 public record ServerResources(
     EventLoopGroup clientThreads,
     PrometheusRegistry registry,
-    @Nullable TlsFiles tls,
-    Authorizer authorizer) {}
+    @Nullable NodeTls tls,
+    Authorizer authorizer,
+    String bindHost) {}

@@ -130,7 +130,7 @@ final class FakeScorer implements AutoCloseable {
     services =
         new NodeServices(
             createContext(self, memoryBytes, network), state, log, cuts, join, models, null, null);
-    resources = new ServerResources(thread, registry, null, authorizer);
+    resources = new ServerResources(thread, registry, null, authorizer, "127.0.0.1");
     server = ApiServer.start(services, resources, requestTimeout, false);
   }
 

@@ -25,6 +25,7 @@ final class Deployment implements AutoCloseable {
   /** Has the ports of one more node, which a test adds. */
   private final int basePort = LoopbackPorts.reserveBasePort(NODE_IDS.size() + 1);
 
+  private final Map<String, Integer> replacedPortsByNodeId = new TreeMap<>();
   private final Map<String, Process> processes = new TreeMap<>();
 
   /**
@@ -52,7 +53,40 @@ final class Deployment implements AutoCloseable {
   }
 
   int getBasePort(String nodeId) {
-    return basePort + 10 * NODE_IDS.indexOf(nodeId);
+    return replacedPortsByNodeId.getOrDefault(nodeId, basePort + 10 * NODE_IDS.indexOf(nodeId));
+  }
+
+  /** Runs {@code nodes replace}, and moves the old machine's files to the returned directory. */
+  Path replaceMachine(String nodeId, String host, int newBasePort) throws Exception {
+    runReplaceCommand(nodeId, host, newBasePort).assertSuccess();
+    processes.get(nodeId).onExit().join();
+    rebootMachine(nodeId);
+    Path oldMachine =
+        Files.move(root.resolve(nodeId), root.resolve(nodeId + "-" + getBasePort(nodeId)));
+    replacedPortsByNodeId.put(nodeId, newBasePort);
+    copyIdentity(nodeId);
+    return oldMachine;
+  }
+
+  Launcher.Result runReplaceCommand(String nodeId, String host, int newBasePort) throws Exception {
+    return Launcher.runCommand(
+        root,
+        "nodes",
+        "replace",
+        nodeId,
+        "--host",
+        host,
+        "--base-port",
+        newBasePort,
+        "--output",
+        directory.path(),
+        "--url",
+        String.join(",", NODE_IDS.stream().map(this::getUrl).toList()),
+        "--ca-file",
+        directory.getAuthorityCertificate(),
+        "--token-file",
+        directory.getTokenFile("admin"),
+        "--wait=120");
   }
 
   String getUrl(String nodeId) {

@@ -19,8 +19,11 @@ import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,7 +41,9 @@ import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.server.identity.IdentityDirectory;
+import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.server.security.Authorizer;
+import labeljoin.server.security.Credentials;
 import labeljoin.server.security.TlsFiles;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -254,7 +259,7 @@ class DeploymentTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 2)
+  @Order(Integer.MAX_VALUE - 4)
   void logMovesToADirectoryOfItsOwn() throws Exception {
     Path dataDirectory = deployment.getDataDirectory("n2");
     Path logDirectory = Files.createDirectory(dataDirectory.resolveSibling("log-device"));
@@ -277,7 +282,7 @@ class DeploymentTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  @Order(Integer.MAX_VALUE - 3)
   void replacedMachineIgnoresItsCopiedMarkerAndOtherNodesData() throws Exception {
     deployment
         .runNode("n1", deployment.getDataDirectory("n1"))
@@ -298,6 +303,101 @@ class DeploymentTest {
         .isEqualTo(SECRET_NOTE);
     assertThat(deployment.readLog("n3")).containsOnlyOnce("ignoring the first-start marker");
     assertThat(deployment.getIdentityDirectory("n3").resolve("first-start")).doesNotExist();
+    waitUntilReplicated();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void runningNodesLoadRenewedCertificatesOnceTheyAreWhole() throws Exception {
+    Launcher.runCommand(
+            root,
+            "certificates",
+            "renew",
+            "--certificate-name=localhost",
+            "--output",
+            deployment.directory.path())
+        .assertSuccess();
+    copyFile("n1", "certificate.pem");
+    waitUntil(
+        "n1 refuses the certificate without its key",
+        () -> hasLogged("n1", "keeping the previous certificate"));
+    deployment
+        .createCaller(deployment.readToken("admin"), List.of("n1"))
+        .score("during-renewal", Launcher.ORIGIN, Map.of());
+
+    for (String id : NODE_IDS) {
+      for (String name :
+          List.of("ca.pem", "certificate.pem", "key.pem", "key-and-certificate.pem")) {
+        copyFile(id, name);
+      }
+      TlsFiles files = deployment.directory.getIdentityDirectory(id).getTlsFiles();
+      X509Certificate renewed = Credentials.read(files).chain().getFirst();
+      assertThat(renewed.getSubjectAlternativeNames())
+          .extracting(name -> (Object) name.get(1))
+          .containsExactly("127.0.0.1", "localhost");
+      // The ports of HTTP, gRPC, the peers, and ZooKeeper's clients and election.
+      for (int offset : List.of(0, 1, 2, 3, 5)) {
+        int port = deployment.getBasePort(id) + offset;
+        waitUntil(
+            "port " + port + " has the new certificate",
+            () -> renewed.equals(fetchCertificate(port, files)));
+      }
+    }
+  }
+
+  /** The new machine runs as a container does: at a bind address, and with a read-only identity. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void aLiveCoordinatorIsReplacedAtANewAddress() throws Exception {
+    int port = LoopbackPorts.reserveBasePort(1);
+    waitUntilReplicated();
+    deployment.runReplaceCommand("n3", "host:7400", port).assertRefusal("host must be a DNS name");
+    deployment
+        .runReplaceCommand("n3", "127.0.0.1", deployment.getBasePort("n1"))
+        .assertRefusal("from that of node n1");
+    Path oldMachine = deployment.replaceMachine("n3", "127.0.0.1", port);
+    assertThat(deployment.readLog("n3")).contains("node n3 was replaced");
+    Path identity = deployment.getIdentityDirectory("n3");
+    List<Path> identityFiles = listFiles(identity);
+    deployment.startNode("n3", "--bind=0.0.0.0", "--state-dir=" + identity.resolveSibling("state"));
+    admin = deployment.createCaller(deployment.readToken("admin"), NODE_IDS);
+    waitUntilReplicated();
+    assertThat(listFiles(identity)).isEqualTo(identityFiles);
+
+    TlsFiles issued = deployment.directory.getIdentityDirectory("n3").getTlsFiles();
+    deployment.runReplaceCommand("n3", "127.0.0.1", port).assertSuccess();
+    assertThat(issued.certificate()).hasSameBinaryContentAs(identity.resolve("certificate.pem"));
+
+    IdentityDirectory oldIdentity = new IdentityDirectory(oldMachine.resolve("identity"));
+    for (int offset : List.of(3, 5)) {
+      assertThatThrownBy(
+              () ->
+                  readOverTls(
+                      deployment.getBasePort("n1") + offset, oldIdentity.getTlsFiles(), 30_000))
+          .as("the old certificate at ZooKeeper's port %d", offset)
+          .isInstanceOf(IOException.class)
+          .isNotInstanceOfAny(SocketTimeoutException.class, ConnectException.class);
+    }
+    Launcher.Result returned =
+        Launcher.runCommand(
+            root,
+            "node",
+            "--identity",
+            oldIdentity.path(),
+            "--state-dir",
+            oldMachine.resolve("state"),
+            "--data-dir",
+            oldMachine.resolve("empty"));
+    assertThat(returned.output()).contains("node n3 was replaced");
+    assertThat(returned.exitCode()).isEqualTo(78);
+
+    deployment.stopNode("n1");
+    ApiCaller remaining = deployment.createCaller(deployment.readToken("admin"), List.of("n3"));
+    remaining.score("after-replacement", Launcher.ORIGIN, Map.of());
+    remaining.flush();
+    assertThat(remaining.get("/v1/predictions/secret").at("/records/0/features/note").asText())
+        .isEqualTo(SECRET_NOTE);
+    deployment.startNode("n1");
     waitUntilReplicated();
   }
 
@@ -340,6 +440,35 @@ class DeploymentTest {
     }
   }
 
+  private void copyFile(String nodeId, String name) throws IOException {
+    Files.copy(
+        deployment.directory.getIdentityDirectory(nodeId).path().resolve(name),
+        deployment.getIdentityDirectory(nodeId).resolve(name),
+        StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
+  }
+
+  private boolean hasLogged(String nodeId, String text) {
+    try {
+      return deployment.readLog(nodeId).contains(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable Certificate fetchCertificate(int port, TlsFiles identity) {
+    try (SSLSocket socket = connectOverTls(port, identity)) {
+      return socket.getSession().getPeerCertificates()[0];
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
   private void waitUntilReplicated() {
     waitUntil(
         "every node is up and holds its copies",
@@ -373,6 +502,14 @@ class DeploymentTest {
   /** In TLS 1.3 a client learns that its certificate was refused only when it reads. */
   private void readOverTls(int port, @Nullable TlsFiles identity, int timeoutMillis)
       throws IOException {
+    try (SSLSocket socket = connectOverTls(port, identity)) {
+      socket.startHandshake();
+      socket.setSoTimeout(timeoutMillis);
+      socket.getInputStream().read();
+    }
+  }
+
+  private SSLSocket connectOverTls(int port, @Nullable TlsFiles identity) throws IOException {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
             .sslProvider(SslProvider.JDK)
@@ -380,16 +517,11 @@ class DeploymentTest {
     if (identity != null) {
       builder.keyManager(identity.certificate().toFile(), identity.privateKey().toFile());
     }
-    try (SSLSocket socket =
-        (SSLSocket)
-            ((JdkSslContext) builder.build())
-                .context()
-                .getSocketFactory()
-                .createSocket("127.0.0.1", port)) {
-      socket.startHandshake();
-      socket.setSoTimeout(timeoutMillis);
-      socket.getInputStream().read();
-    }
+    return (SSLSocket)
+        ((JdkSslContext) builder.build())
+            .context()
+            .getSocketFactory()
+            .createSocket("127.0.0.1", port);
   }
 
   private static boolean readModes(Path directory, Map<Path, Set<PosixFilePermission>> modes) {

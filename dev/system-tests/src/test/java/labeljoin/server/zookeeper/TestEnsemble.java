@@ -124,7 +124,14 @@ final class TestEnsemble implements AutoCloseable {
           new Server(
               network,
               ZooKeeperService.start(
-                  wrapContext(context, index), dataDirectory, state, null, _ -> false)));
+                  wrapContext(context, index),
+                  dataDirectory,
+                  state,
+                  new ZooKeeperService.Ensemble(
+                      node.host(),
+                      null,
+                      () -> context.getCluster().getInitialNodes(Role.COORDINATOR),
+                      _ -> false))));
     }
   }
 

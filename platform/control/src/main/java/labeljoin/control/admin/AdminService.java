@@ -19,6 +19,7 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Policy;
@@ -55,6 +56,12 @@ public final class AdminService {
   /** Starts or cancels a drain. */
   public record Drain(String nodeId, boolean draining) {}
 
+  /** Gives a node another address; a null {@code basePort} keeps its ports. */
+  public record Replacement(String nodeId, String host, @Nullable Integer basePort) {}
+
+  /** The members whose generation is above 0. */
+  public record ReplacedNodes(List<NodeSpec> nodes) {}
+
   /** A token, of which the cluster learns only the SHA-256. */
   public record NewToken(String hash, Tokens.Token token) {}
 
@@ -65,6 +72,9 @@ public final class AdminService {
       new Endpoint<>("admin.drain-node", 1, Drain.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<Target, Empty> REMOVE_NODE =
       new Endpoint<>("admin.remove-node", 1, Target.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<Replacement, ReplacedNodes> REPLACE_NODE =
+      new Endpoint<>(
+          "admin.replace-node", 1, Replacement.class, ReplacedNodes.class, TrafficClass.CONTROL);
   public static final Endpoint<Schema.Feature, Empty> ADD_FEATURE =
       new Endpoint<>(
           "admin.add-feature", 1, Schema.Feature.class, Empty.class, TrafficClass.CONTROL);
@@ -126,6 +136,16 @@ public final class AdminService {
         (sender, node) ->
             deliver.apply(
                 term.confirmLeadership().thenCompose(ignored -> members.removeNode(node.name()))));
+    TimedCommand.serveEndpoint(
+        term,
+        REPLACE_NODE,
+        (_, node) ->
+            deliver
+                .apply(
+                    term.confirmLeadership()
+                        .thenCompose(
+                            _ -> members.replaceNode(node.nodeId(), node.host(), node.basePort())))
+                .thenApply(_ -> new ReplacedNodes(members.listReplacedNodes())));
     TimedCommand.serveEndpoint(
         term,
         ADD_FEATURE,

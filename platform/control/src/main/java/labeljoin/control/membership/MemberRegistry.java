@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,14 +32,15 @@ import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.runtime.Network;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Tracks the members by their heartbeats and by calls to them, and publishes {@link
  * StateKeys#MEMBERSHIP} and {@link StateKeys#HEALTH}. The metadata store holds only what differs
- * from the initial nodes: joined, draining and removed ones. Silence is counted in ticks, so that a
- * stall of the controller marks nobody down.
+ * from the initial nodes: joined, draining, replaced and removed ones. Silence is counted in ticks,
+ * so that a stall of the controller marks nobody down.
  */
 public final class MemberRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(MemberRegistry.class);
@@ -162,6 +164,73 @@ public final class MemberRegistry {
   }
 
   /**
+   * Gives a node's id to another machine, unless an earlier call has given it this address.
+   *
+   * @param basePort null keeps the node's ports
+   */
+  public CompletableFuture<?> replaceNode(String nodeId, String host, @Nullable Integer basePort) {
+    NodeState node = getNode(nodeId);
+    NodeSpec replacement =
+        node.spec.createReplacement(
+            host, Objects.requireNonNullElse(basePort, node.spec.basePort()));
+    if (node.spec.generation() > 0
+        && node.spec.host().equals(host)
+        && node.spec.basePort() == replacement.basePort()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    List<NodeState> others =
+        nodes.values().stream().filter(other -> !other.spec.id().equals(nodeId)).toList();
+    for (NodeState other : others) {
+      if (other.spec.sharesPortWith(replacement)) {
+        throw ServiceException.invalid(
+            "base_port must differ by at least %d from that of node %s, %s"
+                .formatted(
+                    NodeSpec.PORT_COUNT,
+                    other.spec.id(),
+                    other.spec.formatAddress(other.spec.basePort())));
+      }
+    }
+    List<NodeState> otherCoordinators =
+        others.stream().filter(other -> other.spec.hasRole(Role.COORDINATOR)).toList();
+    if (node.spec.hasRole(Role.COORDINATOR)
+        && 2 * otherCoordinators.stream().filter(NodeState::hasReported).count()
+            <= otherCoordinators.size() + 1) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "node "
+              + nodeId
+              + " cannot be replaced until a majority of the coordinators is up without it");
+    }
+    long underReplicatedCount = computeHealth().underReplicatedCount();
+    if (node.isUp() && underReplicatedCount > 0) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "node %s is up and under_replicated_count is %d, so its disk may be needed; wait for 0"
+              .formatted(nodeId, underReplicatedCount));
+    }
+    return commitReplacement(node, replacement);
+  }
+
+  public List<NodeSpec> listReplacedNodes() {
+    return nodes.values().stream()
+        .map(node -> node.spec)
+        .filter(spec -> spec.generation() > 0)
+        .toList();
+  }
+
+  private CompletableFuture<?> commitReplacement(NodeState node, NodeSpec replacement) {
+    return commitMember(
+        new StoredMember(replacement, node.draining, false),
+        () -> {
+          term.getContext().getNetwork().addNode(replacement);
+          term.getAgreedClock().removeNode(replacement.id());
+          nodes.put(
+              replacement.id(),
+              new NodeState(replacement, node.draining, node.toMember().incarnation(), 0));
+        });
+  }
+
+  /**
    * Completes when every member that is up or may hold a lease has what was published so far, or
    * after a timeout that outlasts a lease.
    */
@@ -230,6 +299,11 @@ public final class MemberRegistry {
       return admitNode(heartbeat.spec())
           .thenCompose(ignored -> handleHeartbeat(senderId, heartbeat));
     }
+    // The metadata of a recovered copy may predate a replacement that the identities have.
+    if (heartbeat.spec().generation() > node.spec.generation()) {
+      return commitReplacement(node, heartbeat.spec())
+          .thenCompose(_ -> handleHeartbeat(senderId, heartbeat));
+    }
     if (!node.spec.equals(heartbeat.spec())) {
       throw new ServiceException(
           ErrorCode.CONFLICT, "node id " + senderId + " already belongs to " + node.spec);
@@ -259,14 +333,21 @@ public final class MemberRegistry {
         });
   }
 
-  private NodeState getRemovableNode(String nodeId) {
+  private NodeState getNode(String nodeId) {
     NodeState node = nodes.get(nodeId);
     if (node == null) {
       throw new ServiceException(ErrorCode.NOT_FOUND, "node " + nodeId + " is not a member");
     }
+    return node;
+  }
+
+  private NodeState getRemovableNode(String nodeId) {
+    NodeState node = getNode(nodeId);
     if (node.spec.hasRole(Role.COORDINATOR)) {
       throw ServiceException.invalid(
-          "node " + nodeId + " is a coordinator, which cannot be drained or removed");
+          "node "
+              + nodeId
+              + " is a coordinator, which cannot be drained or removed; `labeljoin nodes replace` moves it to another machine");
     }
     return node;
   }

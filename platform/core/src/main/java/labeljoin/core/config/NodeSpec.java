@@ -1,9 +1,48 @@
 package labeljoin.core.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
-/** A node's identity and address. It listens on up to six ports from {@code basePort}. */
-public record NodeSpec(String id, String zone, List<Role> roles, String host, int basePort) {
+/**
+ * A node's identity and address. It listens on up to six ports from {@code basePort}.
+ *
+ * @param generation how often {@code nodes replace} has given the id to another machine
+ */
+public record NodeSpec(
+    String id,
+    String zone,
+    List<Role> roles,
+    String host,
+    int basePort,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int generation) {
+  public static final int PORT_COUNT = 6;
+
+  /** Creates a node that was never replaced. */
+  public NodeSpec(String id, String zone, List<Role> roles, String host, int basePort) {
+    this(id, zone, roles, host, basePort, 0);
+  }
+
+  /** Returns whether {@code host} is a DNS name or an IP address, by its syntax. */
+  public static boolean isValidHost(String host) {
+    return host.matches("\\w[\\w.-]{0,252}|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}");
+  }
+
+  public static NodeSpec selectNewer(NodeSpec first, NodeSpec second) {
+    return second.generation > first.generation ? second : first;
+  }
+
+  public NodeSpec withHost(String newHost) {
+    return new NodeSpec(id, zone, roles, newHost, basePort, generation);
+  }
+
+  public NodeSpec createReplacement(String newHost, int newBasePort) {
+    return new NodeSpec(id, zone, roles, newHost, newBasePort, generation + 1);
+  }
+
+  public boolean sharesPortWith(NodeSpec other) {
+    return host.equals(other.host) && Math.abs(basePort - other.basePort) < PORT_COUNT;
+  }
+
   public boolean hasRole(Role role) {
     return roles.contains(role);
   }

@@ -21,6 +21,6 @@ public interface Network {
   <Q, R> CompletableFuture<R> call(
       String nodeId, Endpoint<Q, R> endpoint, Q request, long timeoutMillis, EventLoop replyLoop);
 
-  /** Sets the address of a node that is not among the cluster's initial ones. */
+  /** Sets the address of an added or replaced node, unless a later generation of it is known. */
   void addNode(NodeSpec node);
 }

@@ -57,7 +57,9 @@ final class Frames {
       String senderId,
       String receiverId,
       Endpoint.TrafficClass trafficClass,
-      @Nullable ClusterConstants constants) {}
+      @Nullable ClusterConstants constants,
+      int senderGeneration,
+      int receiverGeneration) {}
 
   /**
    * A failed call, or a refused connection.

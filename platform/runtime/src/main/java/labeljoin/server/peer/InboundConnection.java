@@ -18,7 +18,6 @@ import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
-import labeljoin.server.security.NodeCertificates;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +39,7 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final AtomicLong queuedBytes = new AtomicLong();
   private @Nullable String senderId;
+  private int senderGeneration;
   private MetadataHistory senderHistory = MetadataHistory.NONE;
   private volatile long writtenTermId;
   private boolean refused;
@@ -66,7 +66,8 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
         return;
       } else if (senderId == null && kind == Frames.HELLO) {
         Frames.Hello hello = Frames.decode(frame, Frames.Hello.class);
-        senderId = network.checkHello(hello, getCertifiedId());
+        senderId = network.checkHello(hello, getCertificate());
+        senderGeneration = hello.senderGeneration();
         if (hello.trafficClass() == Endpoint.TrafficClass.SCORING) {
           moveToScoringThread(context);
         }
@@ -75,7 +76,7 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
       } else if (senderId != null && kind == Frames.PING) {
         send(Frames.encode(Frames.PONG, 0, null));
       } else if (senderId != null && kind == Frames.REQUEST) {
-        network.checkSender(senderId, senderHistory);
+        network.checkSender(senderId, senderGeneration, senderHistory);
         readRequest(senderId, callId, frame);
       } else {
         throw new CorruptDataException("unexpected frame of kind " + kind);
@@ -87,15 +88,14 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private @Nullable String getCertifiedId() {
+  private @Nullable X509Certificate getCertificate() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     try {
       return tls == null
           ? null
-          : NodeCertificates.getNodeId(
-              (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+          : (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
     } catch (SSLPeerUnverifiedException e) {
-      return "";
+      throw ServiceException.unavailable("the sender has no certificate");
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -33,7 +35,8 @@ import labeljoin.core.runtime.Metrics;
 import labeljoin.core.runtime.Network;
 import labeljoin.server.runtime.NettyLoop;
 import labeljoin.server.runtime.NettyThreads;
-import labeljoin.server.security.TlsFiles;
+import labeljoin.server.security.NodeCertificates;
+import labeljoin.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +80,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final EventLoopGroup threads;
   private final EventLoopGroup scoringThreads = NettyThreads.createGroup("peer-scoring", 1);
   private final Bootstrap bootstrap;
-  private final @Nullable SslContext clientTls;
+  private final @Nullable Supplier<SslContext> clientTls;
   private final Map<String, NodeSpec> nodes = new ConcurrentHashMap<>();
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
@@ -87,16 +90,16 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   /** Listens on the node's peer port, and serves every node of the cluster. */
   public PeerNetwork(
-      ClusterSpec cluster, NodeSpec self, @Nullable TlsFiles tls, int threadCount, Metrics metrics)
+      ClusterSpec cluster, NodeSpec self, @Nullable NodeTls tls, int threadCount, Metrics metrics)
       throws IOException {
     this(cluster, self, tls, threadCount, metrics, PeerPolicy.OPEN);
   }
 
-  /** Listens on the node's peer port. */
+  /** Listens on the peer port, at the host of {@code self}, which peers may know by another. */
   public PeerNetwork(
       ClusterSpec cluster,
       NodeSpec self,
-      @Nullable TlsFiles tls,
+      @Nullable NodeTls tls,
       int threadCount,
       Metrics metrics,
       PeerPolicy policy)
@@ -117,21 +120,25 @@ public final class PeerNetwork implements Network, AutoCloseable {
     clientTls =
         tls == null
             ? null
-            : SslContextBuilder.forClient()
-                .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
-                .trustManager(tls.authorityCertificate().toFile())
-                .endpointIdentificationAlgorithm("HTTPS")
-                .build();
+            : tls.deriveValue(
+                credentials ->
+                    SslContextBuilder.forClient()
+                        .keyManager(credentials.key(), credentials.chain())
+                        .trustManager(credentials.authorities())
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .build());
     listen(
         tls == null
             ? null
-            : SslContextBuilder.forServer(tls.certificate().toFile(), tls.privateKey().toFile())
-                .trustManager(tls.authorityCertificate().toFile())
-                .clientAuth(ClientAuth.REQUIRE)
-                .build());
+            : tls.deriveValue(
+                credentials ->
+                    SslContextBuilder.forServer(credentials.key(), credentials.chain())
+                        .trustManager(credentials.authorities())
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .build()));
   }
 
-  private void listen(@Nullable SslContext serverTls) throws IOException {
+  private void listen(@Nullable Supplier<SslContext> serverTls) throws IOException {
     Throwable failure =
         new ServerBootstrap()
             .group(threads)
@@ -143,7 +150,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (serverTls != null) {
-                      channel.pipeline().addLast(serverTls.newHandler(channel.alloc()));
+                      channel.pipeline().addLast(serverTls.get().newHandler(channel.alloc()));
                     }
                     channel
                         .pipeline()
@@ -200,8 +207,24 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public void addNode(NodeSpec node) {
-    nodes.put(node.id(), node);
+  public synchronized void addNode(NodeSpec node) {
+    NodeSpec known = nodes.getOrDefault(node.id(), node);
+    if (node.generation() >= known.generation()) {
+      nodes.put(node.id(), node);
+    }
+    if (node.generation() > known.generation()) {
+      for (Endpoint.TrafficClass trafficClass : Endpoint.TrafficClass.values()) {
+        // Unlike a look-up, this waits for a connection that is being opened.
+        connections.compute(
+            new Route(node.id(), trafficClass),
+            (_, connection) -> {
+              if (connection != null) {
+                connection.close();
+              }
+              return null;
+            });
+      }
+    }
   }
 
   @Override
@@ -242,7 +265,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   private OutboundConnection connect(Route route) {
     NodeSpec peer = nodes.get(route.nodeId);
-    if (peer == null) {
+    if (peer == null || peer.generation() != policy.getGeneration(peer.id())) {
       throw ServiceException.unavailable(
           "the address of node " + route.nodeId + " is not known yet");
     }
@@ -256,8 +279,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
             self.id(),
             peer.id(),
             route.trafficClass,
-            constants),
-        clientTls,
+            constants,
+            self.generation(),
+            peer.generation()),
+        clientTls == null ? null : clientTls.get(),
         policy,
         MAX_BUFFERED_BYTES);
   }
@@ -290,11 +315,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /**
    * Returns the sender's id, or throws the {@link ServiceException} that the sender gets.
    *
-   * @param certifiedId the node that the sender's certificate names; null without TLS
+   * @param certificate the sender's; null without TLS
    */
-  String checkHello(Frames.Hello hello, @Nullable String certifiedId) {
+  String checkHello(Frames.Hello hello, @Nullable X509Certificate certificate) {
+    String certifiedId = certificate == null ? null : NodeCertificates.getNodeId(certificate);
     String senderId = Objects.requireNonNull(hello.senderId(), "senderId");
-    if (!clusterId.equals(hello.clusterId()) || !self.id().equals(hello.receiverId())) {
+    if (!clusterId.equals(hello.clusterId())
+        || !self.id().equals(hello.receiverId())
+        || hello.receiverGeneration() != self.generation()) {
       throw refuseSender(
           senderId,
           ErrorCode.UNAVAILABLE,
@@ -307,6 +335,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
           certifiedId,
           ErrorCode.UNAVAILABLE,
           "node " + senderId + " has a certificate whose common name is " + certifiedId);
+    } else if (certificate != null
+        && NodeCertificates.getGeneration(certificate) != hello.senderGeneration()) {
+      throw refuseSender(
+          senderId,
+          ErrorCode.UNAVAILABLE,
+          "node %s has generation %d, but a certificate of generation %d"
+              .formatted(
+                  senderId, hello.senderGeneration(), NodeCertificates.getGeneration(certificate)));
     } else if (hello.protocolVersion() != Frames.PROTOCOL_VERSION || hello.constants() == null) {
       throw refuseSender(
           senderId,
@@ -329,7 +365,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
     return policy.getHistory();
   }
 
-  void checkSender(String senderId, MetadataHistory history) {
+  void checkSender(String senderId, int generation, MetadataHistory history) {
+    int expectedGeneration = policy.getGeneration(senderId);
+    if (generation < expectedGeneration) {
+      throw new ServiceException(ErrorCode.FORBIDDEN, PeerPolicy.describeReplacement(senderId));
+    } else if (generation > expectedGeneration) {
+      throw ServiceException.unavailable(
+          "node " + self.id() + " does not know of the replacement of node " + senderId + " yet");
+    }
     policy.checkHistory(senderId, history);
     policy.checkSender(senderId);
   }

@@ -12,11 +12,20 @@ public interface PeerPolicy {
   /** Serves every node. */
   PeerPolicy OPEN = _ -> {};
 
+  static String describeReplacement(String nodeId) {
+    return "node " + nodeId + " was replaced; this identity is no longer valid";
+  }
+
   /**
    * Throws a {@link ServiceException}, which the sender gets, to end its connection. Called for
    * each request.
    */
   void checkSender(String nodeId);
+
+  /** Returns the one generation of {@code nodeId} that this node serves and calls. */
+  default int getGeneration(String nodeId) {
+    return 0;
+  }
 
   /** Returns what this node's peers pass to {@link #checkHistory}. */
   default MetadataHistory getHistory() {
@@ -32,7 +41,8 @@ public interface PeerPolicy {
 
   /**
    * Reports that a node has accepted a connection, or has refused one: with {@code CONFLICT} for
-   * other constants or another release, and with {@code FORBIDDEN} since this node was removed.
+   * other constants or another release, and with {@code FORBIDDEN} since this node was removed or
+   * replaced.
    */
   default void onAnswer(String nodeId, @Nullable ServiceException refusal) {}
 }

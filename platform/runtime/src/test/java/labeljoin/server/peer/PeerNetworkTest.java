@@ -271,7 +271,9 @@ class PeerNetworkTest {
             "n1",
             "n2",
             ECHO.trafficClass(),
-            ClusterConstants.compute(createSpec("a")));
+            ClusterConstants.compute(createSpec("a")),
+            0,
+            0);
 
     assertThatThrownBy(() -> networks.getFirst().checkHello(hello, null))
         .hasMessageContaining("every node must run the same release")
@@ -384,7 +386,8 @@ class PeerNetworkTest {
           new OutboundConnection(
               new Bootstrap().group(threads).channelFactory(failingFactory),
               nodes.get(1),
-              new Frames.Hello(Frames.PROTOCOL_VERSION, "a", "n1", "n2", ECHO.trafficClass(), null),
+              new Frames.Hello(
+                  Frames.PROTOCOL_VERSION, "a", "n1", "n2", ECHO.trafficClass(), null, 0, 0),
               null,
               PeerPolicy.OPEN,
               1024);

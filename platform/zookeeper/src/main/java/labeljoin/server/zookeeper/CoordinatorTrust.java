@@ -1,33 +1,41 @@
 package labeljoin.server.zookeeper;
 
-import java.io.IOException;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.Principal;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509KeyManager;
+import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
+import labeljoin.core.config.NodeSpec;
+import labeljoin.server.security.Credentials;
 import labeljoin.server.security.NodeCertificates;
-import org.apache.zookeeper.common.X509Exception;
-import org.apache.zookeeper.common.X509Util;
+import labeljoin.server.security.NodeTls;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Trusts only the certificates that the cluster's authority issued to coordinators. ZooKeeper
- * creates the nested classes by name, so their settings are system properties.
+ * Trusts only the certificates that the cluster's authority issued to the current coordinators.
+ * ZooKeeper creates the nested classes by name, so their settings are static.
  */
 public final class CoordinatorTrust implements X509TrustManager {
-  static final String COORDINATOR_IDS_PROPERTY = "labeljoin.zookeeper.coordinators";
+  private record Settings(
+      NodeTls tls, Supplier<X509TrustManager> authority, Supplier<List<NodeSpec>> coordinators) {}
+
+  private static volatile @Nullable Settings settings;
 
   /** Secures the client port. */
   public static final class ClientPortProvider extends X509AuthenticationProvider {
-    public ClientPortProvider() throws GeneralSecurityException, IOException, X509Exception {
-      super(new CoordinatorTrust(), createKeyManager());
+    public ClientPortProvider() {
+      super(new CoordinatorTrust(), new CurrentKey());
     }
   }
 
@@ -38,57 +46,90 @@ public final class CoordinatorTrust implements X509TrustManager {
       try {
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(
-            new KeyManager[] {createKeyManager()},
-            new TrustManager[] {new CoordinatorTrust()},
-            null);
+            new KeyManager[] {new CurrentKey()}, new TrustManager[] {new CoordinatorTrust()}, null);
         return context;
-      } catch (GeneralSecurityException | IOException | X509Exception e) {
+      } catch (GeneralSecurityException e) {
         throw new IllegalStateException("cannot load the node's certificates for ZooKeeper", e);
       }
     }
   }
 
-  private final List<String> coordinatorIds =
-      List.of(System.getProperty(COORDINATOR_IDS_PROPERTY).split(",", -1));
-  private final X509TrustManager authority;
+  /** Presents the node's current certificate. */
+  private static final class CurrentKey extends X509ExtendedKeyManager {
+    private static final String ALIAS = "node";
 
-  private CoordinatorTrust() throws GeneralSecurityException, IOException {
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(
-        X509Util.loadTrustStore(
-            System.getProperty("zookeeper.ssl.trustStore.location"), "", "PEM"));
-    authority = (X509TrustManager) factory.getTrustManagers()[0];
+    @Override
+    public String[] getClientAliases(String keyType, Principal[] issuers) {
+      return getServerAliases(keyType, issuers);
+    }
+
+    @Override
+    public String[] getServerAliases(String keyType, Principal[] issuers) {
+      return new String[] {ALIAS};
+    }
+
+    @Override
+    public String chooseClientAlias(String[] keyTypes, Principal[] issuers, Socket socket) {
+      return ALIAS;
+    }
+
+    @Override
+    public String chooseServerAlias(String keyType, Principal[] issuers, Socket socket) {
+      return ALIAS;
+    }
+
+    @Override
+    public String chooseEngineServerAlias(String keyType, Principal[] issuers, SSLEngine engine) {
+      return ALIAS;
+    }
+
+    @Override
+    public X509Certificate[] getCertificateChain(String alias) {
+      return getSettings().tls.getCredentials().getChainArray();
+    }
+
+    @Override
+    public PrivateKey getPrivateKey(String alias) {
+      return getSettings().tls.getCredentials().key();
+    }
+  }
+
+  private CoordinatorTrust() {}
+
+  static void configure(NodeTls tls, Supplier<List<NodeSpec>> coordinators) {
+    settings = new Settings(tls, tls.deriveValue(Credentials::createTrustManager), coordinators);
+  }
+
+  private static Settings getSettings() {
+    return Objects.requireNonNull(settings);
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    authority.checkClientTrusted(chain, authType);
+    getSettings().authority.get().checkClientTrusted(chain, authType);
     checkCoordinator(chain[0]);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    authority.checkServerTrusted(chain, authType);
+    getSettings().authority.get().checkServerTrusted(chain, authType);
     checkCoordinator(chain[0]);
   }
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return authority.getAcceptedIssuers();
+    return getSettings().authority.get().getAcceptedIssuers();
   }
 
-  private void checkCoordinator(X509Certificate certificate) throws CertificateException {
-    String nodeId = NodeCertificates.getNodeId(certificate);
-    if (!coordinatorIds.contains(nodeId)) {
+  private static void checkCoordinator(X509Certificate certificate) throws CertificateException {
+    if (getSettings().coordinators.get().stream()
+        .noneMatch(node -> NodeCertificates.isIssuedTo(certificate, node))) {
       throw new CertificateException(
-          "the certificate's common name, " + nodeId + ", is not a coordinator's id");
+          "the certificate's subject, "
+              + certificate.getSubjectX500Principal()
+              + ", is not a current coordinator");
     }
-  }
-
-  private static X509KeyManager createKeyManager() throws X509Exception {
-    return X509Util.createKeyManager(
-        System.getProperty("zookeeper.ssl.keyStore.location"), "", "PEM");
   }
 }

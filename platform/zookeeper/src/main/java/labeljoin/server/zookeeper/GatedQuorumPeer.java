@@ -13,7 +13,6 @@ import labeljoin.control.agent.StoredHistory;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.config.NodeSpec;
-import labeljoin.core.config.Role;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.NodeContext;
 import org.apache.zookeeper.server.DataNode;
@@ -21,8 +20,12 @@ import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     void onLeaderUnreachable(String leaderId);
   }
 
+  private final ZooKeeperService.Ensemble ensemble;
   private final List<NodeSpec> coordinators;
   private final DatabaseDirectory directory;
   private final DiskVerifier disk;
@@ -74,7 +78,7 @@ final class GatedQuorumPeer extends QuorumPeer {
       DatabaseDirectory.Contents verifiedContents,
       DiskVerifier disk,
       VoteGate gate,
-      boolean secure,
+      ZooKeeperService.Ensemble ensemble,
       Listener listener)
       throws IOException {
     this.directory = directory;
@@ -84,23 +88,32 @@ final class GatedQuorumPeer extends QuorumPeer {
     this.listener = listener;
     selfId = context.getSelf().id();
 
-    coordinators = context.getCluster().getInitialNodes(Role.COORDINATOR);
+    this.ensemble = ensemble;
+    coordinators = ensemble.coordinators().get();
+    boolean secure = ensemble.tls() != null;
+    NodeSpec boundSelf = context.getSelf().withHost(ensemble.bindHost());
     files = new FailStopFiles(directory, disk::recordLogged, ended::countDown);
     database = new CheckedDatabase(files);
     setTxnFactory(files);
     setZKDatabase(database);
     setElectionType(FAST_LEADER_ELECTION);
-    setMyid(coordinators.indexOf(context.getSelf()) + 1L);
+    setMyid(coordinators.stream().map(NodeSpec::id).toList().indexOf(selfId) + 1L);
     setTickTime(ZooKeeperSettings.TICK_MILLIS);
     setInitLimit(ZooKeeperSettings.INIT_LIMIT_TICKS);
     setSyncLimit(ZooKeeperSettings.SYNC_LIMIT_TICKS);
     setConnectToLearnerMasterLimit(ZooKeeperSettings.CONNECT_LIMIT_TICKS);
     setMinSessionTimeout(ZooKeeperSettings.SESSION_TIMEOUT_MILLIS);
     setMaxSessionTimeout(ZooKeeperSettings.SESSION_TIMEOUT_MILLIS);
-    setQuorumVerifier(new QuorumMaj(createServers(coordinators)), false);
+    setQuorumVerifier(
+        new QuorumMaj(
+            createServers(
+                coordinators.stream()
+                    .map(node -> node.id().equals(selfId) ? boundSelf : node)
+                    .toList())),
+        false);
     initConfigInZKDatabase();
     setSslQuorum(secure);
-    bindClientPort(context.getSelf(), secure);
+    bindClientPort(boundSelf, secure);
     initialize();
   }
 
@@ -108,6 +121,35 @@ final class GatedQuorumPeer extends QuorumPeer {
   VoteGate.ServerStatus getStatus() {
     return new VoteGate.ServerStatus(
         getHistoryEnd(), serving, getMismatchZxid() != 0, readHistory(), gatePending, current);
+  }
+
+  /** Returns whether a coordinator was replaced since this server was created. Thread-safe. */
+  boolean hasFormerCoordinator() {
+    return !coordinators.equals(ensemble.coordinators().get());
+  }
+
+  /**
+   * ZooKeeper calls a peer back at the address that the peer announces, which is its bind address,
+   * or that of a replaced machine. This manager uses the configured one.
+   */
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new QuorumCnxManager(
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        tickTime * syncLimit,
+        false,
+        quorumCnxnThreadsSize,
+        false) {
+      @Override
+      public boolean initiateConnectionAsync(MultipleAddresses announced, Long serverId) {
+        QuorumServer server = getView().get(serverId);
+        return server != null && super.initiateConnectionAsync(server.electionAddr, serverId);
+      }
+    };
   }
 
   private long getHistoryEnd() {

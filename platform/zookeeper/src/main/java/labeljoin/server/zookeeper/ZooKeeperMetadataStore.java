@@ -1,5 +1,7 @@
 package labeljoin.server.zookeeper;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
@@ -87,7 +89,12 @@ final class ZooKeeperMetadataStore implements MetadataStore {
   private @Nullable Connection connection;
 
   ZooKeeperMetadataStore(NodeSpec self, boolean secure) {
-    address = self.formatAddress(self.getZooKeeperClientPort());
+    InetAddress bound = new InetSocketAddress(self.host(), 0).getAddress();
+    NodeSpec server =
+        bound != null && bound.isAnyLocalAddress()
+            ? self.withHost(InetAddress.getLoopbackAddress().getHostAddress())
+            : self;
+    address = server.formatAddress(self.getZooKeeperClientPort());
     this.secure = secure;
   }
 

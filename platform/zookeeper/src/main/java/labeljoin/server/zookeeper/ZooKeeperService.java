@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
@@ -20,7 +21,7 @@ import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.MetadataStore;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
-import labeljoin.server.security.TlsFiles;
+import labeljoin.server.security.NodeTls;
 import labeljoin.server.zookeeper.LeaderObjections.Objection;
 import labeljoin.server.zookeeper.LeaderObjections.Reason;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class ZooKeeperService implements AutoCloseable {
   private static final String REJECTION_REASON = "a majority of the coordinators cannot follow it";
   private static final String FORK_REASON =
       "a majority of the coordinators has another branch of the metadata history";
+  private static final String REPLACEMENT_REASON = "it restarts, since a coordinator was replaced";
   private static final Duration PURGE_INTERVAL = Duration.ofMinutes(1);
   private static final long CHECK_INTERVAL_MILLIS = 500;
 
@@ -46,10 +48,23 @@ public final class ZooKeeperService implements AutoCloseable {
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * How the servers reach each other. Its functions are called on any thread.
+   *
+   * @param bindHost the address that this server listens on
+   * @param tls if not null, every port requires a coordinator's certificate
+   * @param coordinators returns them in a fixed order; a change restarts the server
+   * @param isForked tests whether a node id has another branch of the metadata history
+   */
+  public record Ensemble(
+      String bindHost,
+      @Nullable NodeTls tls,
+      Supplier<List<NodeSpec>> coordinators,
+      Predicate<String> isForked) {}
+
   private final NodeContext context;
   private final ClusterState state;
-  private final boolean secure;
-  private final Predicate<String> isForked;
+  private final Ensemble ensemble;
   private final DatabaseDirectory directory;
   private final DiskVerifier disk;
   private final ZooKeeperMetadataStore store;
@@ -74,18 +89,15 @@ public final class ZooKeeperService implements AutoCloseable {
   private int unreadableCount;
 
   private ZooKeeperService(
-      NodeContext context,
-      Path dataDirectory,
-      ClusterState state,
-      boolean secure,
-      Predicate<String> isForked) {
+      NodeContext context, Path dataDirectory, ClusterState state, Ensemble ensemble) {
     this.context = context;
     this.state = state;
-    this.secure = secure;
-    this.isForked = isForked;
+    this.ensemble = ensemble;
     directory = new DatabaseDirectory(dataDirectory.resolve("zookeeper"));
     disk = new DiskVerifier(context);
-    store = new ZooKeeperMetadataStore(context.getSelf(), secure);
+    store =
+        new ZooKeeperMetadataStore(
+            context.getSelf().withHost(ensemble.bindHost()), ensemble.tls() != null);
     loop = context.createLoop(Loop.ZOOKEEPER);
     objections = new LeaderObjections(context, loop);
     supervisor =
@@ -95,24 +107,16 @@ public final class ZooKeeperService implements AutoCloseable {
   /**
    * Starts the server in the background. It waits while the disk is full, stalled or failing, and
    * any other failure stops the node. The node's {@code ClusterAgent} must be running.
-   *
-   * @param tls if not null, every port requires a coordinator's certificate
-   * @param isForked tests, on any thread, whether a node id has another branch of the metadata
-   *     history
    */
   public static ZooKeeperService start(
-      NodeContext context,
-      Path dataDirectory,
-      ClusterState state,
-      @Nullable TlsFiles tls,
-      Predicate<String> isForked) {
+      NodeContext context, Path dataDirectory, ClusterState state, Ensemble ensemble) {
     ZooKeeperSettings.setSystemProperties();
+    NodeTls tls = ensemble.tls();
     if (tls != null) {
-      ZooKeeperSettings.setTlsProperties(
-          tls, context.getCluster().getInitialNodes(Role.COORDINATOR));
+      CoordinatorTrust.configure(tls, ensemble.coordinators());
+      ZooKeeperSettings.setTlsProperties(tls.getFiles());
     }
-    ZooKeeperService service =
-        new ZooKeeperService(context, dataDirectory, state, tls != null, isForked);
+    ZooKeeperService service = new ZooKeeperService(context, dataDirectory, state, ensemble);
     try {
       service.directory.createDirectory(context.isFirstStart());
     } catch (IOException e) {
@@ -174,7 +178,7 @@ public final class ZooKeeperService implements AutoCloseable {
       return STALL_REASON;
     }
     List<NodeSpec> coordinators = context.getCluster().getInitialNodes(Role.COORDINATOR);
-    long forkedCount = coordinators.stream().map(NodeSpec::id).filter(isForked).count();
+    long forkedCount = coordinators.stream().map(NodeSpec::id).filter(ensemble.isForked()).count();
     return 2 * forkedCount > coordinators.size() ? FORK_REASON : null;
   }
 
@@ -311,6 +315,9 @@ public final class ZooKeeperService implements AutoCloseable {
     if (reason == null) {
       reason = runningPeer.getDamage();
     }
+    if (reason == null && runningPeer.hasFormerCoordinator()) {
+      reason = REPLACEMENT_REASON;
+    }
     if (reason != null) {
       stopPeer(runningPeer, reason, null);
     } else if (waitReason != null && objections.isUnreachableForMajority()) {
@@ -339,7 +346,10 @@ public final class ZooKeeperService implements AutoCloseable {
 
   private CompletableFuture<VoteGate.ServerStatus> readStatus() {
     GatedQuorumPeer runningPeer = peer.get();
-    if (runningPeer == null && damageCount < DAMAGE_CONFIRMATION_COUNT) {
+    // A server that may still count a replaced machine must not vouch for a quorum.
+    if (runningPeer == null
+        ? damageCount < DAMAGE_CONFIRMATION_COUNT
+        : runningPeer.hasFormerCoordinator()) {
       throw ServiceException.unavailable("ZooKeeper is not running");
     }
     return CompletableFuture.completedFuture(
@@ -376,7 +386,7 @@ public final class ZooKeeperService implements AutoCloseable {
           }
         };
     GatedQuorumPeer newPeer =
-        new GatedQuorumPeer(context, directory, contents, disk, createGate(), secure, listener);
+        new GatedQuorumPeer(context, directory, contents, disk, createGate(), ensemble, listener);
     try {
       newPeer.start();
     } catch (RuntimeException e) {

@@ -2,7 +2,6 @@ package labeljoin.server.zookeeper;
 
 import java.util.List;
 import java.util.Map;
-import labeljoin.core.config.NodeSpec;
 import labeljoin.server.security.TlsFiles;
 import org.apache.zookeeper.client.ZKClientConfig;
 
@@ -56,11 +55,8 @@ final class ZooKeeperSettings {
     PROPERTIES.forEach(System::setProperty);
   }
 
-  /** Makes every port require the certificate of one of {@code coordinators}. */
-  static void setTlsProperties(TlsFiles tls, List<NodeSpec> coordinators) {
-    System.setProperty(
-        CoordinatorTrust.COORDINATOR_IDS_PROPERTY,
-        String.join(",", coordinators.stream().map(NodeSpec::id).toList()));
+  /** Makes every port require a certificate that {@link CoordinatorTrust} accepts. */
+  static void setTlsProperties(TlsFiles tls) {
     System.setProperty(
         "zookeeper.authProvider.x509", CoordinatorTrust.ClientPortProvider.class.getName());
     System.setProperty("zookeeper.ssl.authProvider", "x509");
@@ -84,6 +80,8 @@ final class ZooKeeperSettings {
     ZKClientConfig config = new ZKClientConfig();
     if (secure) {
       config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      // The client calls its own process, at a bind address that the certificate need not name.
+      config.setProperty("zookeeper.ssl.hostnameVerification", "false");
       config.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET,
           "org.apache.zookeeper.ClientCnxnSocketNetty");

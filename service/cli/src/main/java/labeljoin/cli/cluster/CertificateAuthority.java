@@ -11,11 +11,18 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.server.identity.JsonFiles;
+import labeljoin.server.security.Credentials;
+import labeljoin.server.security.NodeCertificates;
 import labeljoin.server.security.TlsFiles;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -46,36 +53,101 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
   void create() throws IOException {
     try {
       KeyPair keys = generateKeys();
-      X509v3CertificateBuilder builder =
-          beginCertificate(NAME, keys)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null).generate());
-      writePem(certificateFile, sign(builder, keys.getPrivate()));
+      writeOwnCertificate(keys);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot create the certificate authority", e);
     }
   }
 
-  /** Issues a certificate for the node's host, valid as a server and as a client. */
-  void issue(NodeSpec node, TlsFiles files) throws IOException {
+  /** Signs its own certificate again. The key stays, so either certificate verifies every node. */
+  void renew() throws IOException {
+    try {
+      writeOwnCertificate(readKeys());
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot renew " + certificateFile, e);
+    }
+  }
+
+  /** Throws unless {@link #issue} has what it needs. */
+  void checkFiles() throws IOException {
+    for (Path file : List.of(certificateFile, keyFile)) {
+      if (!Files.isReadable(file)) {
+        throw ServiceException.invalid(
+            file
+                + " is missing; only the directory that `labeljoin init` wrote can issue certificates");
+      }
+    }
+    if (!(readPem(certificateFile) instanceof X509CertificateHolder authority)
+        || !authority.getSubject().equals(NAME)
+        || !(readPem(keyFile) instanceof PrivateKeyInfo)) {
+      throw ServiceException.invalid(
+          certificateFile
+              + " and "
+              + keyFile
+              + " are not the authority that `labeljoin init` wrote");
+    }
+  }
+
+  /** Returns the DNS names and IP addresses of the certificate in {@code files}, if it exists. */
+  static List<String> readNames(TlsFiles files) throws IOException {
+    if (!Files.exists(files.certificate())) {
+      return List.of();
+    }
+    try {
+      Collection<List<?>> names =
+          Credentials.readCertificates(files.certificate()).getFirst().getSubjectAlternativeNames();
+      return names == null
+          ? List.of()
+          : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+    } catch (CertificateParsingException e) {
+      throw new IOException("cannot read the names of " + files.certificate(), e);
+    }
+  }
+
+  private KeyPair readKeys() throws IOException {
+    JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
+    return new KeyPair(
+        converter.getPublicKey(
+            ((X509CertificateHolder) readPem(certificateFile)).getSubjectPublicKeyInfo()),
+        converter.getPrivateKey((PrivateKeyInfo) readPem(keyFile)));
+  }
+
+  private void writeOwnCertificate(KeyPair keys)
+      throws GeneralSecurityException, IOException, OperatorCreationException {
+    X509v3CertificateBuilder builder =
+        beginCertificate(NAME, keys)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    writePem(certificateFile, sign(builder, keys.getPrivate()));
+  }
+
+  /**
+   * Issues a certificate for the node's host and {@code furtherNames}, as a server and a client.
+   */
+  void issue(NodeSpec node, List<String> furtherNames, TlsFiles files) throws IOException {
     X509CertificateHolder authority = (X509CertificateHolder) readPem(certificateFile);
-    PrivateKey authorityKey =
-        new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) readPem(keyFile));
-    GeneralName host =
-        new GeneralName(
-            IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName,
-            node.host());
+    PrivateKey authorityKey = readKeys().getPrivate();
+    GeneralName[] names =
+        Stream.concat(Stream.of(node.host()), furtherNames.stream())
+            .map(
+                name ->
+                    new GeneralName(
+                        IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName,
+                        name))
+            .distinct()
+            .toArray(GeneralName[]::new);
     try {
       KeyPair keys = generateKeys();
       X509CertificateHolder certificate =
           sign(
-              beginCertificate(new X500Name("CN=" + node.id()), keys)
+              beginCertificate(new X500Name(NodeCertificates.formatSubject(node)), keys)
                   .addExtension(
                       Extension.authorityKeyIdentifier,
                       false,
-                      new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority))
-                  .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(host))
+                      new JcaX509ExtensionUtils()
+                          .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
+                  .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                   .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                   .addExtension(
                       Extension.extendedKeyUsage,

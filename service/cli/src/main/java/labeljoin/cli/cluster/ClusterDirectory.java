@@ -24,6 +24,7 @@ import labeljoin.server.identity.JsonFiles;
 import labeljoin.server.identity.NodeIdentity;
 import labeljoin.server.runtime.Posix;
 import labeljoin.server.security.Authorizer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code init} writes.
@@ -31,7 +32,7 @@ import labeljoin.server.security.Authorizer;
  * <pre>
  * identities/NODE/     copied to that node's machine
  * ca.pem               what clients trust
- * ca-key.pem           needed only to add nodes
+ * ca-key.pem           needed only to add or replace nodes, and to renew certificates
  * tokens/SCOPE.token
  * </pre>
  */
@@ -96,7 +97,7 @@ public record ClusterDirectory(Path path) {
     }
     NodeIdentity identity = template.withTokens(useTls ? createTokens(config) : null);
     for (NodeSpec node : template.initialNodes()) {
-      writeIdentity(identity.withSelf(node)).createFirstStartMarker();
+      writeIdentity(identity.withSelf(node), List.of()).createFirstStartMarker();
     }
   }
 
@@ -105,14 +106,99 @@ public record ClusterDirectory(Path path) {
     List<NodeIdentity> identities = readIdentities();
     if (nodes.stream().anyMatch(node -> node.hasRole(Role.COORDINATOR))) {
       throw ServiceException.invalid(
-          "roles of an added node cannot include coordinator: the coordinators are fixed at creation");
+          "roles of an added node cannot include coordinator: the coordinators are fixed at creation; `labeljoin nodes replace` moves one");
     }
     Topology.validate(
         Stream.concat(identities.stream().map(NodeIdentity::self), nodes.stream()).toList());
     Posix.restrictFileCreation();
     for (NodeSpec node : nodes) {
-      writeIdentity(identities.getFirst().withSelf(node).withoutTokens()).createFirstStartMarker();
+      writeIdentity(identities.getFirst().withSelf(node).withoutTokens(), List.of())
+          .createFirstStartMarker();
     }
+  }
+
+  /** Returns the cluster's id, or throws unless this directory can issue its identities. */
+  public String checkCanIssue() throws IOException {
+    NodeIdentity identity = readIdentities().getFirst();
+    if (identity.usesTls()) {
+      getAuthority().checkFiles();
+    }
+    if (!Files.isWritable(getIdentitiesPath())) {
+      throw ServiceException.invalid(getIdentitiesPath() + " is not writable");
+    }
+    return identity.clusterId();
+  }
+
+  /**
+   * Writes the identity of each of {@code replacedNodes} that this directory lacks, and their
+   * addresses into every other one.
+   */
+  public void recordReplacements(List<NodeSpec> replacedNodes) throws IOException {
+    Posix.restrictFileCreation();
+    List<NodeIdentity> identities = readIdentities();
+    for (NodeSpec node : replacedNodes) {
+      if (identities.stream()
+          .map(NodeIdentity::self)
+          .noneMatch(
+              self -> self.id().equals(node.id()) && self.generation() >= node.generation())) {
+        writeIdentity(
+            identities.getFirst().withSelf(node).withAddresses(replacedNodes).withoutTokens(),
+            readFurtherNames(node.id()));
+      }
+    }
+    for (NodeIdentity identity : readIdentities()) {
+      if (!identity.withAddresses(replacedNodes).equals(identity)) {
+        getIdentityDirectory(identity.self().id()).write(identity.withAddresses(replacedNodes));
+      }
+    }
+  }
+
+  /**
+   * Renews the authority, and issues new keys and certificates.
+   *
+   * @param nodeIds if empty, every node
+   * @param furtherNames those beside each node's host; null keeps each node's own
+   * @return the ids of those nodes
+   */
+  List<String> renewCertificates(List<String> nodeIds, @Nullable List<String> furtherNames)
+      throws IOException {
+    checkCanIssue();
+    List<NodeIdentity> identities = readIdentities();
+    if (!identities.getFirst().usesTls()) {
+      throw ServiceException.invalid(path + " holds a cluster without TLS");
+    }
+    List<String> knownIds = identities.stream().map(identity -> identity.self().id()).toList();
+    for (String nodeId : nodeIds) {
+      if (!knownIds.contains(nodeId)) {
+        throw ServiceException.invalid(
+            "node " + nodeId + " is unknown; " + path + " has " + knownIds);
+      }
+    }
+    Posix.restrictFileCreation();
+    getAuthority().renew();
+    List<String> renewedIds = nodeIds.isEmpty() ? knownIds : nodeIds;
+    issueCertificates(renewedIds, furtherNames);
+    return renewedIds;
+  }
+
+  /** See {@link #renewCertificates}. */
+  void issueCertificates(List<String> nodeIds, @Nullable List<String> furtherNames)
+      throws IOException {
+    for (String nodeId : nodeIds) {
+      IdentityDirectory directory = getIdentityDirectory(nodeId);
+      getAuthority()
+          .issue(
+              directory.read().self(),
+              furtherNames == null ? readFurtherNames(nodeId) : furtherNames,
+              directory.getTlsFiles());
+    }
+  }
+
+  /** The first name of a certificate is the node's host. */
+  private List<String> readFurtherNames(String nodeId) throws IOException {
+    return CertificateAuthority.readNames(getIdentityDirectory(nodeId).getTlsFiles()).stream()
+        .skip(1)
+        .toList();
   }
 
   /** Returns every node's identity, in the order of their ports. */
@@ -138,11 +224,12 @@ public record ClusterDirectory(Path path) {
     return new CertificateAuthority(getAuthorityCertificate(), path.resolve("ca-key.pem"));
   }
 
-  private IdentityDirectory writeIdentity(NodeIdentity identity) throws IOException {
+  private IdentityDirectory writeIdentity(NodeIdentity identity, List<String> furtherNames)
+      throws IOException {
     IdentityDirectory directory = getIdentityDirectory(identity.self().id());
     Files.createDirectories(directory.path());
     if (identity.usesTls()) {
-      getAuthority().issue(identity.self(), directory.getTlsFiles());
+      getAuthority().issue(identity.self(), furtherNames, directory.getTlsFiles());
     }
     directory.write(identity);
     return directory;

@@ -8,6 +8,7 @@ import labeljoin.cli.UsageException;
 import labeljoin.core.config.NodeSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Creates a cluster's identities, certificates and tokens. */
@@ -47,16 +48,26 @@ public final class InitCommand implements Callable<Integer> {
           "Create no certificates and no tokens. Anyone who reaches a node can then read and write everything.")
   private boolean insecure;
 
+  @Mixin private final CertificateNames certificateNames = new CertificateNames();
+
   @Override
   public Integer call() throws IOException {
     List<NodeSpec> nodes = Topology.parse(YamlFiles.read(topologyFile));
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
+    List<String> furtherNames = certificateNames.getNames();
+    if (furtherNames != null
+        && (insecure || (add && !directory.readIdentities().getFirst().usesTls()))) {
+      throw new UsageException("--certificate-name needs a cluster with TLS");
+    }
     if (add) {
       directory.addNodes(nodes);
     } else if (configFile == null) {
       throw new UsageException("--config is required to create a cluster");
     } else {
       directory.create(YamlFiles.read(configFile), nodes, !insecure);
+    }
+    if (furtherNames != null) {
+      directory.issueCertificates(nodes.stream().map(NodeSpec::id).toList(), furtherNames);
     }
     System.out.println(
         "Wrote the identities of " + nodes.size() + " nodes to " + directory.getIdentitiesPath());

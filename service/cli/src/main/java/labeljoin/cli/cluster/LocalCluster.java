@@ -16,10 +16,12 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.cli.UsageException;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.DefaultLayout;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.server.identity.JsonFiles;
 import labeljoin.server.identity.NodeIdentity;
 import labeljoin.server.runtime.RuntimeDirectory;
@@ -169,7 +171,17 @@ public final class LocalCluster {
   }
 
   private boolean isRemoved(String nodeId) {
-    return directory.getIdentityDirectory(nodeId).isRemoved();
+    return locateState(nodeId).isRemoved();
+  }
+
+  /** A node whose identity cannot be read reports that itself, when it starts. */
+  private IdentityDirectory locateState(String nodeId) {
+    IdentityDirectory identity = directory.getIdentityDirectory(nodeId);
+    try {
+      return identity.locateState(null);
+    } catch (IOException | ServiceException e) {
+      return identity;
+    }
   }
 
   public synchronized LocalNode getNode(String nodeId) {
@@ -284,9 +296,7 @@ public final class LocalCluster {
   /** Stops every node. Any two zones can start again without {@code nodes confirm}. */
   public void stop() throws InterruptedException {
     NodeProcesses.terminate(findProcesses().values(), STOP_GRACE);
-    nodes
-        .keySet()
-        .forEach(id -> RuntimeDirectory.markStopped(directory.getIdentityDirectory(id).path()));
+    nodes.keySet().forEach(id -> RuntimeDirectory.markStopped(locateState(id).statePath()));
   }
 
   /** Sends SIGSTOP or SIGCONT. */

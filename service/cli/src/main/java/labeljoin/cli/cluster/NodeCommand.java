@@ -2,9 +2,12 @@ package labeljoin.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import labeljoin.cli.UsageException;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.server.NodeProcess;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.server.runtime.HeapPrefaulter;
@@ -45,18 +48,38 @@ public final class NodeCommand implements Callable<Integer> {
   private @Nullable Path logDirectory;
 
   @Option(
+      names = "--state-dir",
+      paramLabel = "DIRECTORY",
+      description =
+          "For the node's position files, so that --identity can be read-only. Keep it outside --data-dir and its snapshots. Default: --identity.")
+  private @Nullable Path stateDirectory;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description =
+          "The address to listen on, such as 0.0.0.0 in a container. Default: the node's host, which peers and clients use.")
+  private @Nullable String bindHost;
+
+  @Option(
       names = "--insecure",
       description = "Allow an address other than loopback for a cluster without TLS.")
   private boolean insecure;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (containsIdentity(dataDirectory)
-        || (logDirectory != null && containsIdentity(logDirectory))) {
-      throw new UsageException(
-          "--identity must be outside --data-dir and --log-dir, so that the node can rejoin after losing its data");
+    checkOutsideData("--identity", identityDirectory);
+    if (stateDirectory != null) {
+      checkOutsideData("--state-dir", stateDirectory);
     }
-    IdentityDirectory identity = new IdentityDirectory(identityDirectory);
+    if (bindHost != null && !NodeSpec.isValidHost(bindHost)) {
+      throw new UsageException(
+          "--bind must be an IP address or a DNS name, without a port, but is \""
+              + bindHost
+              + "\"");
+    }
+    IdentityDirectory identity =
+        new IdentityDirectory(identityDirectory).locateState(stateDirectory);
     HeapPrefaulter.start();
     HeapSizer.start();
     NodeProcess node;
@@ -66,6 +89,7 @@ public final class NodeCommand implements Callable<Integer> {
               identity,
               dataDirectory,
               logDirectory,
+              bindHost,
               insecure,
               reason -> System.exit(reportRefusal(identity, reason)));
     } catch (ServiceException refusal) {
@@ -76,11 +100,19 @@ public final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private boolean containsIdentity(Path directory) {
-    return identityDirectory
-        .toAbsolutePath()
-        .normalize()
-        .startsWith(directory.toAbsolutePath().normalize());
+  private void checkOutsideData(String option, Path directory) {
+    if (Stream.of(dataDirectory, logDirectory)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            parent ->
+                directory
+                    .toAbsolutePath()
+                    .normalize()
+                    .startsWith(parent.toAbsolutePath().normalize()))) {
+      throw new UsageException(
+          option
+              + " must be outside --data-dir and --log-dir, so that the node can rejoin after losing its data");
+    }
   }
 
   /** Returns the exit code. */

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import labeljoin.cli.UsageException;
 import labeljoin.server.identity.DataDirectory;
 import labeljoin.server.identity.IdentityDirectory;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,6 +34,12 @@ public final class RecoverCopyCommand implements Callable<Integer> {
   private Path dataDirectory;
 
   @Option(
+      names = "--state-dir",
+      paramLabel = "DIRECTORY",
+      description = "The node's --state-dir, if it has one.")
+  private @Nullable Path stateDirectory;
+
+  @Option(
       names = "--newest",
       description =
           "The data directory is the newest that the node ever had, and only its identity directory was lost. The node rejoins its cluster.")
@@ -43,7 +50,10 @@ public final class RecoverCopyCommand implements Callable<Integer> {
     if (!Files.isDirectory(dataDirectory)) {
       throw new UsageException("--data-dir " + dataDirectory + " is not a directory");
     }
-    DataDirectory.recoverCopy(dataDirectory, new IdentityDirectory(identityDirectory), isNewest);
+    IdentityDirectory identity =
+        new IdentityDirectory(identityDirectory).locateState(stateDirectory);
+    Files.createDirectories(identity.statePath());
+    DataDirectory.recoverCopy(dataDirectory, identity, isNewest);
     System.out.println(
         isNewest
             ? "The node can rejoin its cluster."

@@ -15,7 +15,7 @@ import labeljoin.core.config.YamlField;
 /** Parses and validates the list of a cluster's nodes. */
 final class Topology {
   private static final Pattern NODE_ID = Pattern.compile("[a-z0-9][a-z0-9-]{0,31}");
-  private static final int PORTS_PER_NODE = 6;
+  private static final int PORTS_PER_NODE = NodeSpec.PORT_COUNT;
   private static final int DEFAULT_BASE_PORT = 7400;
   private static final int ZONE_COUNT = 3;
 
@@ -92,8 +92,7 @@ final class Topology {
         if (node.id().equals(other.id())) {
           throw ServiceException.invalid("the cluster already has a node with id " + node.id());
         }
-        if (node.host().equals(other.host())
-            && Math.abs(node.basePort() - other.basePort()) < PORTS_PER_NODE) {
+        if (node.sharesPortWith(other)) {
           throw ServiceException.invalid(
               "base_port of nodes "
                   + other.id()

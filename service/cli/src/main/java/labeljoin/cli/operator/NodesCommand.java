@@ -1,30 +1,60 @@
 package labeljoin.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.cli.UsageException;
+import labeljoin.cli.cluster.ClusterDirectory;
+import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.Role;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Lists, confirms, drains and removes nodes. */
+/** Lists, confirms, drains, removes and replaces nodes. */
 @Command(
     name = "nodes",
-    description = "Lists, confirms, drains and removes the nodes of a running cluster.",
+    description = "Lists, confirms, drains, removes and replaces the nodes of a running cluster.",
     subcommands = {
       NodesCommand.ListNodes.class,
       NodesCommand.ConfirmNodes.class,
       NodesCommand.DrainNode.class,
-      NodesCommand.RemoveNode.class
+      NodesCommand.RemoveNode.class,
+      NodesCommand.ReplaceNode.class
     })
 public final class NodesCommand {
+  private static final int CONFLICT_STATUS = 409;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** Sends a command again after a conflict or a lost reply, for {@code timeoutSeconds}. */
+  private static JsonNode postWithRetries(
+      OperatorClient client, String path, Map<String, ?> body, long timeoutSeconds)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return client.postJson(path, body);
+      } catch (ClusterException e) {
+        if ((e.isRefusal() && e.getStatus() != CONFLICT_STATUS)
+            || Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() >= timeoutSeconds) {
+          throw e;
+        }
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
   private static String joinElements(JsonNode array) {
     return array.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
   }
@@ -115,8 +145,6 @@ public final class NodesCommand {
       name = "remove",
       description = "Permanently removes a drained node. Its id cannot be used again.")
   static final class RemoveNode extends OperatorCommand {
-    private static final int CONFLICT_STATUS = 409;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
     @Parameters(paramLabel = "NODE", description = "The node's id.")
     private String nodeId;
@@ -130,21 +158,76 @@ public final class NodesCommand {
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output)
         throws InterruptedException {
-      long startNanos = System.nanoTime();
-      while (true) {
-        try {
-          client.postJson(getPath(nodeId, "remove"), Map.of());
-          output.println(
-              "Node " + nodeId + " is removed. Its process exits, and no node serves it again.");
-          return;
-        } catch (ClusterException e) {
-          if ((e.isRefusal() && e.getStatus() != CONFLICT_STATUS)
-              || Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() >= waitSeconds) {
-            throw e;
-          }
-        }
-        Thread.sleep(RETRY_DELAY);
+      postWithRetries(client, getPath(nodeId, "remove"), Map.of(), waitSeconds);
+      output.println(
+          "Node " + nodeId + " is removed. Its process exits, and no node serves it again.");
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description = {
+        "Gives a node, live or dead, a new address and identity. The old machine is refused from then on.",
+        "Copy OUTPUT/identities/NODE to the new machine, and start it on an empty data directory. Repeating the command changes nothing."
+      })
+  static final class ReplaceNode extends OperatorCommand {
+    @Parameters(paramLabel = "NODE", description = "The node's id.")
+    private String nodeId;
+
+    @Option(
+        names = "--host",
+        required = true,
+        paramLabel = "HOST",
+        description = "The new machine's DNS name or IP address.")
+    private String host;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description = "The first of its six ports. Default: the old machine's.")
+    private @Nullable Integer basePort;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "The cluster's directory, from `labeljoin init`.")
+    private Path outputDirectory;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "How long to wait for a controller, and until the old machine is not needed.")
+    private long waitSeconds = 30;
+
+    @Override
+    protected void runCommand(OperatorClient client, PrintWriter output)
+        throws IOException, InterruptedException {
+      ClusterDirectory directory = new ClusterDirectory(outputDirectory);
+      Map<String, Object> body =
+          new HashMap<>(Map.of("host", host, "cluster_id", directory.checkCanIssue()));
+      if (basePort != null) {
+        body.put("base_port", basePort);
       }
+      JsonNode reply = postWithRetries(client, getPath(nodeId, "replace"), body, waitSeconds);
+      directory.recordReplacements(
+          reply.path("replaced_nodes").valueStream().map(ReplaceNode::readNode).toList());
+      output.println(
+          "Node %s is replaced. Copy %s to %s, and start it on an empty data directory."
+              .formatted(nodeId, directory.getIdentityDirectory(nodeId).path(), host));
+    }
+
+    private static NodeSpec readNode(JsonNode node) {
+      return new NodeSpec(
+          node.path("id").asText(),
+          node.path("zone").asText(),
+          node.path("roles")
+              .valueStream()
+              .map(role -> Role.valueOf(role.asText().toUpperCase(Locale.ROOT)))
+              .toList(),
+          node.path("host").asText(),
+          node.path("base_port").asInt(),
+          node.path("generation").asInt());
     }
   }
 }

@@ -21,7 +21,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 
   protected abstract void runCommand(OperatorClient client, PrintWriter output)
-      throws InterruptedException;
+      throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {

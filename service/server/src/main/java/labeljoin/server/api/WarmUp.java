@@ -70,7 +70,7 @@ public final class WarmUp {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("warm-up", true), LocalIoHandler.newFactory());
   private final ServerResources resources =
-      new ServerResources(thread, new PrometheusRegistry(), null, Authorizer.DISABLED);
+      new ServerResources(thread, new PrometheusRegistry(), null, Authorizer.DISABLED, "localhost");
   private final BatchScorers batchScorers;
   private final Semaphore replies = new Semaphore(0);
   private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();

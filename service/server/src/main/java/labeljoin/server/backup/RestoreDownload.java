@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** The files that a node of a restored cluster copies from the backup before its first start. */
 public final class RestoreDownload {
-  private static final String FILE_NAME = "restore-files";
+  private static final String FILE_NAME = IdentityDirectory.RESTORE_LIST_FILE;
   private static final Envelope ENVELOPE = new Envelope("LJBR", 1);
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDownload.class);
 
@@ -54,7 +54,7 @@ public final class RestoreDownload {
    */
   public static void downloadFiles(
       IdentityDirectory directory, Path dataDirectory, BooleanSupplier canPeersRefill) {
-    Disk identityDisk = new FileDisk(directory.path(), ProcessContext::halt);
+    Disk identityDisk = new FileDisk(directory.statePath(), ProcessContext::halt);
     if (!identityDisk.exists(FILE_NAME)) {
       return;
     }
@@ -67,7 +67,7 @@ public final class RestoreDownload {
     if (!staleFiles.isEmpty()) {
       throw ServiceException.invalid(
           "%s holds a restored cluster's new identity, and the files %s of an earlier run. If the old cluster wrote them, delete them. If this node has run in the restored cluster, delete %s instead"
-              .formatted(directory.path(), staleFiles, FIRST_START_FILE));
+              .formatted(directory.statePath(), staleFiles, FIRST_START_FILE));
     }
     FileList list = ENVELOPE.decode(identityDisk.readAll(FILE_NAME), FileList.class);
     LOG.info("copying {} files from the backup in {}", list.files.size(), list.location);

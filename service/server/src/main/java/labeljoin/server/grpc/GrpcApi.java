@@ -12,6 +12,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.MemoryPool;
 import labeljoin.server.ServerResources;
@@ -31,7 +33,7 @@ import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.ConnectionLimit;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;
-import labeljoin.server.security.TlsFiles;
+import labeljoin.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /** A scorer's gRPC server, on the event loops that also serve HTTP. */
@@ -42,7 +44,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   private final BatchScorers batchScorers;
   private final MemoryPool.Account unreadReplies;
   private final Authorizer authorizer;
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final Duration messageTimeout;
   private final Function<BatchScorer, ScoringCalls> scoringFactory;
   private final Map<BatchScorer, ScoringCalls> scoringByTrafficClass = new ConcurrentHashMap<>();
@@ -59,7 +61,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
     this.batchScorers = batchScorers;
     unreadReplies = api.scoring.memory.unreadReplies;
     authorizer = resources.authorizer();
-    tls = resources.tls() == null ? null : createTlsContext(resources.tls());
+    tls = resources.tls() == null ? null : resources.tls().deriveValue(GrpcApi::createTlsContext);
     messageTimeout = requestTimeout.multipliedBy(3);
     scoringFactory =
         batchScorer -> new ScoringCalls(api, batchScorer, api.scoring.memory.scoringInput);
@@ -154,7 +156,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   protected void initChannel(Channel channel) {
     channels.add(channel);
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
     ScoringCalls scoring =
         scoringByTrafficClass.computeIfAbsent(batchScorers.getCurrentScorer(), scoringFactory);
@@ -173,12 +175,9 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
     return io.grpc.protobuf.services.ProtoReflectionService.newInstance().bindService();
   }
 
-  private static SslContext createTlsContext(TlsFiles files) {
-    try {
-      return GrpcSslContexts.forServer(files.certificate().toFile(), files.privateKey().toFile())
-          .build();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot load the certificate " + files.certificate(), e);
-    }
+  private static SslContext createTlsContext(Credentials credentials) throws IOException {
+    return GrpcSslContexts.configure(
+            SslContextBuilder.forServer(credentials.key(), credentials.chain()))
+        .build();
   }
 }

@@ -55,6 +55,7 @@ final class AdminRoutes {
   private final ModelAdmin modelAdmin;
   private final CandidateRoutes candidateRoutes;
   private final TokenRoutes tokenRoutes;
+  private final ReplacementRoute replacementRoute;
   private final ColdStorageRoutes coldStorageRoutes;
   private final BackupRoutes backupRoutes;
   private final DeclarationRoutes declarationRoutes;
@@ -69,6 +70,7 @@ final class AdminRoutes {
     modelAdmin = api.modelAdmin;
     candidateRoutes = new CandidateRoutes(api);
     tokenRoutes = new TokenRoutes(api, admin);
+    replacementRoute = new ReplacementRoute(admin, services.context().getCluster().clusterId());
     coldStorageRoutes = new ColdStorageRoutes(api);
     declarationRoutes = new DeclarationRoutes(api, modelAdmin);
     backupRoutes = new BackupRoutes(api);
@@ -79,6 +81,7 @@ final class AdminRoutes {
     return Stream.of(
             createCommands(),
             candidateRoutes.getRoutes(),
+            List.of(replacementRoute.getRoute()),
             tokenRoutes.getRoutes(),
             coldStorageRoutes.getRoutes(),
             declarationRoutes.getRoutes(),

@@ -5,7 +5,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.MemoryPool;
@@ -22,7 +22,8 @@ import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConnectionLimit;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;
-import labeljoin.server.security.TlsFiles;
+import labeljoin.server.security.Credentials;
+import labeljoin.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
 /** Installs the HTTP API on each accepted channel. */
@@ -38,7 +39,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
   private final HttpLimits limits;
   private final int maxConnectionCount;
   private final Executor workers;
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final @Nullable BatchScorers batchScorers;
   private final Map<BatchScorer, ScoreHandler> scoreHandlers = new ConcurrentHashMap<>();
 
@@ -48,13 +49,13 @@ public final class HttpApi extends ChannelInitializer<Channel> {
       List<Route> routes,
       @Nullable BatchScorers batchScorers,
       Authorizer authorizer,
-      @Nullable TlsFiles tls,
+      @Nullable NodeTls tls,
       Duration requestTimeout,
       Executor workers) {
     this.routes = routes;
     this.batchScorers = batchScorers;
     this.workers = workers;
-    this.tls = tls == null ? null : createTlsContext(tls);
+    this.tls = tls == null ? null : tls.deriveValue(HttpApi::createTlsContext);
     limits = new HttpLimits(memory, requestTimeout);
     maxConnectionCount = Math.clamp(context.getMemoryBytes() / (128 << 10), 1024, 32_768);
     router = new Router(routes, authorizer, context.getSelf());
@@ -158,7 +159,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     if (tls != null) {
-      channel.pipeline().addLast(new CloseNotifyDelay(), tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(new CloseNotifyDelay(), tls.get().newHandler(channel.alloc()));
     }
     ScoreHandler scoreHandler =
         batchScorers == null
@@ -168,12 +169,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
     channel.pipeline().addLast(connection.getReader(), connection);
   }
 
-  private static SslContext createTlsContext(TlsFiles files) {
-    try {
-      return SslContextBuilder.forServer(files.certificate().toFile(), files.privateKey().toFile())
-          .build();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot load the certificate " + files.certificate(), e);
-    }
+  private static SslContext createTlsContext(Credentials credentials) throws IOException {
+    return SslContextBuilder.forServer(credentials.key(), credentials.chain()).build();
   }
 }

@@ -105,7 +105,8 @@ public final class DataDirectory implements AutoCloseable {
       throws IOException {
     NodeIdentity node = identity.read();
     try (DataDirectory directory =
-        new DataDirectory(path, identity.path(), new Owner(node.clusterId(), node.self().id()))) {
+        new DataDirectory(
+            path, identity.statePath(), new Owner(node.clusterId(), node.self().id()))) {
       directory.lockDirectory(path, "data");
       directory.claimOwnerFile(path, OWNER_FILE, "data");
       if (!isNewest) {
@@ -114,7 +115,7 @@ public final class DataDirectory implements AutoCloseable {
         PositionFile.clearFile(directory.identityDisk, AgentStorage.POSITION_PATH);
       } else {
         throw ServiceException.invalid(
-            "nothing was changed, since " + identity.path() + " lacks no position");
+            "nothing was changed, since " + identity.statePath() + " lacks no position");
       }
     }
   }

@@ -44,7 +44,7 @@ public final class FirstStartCheck {
   private static final String MARKER_FILE = IdentityDirectory.FIRST_START_FILE;
 
   /** What the marker is renamed to once it has been honored. */
-  private static final String HONORED_FILE = "first-start-honored";
+  static final String HONORED_FILE = "first-start-honored";
 
   /**
    * In a data or log directory from before the marker is consumed until the components have stored
@@ -75,7 +75,7 @@ public final class FirstStartCheck {
 
   public FirstStartCheck(
       IdentityDirectory directory, ClusterSpec cluster, NodeSpec self, Network network) {
-    identityDisk = new FileDisk(directory.path(), ProcessContext::halt);
+    identityDisk = new FileDisk(directory.statePath(), ProcessContext::halt);
     this.cluster = cluster;
     this.self = self;
     this.network = network;

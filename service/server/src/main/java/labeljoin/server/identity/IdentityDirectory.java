@@ -2,11 +2,16 @@ package labeljoin.server.identity;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import labeljoin.control.agent.AgentStorage;
 import labeljoin.core.ServiceException;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RuntimeStore;
+import labeljoin.node.backup.MetadataImport;
 import labeljoin.server.runtime.RuntimeDirectory;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.TlsFiles;
@@ -15,12 +20,56 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that make a machine one node of one cluster. They live outside the data directory, so
  * they outlast its loss.
+ *
+ * @param path what {@code init} has written; a node only reads it, unless it is {@code statePath}
+ * @param statePath where the node keeps the small files that expose an older data directory
  */
-public record IdentityDirectory(Path path) {
+public record IdentityDirectory(Path path, Path statePath) {
   private static final String IDENTITY_FILE = "identity.json";
   private static final String REMOVED_FILE = "removed";
   private static final String RECOVERY_TOKEN_FILE = "recovery.token";
   static final String FIRST_START_FILE = "first-start";
+  public static final String RESTORE_LIST_FILE = "restore-files";
+
+  public IdentityDirectory(Path path) {
+    this(path, path);
+  }
+
+  /**
+   * Returns this identity with its state below {@code stateDirectory}, or for null below {@link
+   * #path}. Each generation has its own, so a replacement can be installed over its predecessor.
+   */
+  public IdentityDirectory locateState(@Nullable Path stateDirectory) throws IOException {
+    Path base = Objects.requireNonNullElse(stateDirectory, path);
+    int generation = read().self().generation();
+    return new IdentityDirectory(
+        path, generation == 0 ? base : base.resolve("generation-" + generation));
+  }
+
+  /** Creates {@link #statePath}, and before a first start copies the files that it consumes. */
+  public void prepareState() throws IOException {
+    try {
+      Files.createDirectories(statePath);
+    } catch (FileSystemException e) {
+      throw ServiceException.invalid(
+          "cannot create " + statePath + "; pass a writable --state-dir");
+    }
+    if (!Files.isWritable(statePath)
+        && !Files.exists(statePath.resolve(AgentStorage.POSITION_PATH))) {
+      throw ServiceException.invalid(statePath + " is read-only; pass a writable --state-dir");
+    }
+    if (statePath.equals(path)
+        || read().self().generation() > 0
+        || Files.exists(statePath.resolve(FirstStartCheck.HONORED_FILE))
+        || Files.exists(statePath.resolve(AgentStorage.POSITION_PATH))) {
+      return;
+    }
+    for (String name : List.of(MetadataImport.SNAPSHOT_FILE, RESTORE_LIST_FILE, FIRST_START_FILE)) {
+      if (Files.exists(path.resolve(name))) {
+        JsonFiles.writeBytes(statePath.resolve(name), Files.readAllBytes(path.resolve(name)));
+      }
+    }
+  }
 
   public NodeIdentity read() throws IOException {
     Path file = path.resolve(IDENTITY_FILE);
@@ -68,19 +117,19 @@ public record IdentityDirectory(Path path) {
   /** Opens the node's store on tmpfs, which another identity or a {@code recover-copy} empties. */
   public RuntimeStore openRuntimeStore() throws IOException {
     NodeIdentity identity = read();
-    Path copyMarker = path.resolve(NodeContext.COPY_MARKER);
+    Path copyMarker = statePath.resolve(NodeContext.COPY_MARKER);
     String copyId = Files.exists(copyMarker) ? Files.readString(copyMarker) : "";
     return RuntimeDirectory.open(
-        path, String.join("/", identity.clusterId(), identity.self().id(), copyId));
+        statePath, String.join("/", identity.clusterId(), identity.self().id(), copyId));
   }
 
-  /** Returns whether the node has learned that it was removed from its cluster. */
+  /** Returns whether the node has learned that it was removed from its cluster, or replaced. */
   public boolean isRemoved() {
-    return Files.exists(path.resolve(REMOVED_FILE));
+    return Files.exists(statePath.resolve(REMOVED_FILE));
   }
 
   void markRemoved() {
-    JsonFiles.writeBytes(path.resolve(REMOVED_FILE), new byte[0]);
+    JsonFiles.writeBytes(statePath.resolve(REMOVED_FILE), new byte[0]);
   }
 
   public void createFirstStartMarker() {

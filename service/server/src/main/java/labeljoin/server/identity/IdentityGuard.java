@@ -11,6 +11,7 @@ import labeljoin.control.agent.AgentStorage;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.cluster.RemovedNodes;
 import labeljoin.core.cluster.StateKeys;
@@ -22,6 +23,8 @@ import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.Network;
+import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.server.peer.PeerNetwork;
 import labeljoin.server.peer.PeerPolicy;
 import labeljoin.server.runtime.FileDisk;
@@ -33,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node may run in its cluster, and which peers it serves. A node may not run
- * if it was removed, or if its constants differ from those of its data or of most coordinators.
+ * if it was removed or replaced, or if its constants differ from those of its data or of most
+ * coordinators.
  */
 public final class IdentityGuard implements PeerPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityGuard.class);
@@ -44,6 +48,8 @@ public final class IdentityGuard implements PeerPolicy {
   private final NodeSpec self;
   private final ClusterConstants constants;
   private final List<String> coordinatorIds;
+  private final List<NodeSpec> initialCoordinators;
+  private final ReplacedNodes replacedNodes;
   private final Disk dataDisk;
   private final ForkDetector forkDetector;
   private final EventLoop loop = new ThreadLoop("identity", true, ProcessContext::halt);
@@ -68,13 +74,20 @@ public final class IdentityGuard implements PeerPolicy {
     this.directory = directory;
     this.self = self;
     constants = ClusterConstants.compute(cluster);
-    coordinatorIds = cluster.getInitialNodes(Role.COORDINATOR).stream().map(NodeSpec::id).toList();
+    initialCoordinators = cluster.getInitialNodes(Role.COORDINATOR);
+    replacedNodes =
+        new ReplacedNodes(new FileDisk(directory.statePath(), ProcessContext::halt), cluster);
+    coordinatorIds = initialCoordinators.stream().map(NodeSpec::id).toList();
     dataDisk = new FileDisk(dataDirectory, ProcessContext::halt);
     forkDetector =
         new ForkDetector(
             AgentStorage.loadHistory(dataDisk, new FileDisk(logDirectory, ProcessContext::halt)));
     if (directory.isRemoved()) {
-      throw new ServiceException(ErrorCode.FORBIDDEN, describeRemoval(self.id()));
+      throw new ServiceException(
+          ErrorCode.FORBIDDEN,
+          "node "
+              + self.id()
+              + " was removed from its cluster, or was replaced; this identity is no longer valid");
     }
     ClusterConstants stored = readStoredConstants();
     hasStoredConstants = stored != null;
@@ -100,6 +113,7 @@ public final class IdentityGuard implements PeerPolicy {
    * to 2 s.
    */
   public void checkCoordinators(PeerNetwork network) {
+    replacedNodes.listNodes().forEach(network::addNode);
     List<CompletableFuture<Boolean>> checks =
         coordinatorIds.stream().map(nodeId -> network.runsOtherRelease(nodeId, loop)).toList();
     for (int index = 0; index < checks.size(); index++) {
@@ -116,10 +130,11 @@ public final class IdentityGuard implements PeerPolicy {
   }
 
   /**
-   * Follows the removals in {@code newState}, and stores the constants once a controller has
-   * accepted them.
+   * Follows the removals and replacements in {@code newState}, and stores the constants once a
+   * controller has accepted them.
    */
-  public void setState(ClusterState newState) {
+  public void setState(ClusterState newState, Network network) {
+    newState.subscribe(StateKeys.MEMBERSHIP, loop, _ -> followReplacements(newState, network));
     state = newState;
     forkDetector.start(newState, loop);
     newState.subscribe(StateKeys.NEWEST_CUT, loop, _ -> storeConstants());
@@ -128,9 +143,35 @@ public final class IdentityGuard implements PeerPolicy {
         loop,
         removed -> {
           if (removed.nodeIds().contains(self.id())) {
-            handleRemoval();
+            handleRemoval(describeRemoval(self.id()));
           }
         });
+  }
+
+  private void followReplacements(ClusterState current, Network network) {
+    try {
+      replacedNodes.addNodes(
+          current.getMembership().members().stream().map(Membership.Member::spec).toList(),
+          network::addNode);
+    } catch (UncheckedIOException e) {
+      LOG.warn(
+          "cannot record a replacement in {}; retrying: {}", directory.statePath(), e.getMessage());
+      loop.scheduleMillis(
+          RetryPolicy.RESTART.firstDelayMillis(), () -> followReplacements(current, network));
+    }
+    if (getGeneration(self.id()) > self.generation()) {
+      handleRemoval(PeerPolicy.describeReplacement(self.id()));
+    }
+  }
+
+  @Override
+  public int getGeneration(String nodeId) {
+    return replacedNodes.getGeneration(nodeId);
+  }
+
+  /** Returns the coordinators at their current addresses, in the order of {@code init}. */
+  public List<NodeSpec> listCoordinators() {
+    return initialCoordinators.stream().map(replacedNodes::getNewest).toList();
   }
 
   /** Until this node knows who was removed, it serves the coordinators alone, which never are. */
@@ -166,7 +207,7 @@ public final class IdentityGuard implements PeerPolicy {
     loop.execute(
         () -> {
           if (refusal != null && refusal.getCode() == ErrorCode.FORBIDDEN) {
-            handleRemoval();
+            handleRemoval(refusal.getMessage());
           } else if (coordinatorIds.contains(nodeId)
               && (refusal == null || refusal.getCode() == ErrorCode.CONFLICT)) {
             conflictsByNodeId.put(nodeId, refusal == null ? "" : refusal.getMessage());
@@ -194,13 +235,13 @@ public final class IdentityGuard implements PeerPolicy {
     }
   }
 
-  private void handleRemoval() {
+  private void handleRemoval(String reason) {
     try {
       directory.markRemoved();
     } catch (UncheckedIOException e) {
-      LOG.warn("cannot record the removal in {}: {}", directory.path(), e.getMessage());
+      LOG.warn("cannot record the removal in {}: {}", directory.statePath(), e.getMessage());
     }
-    exitReason.complete(describeRemoval(self.id()));
+    exitReason.complete(reason);
   }
 
   private void storeConstants() {

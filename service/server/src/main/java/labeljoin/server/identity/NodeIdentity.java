@@ -57,6 +57,28 @@ public record NodeIdentity(
         restorePoint);
   }
 
+  /** Returns this identity with the later generations among {@code nodes} as initial nodes. */
+  public NodeIdentity withAddresses(List<NodeSpec> nodes) {
+    List<NodeSpec> newest =
+        initialNodes.stream()
+            .map(
+                initial ->
+                    nodes.stream()
+                        .filter(node -> node.id().equals(initial.id()))
+                        .reduce(initial, NodeSpec::selectNewer))
+            .toList();
+    return new NodeIdentity(
+        formatVersion,
+        clusterId,
+        idHashKey,
+        clockAnchorWallMillis,
+        configYaml,
+        newest,
+        self,
+        scopesByTokenHash,
+        restorePoint);
+  }
+
   /** Returns the identity of a node that joins later, and gets its tokens from the cluster. */
   public NodeIdentity withoutTokens() {
     return withTokens(usesTls() ? Map.of() : null);
