@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
-import labeljoin.core.ErrorCode;
-import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.testkit.SimulatedMachine;
@@ -61,11 +64,11 @@ final class MembershipChanges {
     if (hasSuccessor && !node.hasRole(Role.COORDINATOR) && drainingIds.add(node.id())) {
       retry(
           admin -> admin.drainNode(node.id()),
-          false,
+          () -> isDraining(node.id()),
           () ->
               retry(
                   admin -> admin.removeNode(node.id()),
-                  true,
+                  () -> isRemoved(node.id()),
                   () -> {
                     drainingIds.remove(node.id());
                     cluster.removeMachine(node.id());
@@ -77,12 +80,35 @@ final class MembershipChanges {
     return drainingIds.isEmpty();
   }
 
+  private boolean isDraining(String nodeId) {
+    return listStates()
+        .anyMatch(
+            state ->
+                state
+                    .getMembership()
+                    .findMember(nodeId)
+                    .filter(Membership.Member::draining)
+                    .isPresent());
+  }
+
+  private boolean isRemoved(String nodeId) {
+    return listStates()
+        .map(state -> state.get(StateKeys.REMOVED_NODES))
+        .anyMatch(removed -> removed != null && removed.nodeIds().contains(nodeId));
+  }
+
+  private Stream<ClusterState> listStates() {
+    return cluster.getScorerIds().stream().map(nodeId -> cluster.getNode(nodeId).state());
+  }
+
   /**
-   * A removal whose reply was lost leaves the node unknown, which {@code acceptsNotFound} takes as
-   * success.
+   * Repeats {@code command} until it replies or {@code hasTakenEffect}. Beside a hung disk, a reply
+   * takes longer than the timeout here, while a removed node exits at once.
    */
   private void retry(
-      Function<AdminClient, CompletableFuture<?>> command, boolean acceptsNotFound, Runnable next) {
+      Function<AdminClient, CompletableFuture<?>> command,
+      BooleanSupplier hasTakenEffect,
+      Runnable next) {
     cluster
         .call(
             cluster.chooseScorer(),
@@ -90,12 +116,9 @@ final class MembershipChanges {
             scorer -> command.apply(scorer.admin()).thenApply(result -> true))
         .whenComplete(
             (result, failure) -> {
-              boolean isDone =
-                  failure == null
-                      || (acceptsNotFound
-                          && ((ServiceException) failure).getCode() == ErrorCode.NOT_FOUND);
+              boolean isDone = failure == null || hasTakenEffect.getAsBoolean();
               simulator.scheduleMillis(
-                  RETRY_MILLIS, isDone ? next : () -> retry(command, acceptsNotFound, next));
+                  RETRY_MILLIS, isDone ? next : () -> retry(command, hasTakenEffect, next));
             });
   }
 }

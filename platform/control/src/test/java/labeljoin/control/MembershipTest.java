@@ -77,6 +77,20 @@ class MembershipTest {
     assertThat(cluster.getHealth(NEW_NODE.id()).formatReasons().getFirst()).contains("was removed");
   }
 
+  /** The reply waits until every scorer has stored the change, or has lost its lease. */
+  @Test
+  void aRemovalRepliesWithinFiveSecondsBesideAHungDisk() {
+    simulator.addMachine(NEW_NODE);
+    cluster.startNode(NEW_NODE.id());
+    simulator.waitUntil("the node has joined", () -> cluster.isUp(scorerId, NEW_NODE.id()), 1000);
+    cluster.await(admin.drainNode(NEW_NODE.id()));
+    simulator.runForMillis(4000);
+    simulator.getMachine(otherScorerId).getDisk().setHang(SimulatedDisk.Hang.SYNCS);
+    long startMillis = simulator.getNowMillis();
+    cluster.await(admin.removeNode(NEW_NODE.id()));
+    assertThat(simulator.getNowMillis() - startMillis).isBetween(3900L, 5000L);
+  }
+
   @Test
   void aReplacementIsRepeatableAndOutlastsAFailover() {
     NodeSpec old = simulator.getMachine(otherScorerId).getSpec();
