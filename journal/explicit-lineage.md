@@ -22,8 +22,8 @@ Five open bugs came from guessing where data is from. Each guess had two situati
   An emptied `metadata-position` without the command is refused, since the former runbook would otherwise reuse cut numbers silently.
   The command first deleted the node's values on tmpfs itself, but a shell does not have systemd's `RUNTIME_DIRECTORY`. The marker now holds a random id, for which the node clears them.
 - **A mixed cold object is rewritten at once,** not when its erasure is due. No design keeps an immutable object and erases part of it, so the rewrite is moved to before any later copy.
-  The price is one download and upload of those objects after the upgrade, and that a copy from before it loses them sooner.
+  The price is one download and upload of those objects. Deleting the replaced object at once broke the copy that users take before an upgrade, so it now stays until the erasure of its first row is due. From then on rule 13 forbids keeping it.
 - **A failed download is a start on an empty disk, once the cluster has a checkpoint of its own.** "Once a controller runs" was rejected: joiners without credentials for the backup would all start empty,
   and never download again.
 - **Manifests after `declare-data-lost` have the note `data_lost_until_cut`** (K28b). Only a lost row could identify its repetition, so the counts cannot be made exact; the
-  [attempt](bug-K28b-lost-payment-counts-twice.md) broke two other cases. The note has no range of event times, since a lost part of the log or a lost partition has none that survives.
+  [attempt](bug-K28b-lost-payment-counts-twice.md) broke two other cases. `ColdBlocksTest.aLostPaymentThatIsScoredAgainLooksLikeANewUseOfItsId` builds a retry and a new use whose surviving files are equal, so both get an example. The note has no range of event times, since a lost part of the log or a lost partition has none that survives.

@@ -1,4 +1,4 @@
-# Time is agreed by zones, and deletion follows elapsed time
+# Time is agreed by zones
 
 ## The problem
 
@@ -29,7 +29,7 @@ protected against two clocks that are fast in turn, but not against two that are
 
 ## Three wrong zones
 
-No protocol can tell this from an outage of the same length.
+This describes release 0.3. [Verified steps](verified-clock-steps.md) replaced it, and made the last section unnecessary.
 
 | Option | Verdict |
 |---|---|
