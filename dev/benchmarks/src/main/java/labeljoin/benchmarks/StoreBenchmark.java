@@ -68,7 +68,8 @@ public final class StoreBenchmark {
   private final double labelShare;
   private final ReferenceRecords records;
   private PartitionStore store;
-  private Checkpoint checkpoint = new Checkpoint(0, HashRange.ALL, "", List.of(), List.of(), null);
+  private Checkpoint checkpoint =
+      new Checkpoint(0, HashRange.ALL, "", List.of(), List.of(), null, List.of());
   private long allocatedBytes;
   private long longestCallNanos;
 

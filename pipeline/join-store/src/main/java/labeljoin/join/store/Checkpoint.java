@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param files every file that opening the checkpoint needs, the manifest included
  * @param coldFiles the files in the bucket that it reads
  * @param pendingUpload an upload in progress, which a later checkpoint of the same store may list
+ * @param replacedUploads those that it does not read, but that must stay in the bucket
  */
 public record Checkpoint(
     long cut,
@@ -16,4 +17,5 @@ public record Checkpoint(
     String manifestName,
     List<StoreFile> files,
     List<ColdFile> coldFiles,
-    @Nullable ColdFileId pendingUpload) {}
+    @Nullable ColdFileId pendingUpload,
+    List<ColdFileId> replacedUploads) {}

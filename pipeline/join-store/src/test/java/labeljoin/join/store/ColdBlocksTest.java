@@ -6,6 +6,7 @@ import static labeljoin.join.store.StoreFixture.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -19,7 +20,6 @@ import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a store asks of the bucket, which answers in 30 to 37 ms. */
 class ColdBlocksTest {
@@ -152,15 +152,19 @@ class ColdBlocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "K3b: an object of release 0.3.0 is rewritten, and a copy from before the upgrade names it",
-      withExceptions = AssertionError.class)
-  void anObjectOfAnEarlierReleaseStaysWhileItHasALiveRow() {
-    uploadMixedFile(150);
+  void anObjectOfAnEarlierReleaseStaysUntilItsErasureIsDue() {
+    uploadMixedFile(50);
     ColdFile file = writeCheckpoint().coldFiles().getLast();
-    advanceDays(10);
-    assertThat(writeCheckpoint().coldFiles()).contains(file);
+    assertThat(readText(file)).contains("kept-secret", "expired-secret");
+
+    // Its first row expires after 35 days, and must be gone 22.5 days later.
+    advanceDays(35);
+    fixture.reopenStore(0);
+    assertThat(writeCheckpoint().coldFiles()).doesNotContain(file);
+    assertThat(writeCheckpoint().replacedUploads()).containsExactly(file.id());
+
+    advanceDays(21);
+    assertThat(writeCheckpoint().replacedUploads()).isEmpty();
   }
 
   @Test
@@ -239,21 +243,48 @@ class ColdBlocksTest {
         .allMatch(example -> example.outcome().label() == 1);
   }
 
+  /**
+   * The payment is a retry in one history, and a new use of its id in the other, which must get an
+   * example. Only the lost row tells them apart.
+   */
   @Test
-  @ExpectedToFail(
-      value = "K28b: a payment that is scored again after its row was lost is a new prediction",
-      withExceptions = AssertionError.class)
-  void aLostPaymentThatIsScoredAgainCountsOnce() {
-    List<String> keys =
-        writeCheckpoint().coldFiles().stream().flatMap(ColdFile::streamKeys).toList();
-    keys.forEach(key -> bucket.replaceObject(StoreFixture.BUCKET.url() + "/" + key, null));
-    fixture.stores.getFirst().dropLostObjects(keys);
-    long afterCut = fixture.cut;
-    fixture.applyCut(List.of(fixture.createRecord("p1", ORIGIN + 1, 0, 1)));
-    assertThat(
-            Descriptions.sumActivity(
-                fixture.readAll(store -> store.readActivity(afterCut, fixture.cut))))
-        .doesNotContainKey("examples 0");
+  void aLostPaymentThatIsScoredAgainLooksLikeANewUseOfItsId() {
+    List<List<StoreFile>> survivingFiles = new ArrayList<>();
+    for (long lostTime : List.of(ORIGIN + HOUR, ORIGIN + 30 * HOUR)) {
+      StoreFixture history = new StoreFixture(StoreFixture.CONFIG, 1 << 20, 64);
+      history.enableColdStorage(2 * DAY);
+      history.setTime(ORIGIN + 50 * HOUR);
+      history.applyCut(
+          IntStream.range(0, 60)
+              .mapToObj(
+                  index ->
+                      history.createRecord(
+                          "p" + index,
+                          index == 1 ? lostTime : ORIGIN + index % 2 * 31 * HOUR,
+                          0,
+                          1))
+              .toList());
+      for (int day = 0; day < 10; day++) {
+        history.advanceTime(history.time + DAY);
+        history.finishMaintenance(0);
+        history.stores.getFirst().writeCheckpoint();
+      }
+      PartitionStore store = history.stores.getFirst();
+      store.dropLostObjects(
+          store.writeCheckpoint().coldFiles().stream().flatMap(ColdFile::streamKeys).toList());
+      long afterCut = history.cut;
+      history.advanceTime(history.time + DAY);
+      history.finishMaintenance(0);
+      survivingFiles.add(store.writeCheckpoint().files());
+
+      history.applyCut(List.of(history.createRecord("p1", ORIGIN + HOUR, 0, 1)));
+
+      assertThat(
+              Descriptions.sumActivity(
+                  history.readAll(reader -> reader.readActivity(afterCut, history.cut))))
+          .containsEntry("examples 0", 1L);
+    }
+    assertThat(survivingFiles.getFirst()).isNotEmpty().isEqualTo(survivingFiles.getLast());
   }
 
   /**

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coldFiles null in format version 1
  * @param pendingUpload see {@link Checkpoint}
+ * @param replacedUploads null before format version 3
  */
 record CheckpointCatalog(
     String manifestName,
     List<FileRef> files,
     @Nullable List<ColdFile> coldFiles,
-    @Nullable ColdFileId pendingUpload) {
-  private static final Envelope ENVELOPE = new Envelope("LJCC", 2, 1);
+    @Nullable ColdFileId pendingUpload,
+    @Nullable List<ColdFileId> replacedUploads) {
+  private static final Envelope ENVELOPE = new Envelope("LJCC", 3, 1);
 
   static CheckpointCatalog of(Checkpoint checkpoint) {
     return new CheckpointCatalog(
@@ -28,7 +30,8 @@ record CheckpointCatalog(
             .map(file -> new FileRef(file.name(), file.size(), file.checksum()))
             .toList(),
         checkpoint.coldFiles(),
-        checkpoint.pendingUpload());
+        checkpoint.pendingUpload(),
+        checkpoint.replacedUploads());
   }
 
   static CheckpointCatalog decode(byte[] bytes) {

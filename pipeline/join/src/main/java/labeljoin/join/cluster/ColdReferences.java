@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import labeljoin.join.store.ColdFile;
 import labeljoin.join.store.ColdFileId;
@@ -33,6 +34,7 @@ final class ColdReferences {
     if (catalog != null) {
       namedFiles.addAll(catalog.listColdFiles());
       catalog.listColdFiles().forEach(file -> neededIds.add(file.id()));
+      neededIds.addAll(Objects.requireNonNullElse(catalog.replacedUploads(), List.of()));
       if (catalog.pendingUpload() != null) {
         neededIds.add(catalog.pendingUpload());
       }

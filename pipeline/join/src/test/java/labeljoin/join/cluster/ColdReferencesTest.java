@@ -16,7 +16,7 @@ class ColdReferencesTest {
   private static final HashRange UPPER = new HashRange(50, 100);
   private static final ColdFileId ID = new ColdFileId(new HashRange(0, 100), 10, "upload");
   private static final CheckpointCatalog EMPTY =
-      new CheckpointCatalog("manifest", List.of(), List.of(), null);
+      new CheckpointCatalog("manifest", List.of(), List.of(), null, null);
 
   @Test
   void isGarbageOnceBothHalvesHaveALaterCheckpointWithoutIt() {
@@ -27,9 +27,14 @@ class ColdReferencesTest {
   @Test
   void isNeededWhileOneHalfNamesItOrIsUploadingIt() {
     var file = new ColdFile(ID, 1, new StoreFile("blocks", 1024, 0));
-    assertThat(isGarbage(20, new CheckpointCatalog("manifest", List.of(), List.of(file), null)))
+    assertThat(
+            isGarbage(20, new CheckpointCatalog("manifest", List.of(), List.of(file), null, null)))
         .isFalse();
-    assertThat(isGarbage(20, new CheckpointCatalog("manifest", List.of(), List.of(), ID)))
+    assertThat(
+            isGarbage(
+                20, new CheckpointCatalog("manifest", List.of(), List.of(), null, List.of(ID))))
+        .isFalse();
+    assertThat(isGarbage(20, new CheckpointCatalog("manifest", List.of(), List.of(), ID, null)))
         .isFalse();
   }
 

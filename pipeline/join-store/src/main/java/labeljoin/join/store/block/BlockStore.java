@@ -39,6 +39,7 @@ public final class BlockStore {
    *
    * @param droppedTime like {@code droppedCut}, the highest value among the dropped rows
    * @param lostKeys see {@link #dropLostObjects}; null before format version 7
+   * @param replacedUploads null before format version 8
    */
   public record State(
       List<BlockFile.Descriptor> files,
@@ -46,9 +47,13 @@ public final class BlockStore {
       long nextBlockId,
       long droppedTime,
       long droppedCut,
-      @Nullable List<String> lostKeys) {
-    public static final State EMPTY = new State(List.of(), null, 0, Long.MIN_VALUE, 0, null);
+      @Nullable List<String> lostKeys,
+      @Nullable List<ReplacedUpload> replacedUploads) {
+    public static final State EMPTY = new State(List.of(), null, 0, Long.MIN_VALUE, 0, null, null);
   }
+
+  /** An upload that only an earlier copy of the data directories reads. */
+  public record ReplacedUpload(ColdFileId id, long oldestRecordTime) {}
 
   static final String FILE_EXTENSION = "blocks";
 
@@ -69,6 +74,7 @@ public final class BlockStore {
   private final RunSet<BlockFile> files;
   private final BlockFileIndex fileIndex;
   private final ColdReader coldReader;
+  private final List<ReplacedUpload> replacedUploads;
   private final @Nullable BlockTiering tiering;
   private final OpenBlock[] openBlocks = new OpenBlock[2 * AGE_CLASS_COUNT];
   private final SealedBlock.Buffers buffers = new SealedBlock.Buffers();
@@ -106,10 +112,12 @@ public final class BlockStore {
             new BlockMerger());
     fileIndex = new BlockFileIndex(files);
     coldReader = new ColdReader(options);
+    replacedUploads = new ArrayList<>(Objects.requireNonNullElse(state.replacedUploads, List.of()));
     tiering =
         options.cold() == null
             ? null
-            : new BlockTiering(directory, options, options.cold(), files, coldReader);
+            : new BlockTiering(
+                directory, options, options.cold(), files, coldReader, replacedUploads);
     Arrays.setAll(openBlocks, series -> new OpenBlock(series, options.range(), options.hasher()));
     state.files.forEach(file -> files.restoreRun(new BlockFile(directory, file)));
     nextBlockId = state.nextBlockId;
@@ -253,6 +261,10 @@ public final class BlockStore {
     return files.getRuns().stream().filter(BlockFile::isCold).map(BlockFile::getColdFile).toList();
   }
 
+  public List<ColdFileId> listReplacedUploads() {
+    return replacedUploads.stream().map(ReplacedUpload::id).toList();
+  }
+
   public @Nullable ColdFileId getPendingUpload() {
     return tiering == null ? null : tiering.getPendingUpload();
   }
@@ -379,6 +391,8 @@ public final class BlockStore {
                   : options.getRewriteDelayMillis();
           return extent.maxCut() <= cut && file.getOldestRecordTime(extent) < time - delayMillis;
         };
+    replacedUploads.removeIf(
+        upload -> upload.oldestRecordTime < time - options.getRewriteDelayMillis());
     // A cold file is downloaded first.
     files.rewriteRun(
         file -> !file.isCold() && isErasureDue.test(file),
@@ -427,7 +441,8 @@ public final class BlockStore {
         nextBlockId,
         droppedTime,
         droppedCut,
-        List.copyOf(new TreeSet<>(coldReader.lostKeys)));
+        List.copyOf(new TreeSet<>(coldReader.lostKeys)),
+        List.copyOf(replacedUploads));
   }
 
   /** Reopens the tail's blocks. After a split they hold foreign rows, and stay sealed instead. */

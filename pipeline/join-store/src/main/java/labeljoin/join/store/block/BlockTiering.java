@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Only a file whose rows expire within the erasure delay of each other is uploaded. So an object
  * is never rewritten while it has live rows, which a copy of the data directories may need. Any
  * other object, as release 0.3.0 wrote them, is replaced at once, so that later copies name none.
+ * An earlier copy does name it, so it stays in the bucket until the erasure of its first row is
+ * due.
  */
 final class BlockTiering {
   private static final long MAX_PART_BYTES = 8 << 20;
@@ -31,6 +33,7 @@ final class BlockTiering {
   private final ColdOptions cold;
   private final RunSet<BlockFile> files;
   private final ColdReader reader;
+  private final List<BlockStore.ReplacedUpload> replacedUploads;
   private @Nullable Transfer transfer;
   private @Nullable CompletableFuture<Runnable> part;
   private int partIndex;
@@ -46,7 +49,9 @@ final class BlockTiering {
       StoreOptions options,
       ColdOptions cold,
       RunSet<BlockFile> files,
-      ColdReader reader) {
+      ColdReader reader,
+      List<BlockStore.ReplacedUpload> replacedUploads) {
+    this.replacedUploads = replacedUploads;
     this.directory = directory;
     this.options = options;
     this.cold = cold;
@@ -113,7 +118,13 @@ final class BlockTiering {
         directory.releaseFile(output.getFile());
       }
     }
-    files.replaceRun(finished.getInput(), outputs);
+    BlockFile input = finished.getInput();
+    if (input.isCold() && !reader.hasLostPart(input)) {
+      replacedUploads.add(
+          new BlockStore.ReplacedUpload(
+              input.getColdFile().id(), input.getOldestRecordTime(input.getSummary().extent())));
+    }
+    files.replaceRun(input, outputs);
     endTransfer();
     if (finished instanceof TimeSplit) {
       // Otherwise a merge could join the outputs again.

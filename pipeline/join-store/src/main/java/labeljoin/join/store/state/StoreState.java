@@ -291,7 +291,8 @@ public final class StoreState {
         manifestFile.name(),
         List.copyOf(identities),
         blocks.listColdFiles(),
-        blocks.getPendingUpload());
+        blocks.getPendingUpload(),
+        blocks.listReplacedUploads());
   }
 
   /** Expires what it can, and then does one slice of one merge; returns false if there was none. */
