@@ -3,12 +3,14 @@ package labeljoin.cli;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import labeljoin.connectors.parquet.ParquetTable;
+import labeljoin.connectors.table.DirectoryTable;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TextFile;
@@ -69,19 +71,20 @@ public final class TableOptions {
       description = "For white space inside the quotes of an id or a string: keep or strip.")
   private TableReader.@Nullable Padding padding;
 
-  public TextFile openFile(Path path) throws IOException {
-    return TextFile.open(path, encoding);
-  }
-
-  /** Opens a Parquet or delimited file, which its first bytes tell apart. */
+  /**
+   * Opens a directory of part files, or a Parquet or text file, which its first bytes tell apart.
+   */
   public Table openTable(Path path) throws IOException {
     TableReader.Dialect dialect = getDialect();
+    if (Files.isDirectory(path)) {
+      return new DirectoryTable(path, this::openTable);
+    }
     return ParquetTable.isParquet(path)
         ? new ParquetTable(path)
-        : new Table.Delimited(openFile(path), dialect);
+        : new Table.Delimited(TextFile.open(path, encoding), dialect);
   }
 
-  public TableReader.Dialect getDialect() {
+  private TableReader.Dialect getDialect() {
     if (footerRowCount < 0 || footerRowCount > MAX_FOOTER_ROW_COUNT) {
       throw new UsageException("--footer-rows must be from 0 to " + MAX_FOOTER_ROW_COUNT);
     } else if (titleLineCount < 0) {

@@ -18,7 +18,7 @@ import labeljoin.connectors.label.LabelMapping;
 import labeljoin.connectors.label.LabelMatches;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.label.LabelValues;
-import labeljoin.connectors.table.TextFile;
+import labeljoin.connectors.table.Table;
 import labeljoin.core.config.Times;
 import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +34,14 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description = {
-      "Imports labels from a CSV or NDJSON file, plain or gzip.",
+      "Imports labels from a Parquet file, or a CSV or NDJSON file, plain or gzip.",
       "Every row is checked before any is sent. Importing a file again changes nothing."
     })
 final class ImportLabelsCommand extends ConnectorCommand {
 
-  @Parameters(paramLabel = "FILE", description = "The file of labels, or - for the standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The file of labels, a directory of part files, or - for the standard input.")
   private Path file;
 
   @Option(
@@ -122,14 +124,14 @@ final class ImportLabelsCommand extends ConnectorCommand {
   void runCommand() throws IOException {
     Long watermarkTime = options.parseWatermark();
     LabelFile.Mapping mapping = createMapping();
-    try (TextFile text = table.openFile(file);
+    try (Table input = table.openTable(file);
         LabeljoinClient client = connect()) {
       LabelSink sink = new LabelSink(client, source);
       List<Integer> partitions = namedPartitions.isEmpty() ? List.of(0) : namedPartitions;
       partitions.forEach(sink::checkPartition);
       LabelFile.TimeRange range = sink.readTimeRange(options.skipsExpired);
       options.checkWatermark(range.maxTime());
-      LabelFile labels = new LabelFile(text, table.getDialect(), mapping, range);
+      LabelFile labels = new LabelFile(input, mapping, range);
       try (ProgressLine progress = new ProgressLine()) {
         LabelImport.run(
             labels,
@@ -224,11 +226,12 @@ final class ImportLabelsCommand extends ConnectorCommand {
     LabelFile.Row held = matches.getFirstHeldRow();
     if (held != null) {
       System.out.println(
-          "The others are held until %s arrives. The first is %s, on line %d"
+          "The others are held until %s arrives. The first is %s, on line %d of %s"
               .formatted(
                   aliased ? "their alias" : "a payment with their id",
                   RequestRules.quoteName(held.getKey()),
-                  held.lineNumber()));
+                  held.lineNumber(),
+                  held.path()));
     }
   }
 }

@@ -16,6 +16,8 @@ import labeljoin.api.v1.LabelValue;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.LineReader;
 import labeljoin.connectors.table.NamedRow;
+import labeljoin.connectors.table.RowReader;
+import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableException;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TextFile;
@@ -26,7 +28,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.request.FieldNames;
 import org.jspecify.annotations.Nullable;
 
-/** The labels of a CSV or NDJSON file. Construction validates every row, in bounded memory. */
+/** The labels of a table or an NDJSON file. Construction validates every row, in bounded memory. */
 public final class LabelFile {
   private static final String LABEL_ID_COLUMN = "label_id";
   private static final String EVENT_TIME_COLUMN = "event_time";
@@ -121,19 +123,18 @@ public final class LabelFile {
     }
   }
 
-  /** A label and its line in the file. */
-  public record Row(Label label, long lineNumber) {
+  /** A label, its file and its line in that. */
+  public record Row(Label label, Path path, long lineNumber) {
     /** Returns the label's alias or request id. */
     public String getKey() {
       return label.getAlias().isEmpty() ? label.getRequestId() : label.getAlias();
     }
   }
 
-  private final TextFile file;
-  private final TableReader.Dialect dialect;
+  private final Table table;
   private final Mapping mapping;
   private final TimeRange range;
-  private final boolean isNdjson;
+  private final @Nullable TextFile ndjson;
   private final List<String> unseenColumns;
   private final Set<String> suggestedOptions = new TreeSet<>();
   private long totalRowCount;
@@ -141,17 +142,22 @@ public final class LabelFile {
   private long skippedLineCount;
 
   /** Throws {@link TableException}, which names the line and the cause, on the first bad row. */
-  public LabelFile(TextFile file, TableReader.Dialect dialect, Mapping mapping, TimeRange range)
-      throws IOException {
-    this.file = file;
-    this.dialect = dialect;
+  public LabelFile(Table table, Mapping mapping, TimeRange range) throws IOException {
+    this.table = table;
     this.mapping = mapping;
     this.range = range;
     unseenColumns = new ArrayList<>(mapping.listNamedOptionalColumns());
-    isNdjson = detectNdjson() || mapping.events != null;
-    if (!isNdjson) {
-      try (TableReader table = openTable()) {
-        table.checkTitles(this::mayBeLabel);
+    ndjson =
+        table instanceof Table.Delimited text
+                && (detectNdjson(text.file()) || mapping.events != null)
+            ? text.file()
+            : null;
+    if (ndjson == null) {
+      if (mapping.events != null) {
+        throw new TableException(getPath() + " is not one NDJSON file, which --mapping needs");
+      }
+      try (RowReader rows = openRows()) {
+        rows.checkTitles(this::mayBeLabel);
       }
     }
     readRows(this::observeRow);
@@ -162,7 +168,7 @@ public final class LabelFile {
   }
 
   public Path getPath() {
-    return file.getPath();
+    return table.getPath();
   }
 
   /** Returns the number of labels that {@link #read} yields. */
@@ -189,7 +195,8 @@ public final class LabelFile {
         row -> {
           Label label = parseLabel(row);
           if (range.contains(mapping.times, row, label.getLabelTimeMs())) {
-            consumer.accept(new Row(label, row.getCell(0).lineNumber()));
+            Cell id = row.getCell(mapping.idColumn);
+            consumer.accept(new Row(label, id.file(), id.lineNumber()));
           }
         });
   }
@@ -214,7 +221,7 @@ public final class LabelFile {
     }
     unseenColumns.removeIf(name -> row.findColumn(name) >= 0);
     boolean hasRevision = row.findColumn(getRevisionColumn()) >= 0;
-    if (!hasRevision && (isNdjson || totalRowCount == 0)) {
+    if (!hasRevision && (ndjson != null || totalRowCount == 0)) {
       for (int index = 0; index < row.getColumnNames().size(); index++) {
         try {
           REVISION_NAME.checkSpelling(row.getColumnNames().get(index));
@@ -279,8 +286,8 @@ public final class LabelFile {
       if (!object.isString(column) && !JSON_INTEGER.matcher(id).matches()) {
         throw cell.createError("must be a string or an integer");
       }
-    } else {
-      cell.checkExportedId("import it from NDJSON");
+    } else if (!table.hasTypedNumbers()) {
+      cell.checkExportedId("import it from NDJSON or Parquet");
     }
     return id;
   }
@@ -309,7 +316,7 @@ public final class LabelFile {
                     DECIMAL_COMMA_INTEGER.matcher(text).matches() ? text.replace(',', '.') : text));
   }
 
-  private boolean detectNdjson() throws IOException {
+  private boolean detectNdjson(TextFile file) throws IOException {
     try (LineReader text = file.openLines()) {
       int first = readNonBlank(text);
       if (first == '[' && readNonBlank(text) == '{') {
@@ -329,28 +336,28 @@ public final class LabelFile {
   }
 
   private void readRows(Consumer<NamedRow> consumer) throws IOException {
-    if (isNdjson) {
-      readNdjson(consumer);
+    if (ndjson != null) {
+      readNdjson(ndjson, consumer);
       return;
     }
-    try (TableReader table = openTable()) {
-      for (TableReader.Row row; (row = table.readRow()) != null; ) {
+    try (RowReader rows = openRows()) {
+      for (NamedRow row; (row = rows.readRow()) != null; ) {
         consumer.accept(row);
       }
     }
   }
 
-  private TableReader openTable() throws IOException {
+  private RowReader openRows() throws IOException {
     List<String> required = new ArrayList<>(List.of(mapping.idColumn));
     required.addAll(mapping.times.getNames());
     if (mapping.fixedValue == null) {
       required.add(mapping.labelColumn);
     }
     required.addAll(mapping.listNamedOptionalColumns());
-    return TableReader.open(file, dialect, required);
+    return table.openRows(required);
   }
 
-  private void readNdjson(Consumer<NamedRow> consumer) throws IOException {
+  private void readNdjson(TextFile file, Consumer<NamedRow> consumer) throws IOException {
     try (LineReader text = file.openLines()) {
       skippedLineCount = 0;
       long lineNumber = 1;

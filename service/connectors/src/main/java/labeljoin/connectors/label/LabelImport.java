@@ -66,16 +66,13 @@ public final class LabelImport {
         .ifPresent(
             reason -> {
               Matcher match = REFUSED_LABEL.matcher(reason);
+              LabelFile.Row row = match.find() ? batch.get(Integer.parseInt(match.group(1))) : null;
               String cause =
-                  match.find()
-                      ? ", line "
-                          + batch.get(Integer.parseInt(match.group(1))).lineNumber()
-                          + ": "
-                          + match.group(2)
-                      : ": " + reason;
+                  row == null
+                      ? file.getPath() + ": " + reason
+                      : row.path() + ", line " + row.lineNumber() + ": " + match.group(2);
               throw new ConnectorException(
-                  file.getPath()
-                      + cause
+                  cause
                       + ". "
                       + sentCount
                       + " earlier labels are stored, and no watermark was sent; correct the file and import it again");

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * labels for one set in memory, it compares one shard of the ids at a time.
  */
 public final class LabelMatches {
+  private static final Comparator<LabelFile.Row> FILE_ORDER =
+      Comparator.comparing(LabelFile.Row::path).thenComparingLong(LabelFile.Row::lineNumber);
+
   /** The request ids, or the aliases, of a source's held labels. */
   public interface HeldIds {
     /** Passes each id to {@code consumer}, until that returns false. */
@@ -72,7 +76,7 @@ public final class LabelMatches {
           row -> {
             if (hashes.contains(hashId(row.getKey()))) {
               heldCount++;
-              if (firstHeldRow == null || row.lineNumber() < firstHeldRow.lineNumber()) {
+              if (firstHeldRow == null || FILE_ORDER.compare(row, firstHeldRow) < 0) {
                 firstHeldRow = row;
               }
             }

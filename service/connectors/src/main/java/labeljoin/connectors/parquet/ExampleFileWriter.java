@@ -25,9 +25,10 @@ final class ExampleFileWriter implements Closeable {
   /** The batches that are encoded together. Fewer would spend their time on waking threads. */
   private static final long STEP_BYTES = 4 << 20;
 
+  /** Some readers, such as fastparquet, lack the encodings of version 2. */
   private static final ParquetProperties PROPERTIES =
       ParquetProperties.builder()
-          .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_2_0)
+          .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_1_0)
           .build();
 
   /** One column of the current row group. */

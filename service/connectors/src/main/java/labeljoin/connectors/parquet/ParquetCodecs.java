@@ -1,11 +1,12 @@
 package labeljoin.connectors.parquet;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import io.airlift.compress.Decompressor;
 import io.airlift.compress.MalformedInputException;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyCompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
-import io.airlift.compress.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -75,7 +76,7 @@ final class ParquetCodecs implements CompressionCodecFactory {
       case UNCOMPRESSED -> page;
       case GZIP -> new GZIPInputStream(new ByteArrayInputStream(page)).readNBytes(size);
       case SNAPPY -> decompressBlock(new SnappyDecompressor(), page, size);
-      case ZSTD -> decompressBlock(new ZstdDecompressor(), page, size);
+      case ZSTD -> decompressZstandard(page, size);
       case LZ4_RAW -> decompressBlock(new Lz4Decompressor(), page, size);
       case BROTLI, LZO, LZ4 ->
           throw new IOException(
@@ -85,14 +86,28 @@ final class ParquetCodecs implements CompressionCodecFactory {
     };
   }
 
+  /** The pure Java decoder refuses the large windows of high compression levels. */
+  private static byte[] decompressZstandard(byte[] page, int size) throws IOException {
+    byte[] output = new byte[size];
+    try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
+      checkLength(context.decompress(output, page), size);
+      return output;
+    } catch (ZstdException e) {
+      throw new IOException("a page is damaged", e);
+    }
+  }
+
+  private static void checkLength(int length, int size) throws IOException {
+    if (length != size) {
+      throw new IOException("a page has " + length + " bytes; expected " + size);
+    }
+  }
+
   private static byte[] decompressBlock(Decompressor decompressor, byte[] page, int size)
       throws IOException {
     byte[] output = new byte[size];
     try {
-      int length = decompressor.decompress(page, 0, page.length, output, 0, size);
-      if (length != size) {
-        throw new IOException("a page has " + length + " bytes; expected " + size);
-      }
+      checkLength(decompressor.decompress(page, 0, page.length, output, 0, size), size);
     } catch (MalformedInputException e) {
       throw new IOException("a page is damaged", e);
     }

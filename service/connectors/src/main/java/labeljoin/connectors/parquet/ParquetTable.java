@@ -1,5 +1,6 @@
 package labeljoin.connectors.parquet;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -7,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.NamedRow;
@@ -25,6 +28,7 @@ import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.ParquetDecodingException;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
@@ -34,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file as a {@link Table}, one row group in memory at a time. A row's number, from 1,
- * stands for its line. Nested and repeated columns are left out.
+ * stands for its line. Nested and repeated columns are left out. A column that cannot be decoded is
+ * an error only if it is used.
  */
 public record ParquetTable(Path path) implements Table {
   private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
@@ -88,11 +93,14 @@ public record ParquetTable(Path path) implements Table {
     private final Path path;
     private final ParquetFileReader file;
     private final MessageType schema;
+    private final List<Type> fields;
     private final List<String> names;
     private final Map<String, Integer> indexesByName = new ConcurrentHashMap<>();
-    private List<ColumnReader> columns = List.of();
+    private final @Nullable ColumnReader[] columns;
+    private final Map<Integer, TableException> failuresByIndex = new HashMap<>();
+    private @Nullable ColumnReadStoreImpl store;
 
-    /** The decoded rows, by column and then by row. */
+    /** The decoded rows, by column and then by row. A failed column holds its exception. */
     private @Nullable Object[][] batch = new Object[0][];
 
     private int batchRowCount;
@@ -109,15 +117,20 @@ public record ParquetTable(Path path) implements Table {
                   .withCodecFactory(new ParquetCodecs())
                   .usePageChecksumVerification()
                   .build());
+      fields =
+          file.getFileMetaData().getSchema().getFields().stream()
+              .filter(field -> field.isPrimitive() && !field.isRepetition(Type.Repetition.REPEATED))
+              .toList();
+      names = fields.stream().map(Type::getName).toList();
       schema =
           new MessageType(
-              "row",
-              file.getFileMetaData().getSchema().getFields().stream()
-                  .filter(
-                      field -> field.isPrimitive() && !field.isRepetition(Type.Repetition.REPEATED))
-                  .toList());
+              "row", fields.stream().filter(field -> !isDuplicate(field.getName())).toList());
       file.setRequestedSchema(schema);
-      names = schema.getFields().stream().map(Type::getName).toList();
+      columns = new ColumnReader[names.size()];
+    }
+
+    private boolean isDuplicate(String name) {
+      return names.indexOf(name) != names.lastIndexOf(name);
     }
 
     @Override
@@ -154,13 +167,13 @@ public record ParquetTable(Path path) implements Table {
           if (group == null) {
             return false;
           }
-          var store =
+          store =
               new ColumnReadStoreImpl(
                   group,
                   new GroupRecordConverter(schema).getRootConverter(),
                   schema,
                   file.getFileMetaData().getCreatedBy());
-          columns = schema.getColumns().stream().map(store::getColumnReader).toList();
+          Arrays.fill(columns, null);
           remainingRowCount = group.getRowCount();
         }
         batchIndex = 0;
@@ -168,12 +181,49 @@ public record ParquetTable(Path path) implements Table {
         remainingRowCount -= batchRowCount;
         batch = new Object[names.size()][batchRowCount];
         for (int index = 0; index < batch.length; index++) {
-          ParquetValues.readValues(columns.get(index), batch[index]);
+          if (!failuresByIndex.containsKey(index)) {
+            readColumn(index);
+          }
+          if (failuresByIndex.containsKey(index)) {
+            Arrays.fill(batch[index], failuresByIndex.get(index));
+          }
         }
         return true;
       } catch (IOException | ParquetRuntimeException e) {
         throw new TableException(
             path + " cannot be read after row " + rowNumber + ": " + e.getMessage(), e);
+      }
+    }
+
+    private void readColumn(int index) {
+      String name = names.get(index);
+      try {
+        ColumnReader column = columns[index];
+        if (column == null) {
+          if (isDuplicate(name)) {
+            throw new ParquetDecodingException("two columns have this name");
+          }
+          column =
+              Objects.requireNonNull(store)
+                  .getColumnReader(schema.getColumnDescription(new String[] {name}));
+          columns[index] = column;
+        }
+        ParquetValues.readValues(column, batch[index]);
+      } catch (ParquetRuntimeException e) {
+        failuresByIndex.put(
+            index,
+            new TableException(
+                "%s: column %s cannot be read after row %d: %s"
+                    .formatted(
+                        path,
+                        name,
+                        rowNumber,
+                        Throwables.getCausalChain(e).stream()
+                            .filter(IOException.class::isInstance)
+                            .findFirst()
+                            .orElse(e)
+                            .getMessage()),
+                e));
       }
     }
 
@@ -213,9 +263,14 @@ public record ParquetTable(Path path) implements Table {
       }
 
       @Override
+      public long getLineNumber() {
+        return number;
+      }
+
+      @Override
       public boolean isText(int columnIndex) {
         return values[columnIndex][index] instanceof Binary
-            && switch (schema.getType(columnIndex).getLogicalTypeAnnotation()) {
+            && switch (fields.get(columnIndex).getLogicalTypeAnnotation()) {
               case DecimalLogicalTypeAnnotation _, Float16LogicalTypeAnnotation _ -> false;
               case null, default -> true;
             };
@@ -224,10 +279,13 @@ public record ParquetTable(Path path) implements Table {
       @Override
       public Cell getCell(int columnIndex) {
         Object value = values[columnIndex][index];
+        if (value instanceof TableException failure) {
+          throw failure;
+        }
         String text =
             value == null
                 ? ""
-                : ParquetValues.formatValue(value, schema.getType(columnIndex).asPrimitiveType());
+                : ParquetValues.formatValue(value, fields.get(columnIndex).asPrimitiveType());
         return new Cell(
             text, path, number, names.get(columnIndex), ParquetValues.isExact(value, text));
       }

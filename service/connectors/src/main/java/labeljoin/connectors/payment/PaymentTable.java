@@ -145,7 +145,8 @@ public final class PaymentTable {
       observeRows(Long.MAX_VALUE, false);
       checkRows(check);
     }
-    if (rowCount == 0) {
+    // A Parquet footer shows that the export was complete.
+    if (rowCount == 0 && (infersTypes || !table.hasTypedNumbers())) {
       throw new TableException(table.getPath() + " has no rows");
     }
   }

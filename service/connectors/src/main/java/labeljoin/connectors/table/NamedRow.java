@@ -12,6 +12,10 @@ public interface NamedRow {
 
   Cell getCell(int columnIndex);
 
+  default long getLineNumber() {
+    return getCell(0).lineNumber();
+  }
+
   /** Returns the cell of an id or a string feature, whose padding may be part of the value. */
   default Cell getStringCell(int columnIndex) {
     return getCell(columnIndex);

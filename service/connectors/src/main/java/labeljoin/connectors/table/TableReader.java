@@ -73,6 +73,7 @@ public final class TableReader implements RowReader {
       this.lineNumber = lineNumber;
     }
 
+    @Override
     public long getLineNumber() {
       return lineNumber;
     }

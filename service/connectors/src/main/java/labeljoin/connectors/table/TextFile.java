@@ -29,7 +29,7 @@ public final class TextFile implements Closeable {
   private static final Map<String, String> BINARY_FORMATS_BY_MAGIC =
       Map.of(
           "50415231",
-          "a Parquet file",
+          "a Parquet file, which cannot be read from a pipe",
           "504b0304",
           "a workbook or ZIP archive",
           "d0cf11e0",
@@ -56,8 +56,6 @@ public final class TextFile implements Closeable {
   public static TextFile open(Path path, Charset encoding) throws IOException {
     if (path.toString().equals("-")) {
       return new TextFile(Path.of("standard input"), encoding, copyStream(System.in));
-    } else if (Files.isDirectory(path)) {
-      throw new TableException(path + " is a directory");
     } else if (Files.isRegularFile(path)) {
       return new TextFile(path, encoding, FileChannel.open(path));
     }

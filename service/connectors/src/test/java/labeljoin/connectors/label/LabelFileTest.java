@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelValue;
+import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TextFile;
 import labeljoin.connectors.table.TimeColumns;
@@ -59,8 +60,7 @@ class LabelFileTest {
   private LabelFile openLabels(TextFile text) throws IOException {
     TimeColumns times = new TimeColumns(timeColumns, format, zone);
     return new LabelFile(
-        text,
-        dialect,
+        new Table.Delimited(text, dialect),
         new LabelFile.Mapping(
             "request_id",
             times,

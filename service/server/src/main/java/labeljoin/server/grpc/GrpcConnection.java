@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import labeljoin.scoring.MemoryPool;
@@ -51,6 +52,9 @@ final class GrpcConnection extends ByteToMessageDecoder {
 
   /** The payload of the ping that follows the first GOAWAY of a shutdown. */
   private static final long SHUTDOWN_PING = 1;
+
+  /** Python's h2 reports a protocol error instead of a GOAWAY that it reads with a later frame. */
+  private static final long SHUTDOWN_PING_DELAY_MILLIS = 20;
 
   private static final long PING_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long SILENCE_TIMEOUT_NANOS = PING_NANOS + TimeUnit.SECONDS.toNanos(20);
@@ -167,7 +171,13 @@ final class GrpcConnection extends ByteToMessageDecoder {
    */
   void beginShutdown() {
     writer.writeGoAway(Integer.MAX_VALUE, Http2Error.NO_ERROR);
-    writer.writePing(SHUTDOWN_PING, false);
+    Future<?> _ =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> writer.writePing(SHUTDOWN_PING, false),
+                SHUTDOWN_PING_DELAY_MILLIS,
+                TimeUnit.MILLISECONDS);
   }
 
   /** Returns whether, after {@link #beginShutdown}, no further single request can arrive. */

@@ -1,0 +1,118 @@
+package labeljoin.cli.connector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import labeljoin.cli.TableOptions;
+import labeljoin.connectors.label.LabelFile;
+import labeljoin.connectors.table.NamedRow;
+import labeljoin.connectors.table.RowReader;
+import labeljoin.connectors.table.Table;
+import labeljoin.connectors.table.TimeColumns;
+import labeljoin.connectors.table.TimeParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads what DuckDB exports, as the import commands do. */
+class WarehouseExportTest {
+  private static final String LABELS =
+      "SELECT 'p' || i AS request_id, TIMESTAMPTZ '2026-01-01 00:00:00Z' AS label_time,"
+          + " ['fraud', 'legit'][i % 2 + 1] AS label, ['a/b c+', NULL][i // 2 + 1] AS note FROM range(4) AS t(i)";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "csv"})
+  void readsPartitionedPartsAsOneFile(String format) throws Exception {
+    Path parts = export(LABELS, "parts", "FORMAT " + format + ", PARTITION_BY (label)");
+    Files.writeString(parts.resolve("_SUCCESS"), "{}");
+    Files.writeString(parts.resolve(".data_0.crc"), "checksum");
+    export(
+        "SELECT * EXCLUDE (label) FROM (" + LABELS + ") LIMIT 0",
+        "parts/label=fraud/a-part-without-rows",
+        "FORMAT " + format);
+
+    assertThat(readLabels(parts))
+        .hasSize(4)
+        .containsExactlyInAnyOrderElementsOf(readLabels(export(LABELS, "whole", "FORMAT csv")));
+  }
+
+  @Test
+  void decodesTheValuesOfDirectoryNames() throws Exception {
+    export(LABELS + " WHERE i = 0", "parts", "FORMAT parquet, PARTITION_BY (note)");
+    Files.createDirectory(directory.resolve("parts/note=__HIVE_DEFAULT_PARTITION__"));
+    export(
+        "SELECT * EXCLUDE (note) FROM (" + LABELS + ") LIMIT 1",
+        "parts/note=__HIVE_DEFAULT_PARTITION__/part",
+        "FORMAT parquet");
+    assertThat(readColumn(directory.resolve("parts"), "note")).containsExactly("", "a/b c+");
+  }
+
+  @Test
+  void refusesPartsThatDiffer() throws Exception {
+    export(LABELS, "a", "FORMAT parquet");
+    export("SELECT *, 1 AS revision FROM (" + LABELS + ")", "b", "FORMAT parquet");
+    assertThatThrownBy(() -> readLabels(directory)).hasMessageContaining("b has the columns");
+    export(LABELS, "b", "FORMAT csv");
+    assertThatThrownBy(() -> readLabels(directory)).hasMessageContaining("b has another format");
+  }
+
+  @Test
+  void namesAnUnsupportedCodecOnlyIfItsColumnIsUsed() throws Exception {
+    Path file = export(LABELS, "labels", "FORMAT parquet, COMPRESSION brotli");
+    try (Table table = new TableOptions().openTable(file);
+        RowReader rows = table.openRows(List.of())) {
+      NamedRow row = rows.readRow();
+      assertThat(row.getLineNumber()).isEqualTo(1);
+      assertThatThrownBy(() -> row.getCell("label"))
+          .hasMessageContaining("column label cannot be read")
+          .hasMessageContaining("BROTLI is not supported");
+    }
+  }
+
+  private Path export(String query, String name, String options) throws SQLException {
+    Path path = directory.resolve(name);
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (%s) TO '%s' (%s)".formatted(query, path, options));
+    }
+    return path;
+  }
+
+  private static List<String> readColumn(Path path, String name) throws IOException {
+    List<String> values = new ArrayList<>();
+    try (Table table = new TableOptions().openTable(path);
+        RowReader rows = table.openRows(List.of(name))) {
+      for (NamedRow row; (row = rows.readRow()) != null; ) {
+        values.add(row.getCell(name).text());
+      }
+    }
+    return values;
+  }
+
+  private static List<String> readLabels(Path path) throws IOException {
+    var times = new TimeColumns(List.of("label_time"), TimeParser.Format.AUTO, ZoneOffset.UTC);
+    List<String> labels = new ArrayList<>();
+    try (Table table = new TableOptions().openTable(path)) {
+      new LabelFile(
+              table,
+              new LabelFile.Mapping(
+                  "request_id", times, "label", null, null, null, null, false, null),
+              new LabelFile.TimeRange(0, Long.MAX_VALUE, /* skipsExpired= */ false))
+          .read(row -> labels.add(row.label().toString()));
+    }
+    return labels;
+  }
+}
