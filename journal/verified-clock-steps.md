@@ -30,6 +30,7 @@ There is one time, and a forward step needs a second reason: a monotonic clock t
 | `cluster start` confirms by itself | No command even after a reboot | No. One wrong clock would then delete a local cluster's data |
 
 The first version stored the offset on disk only once it was verified. A kill just after the first cut then left none, and two zones that disagreed could not decide. The runtime store now serves that too.
+It also stored no time, so scorers that rebooted during a long outage of the coordinators lost what they had counted, and `OutageScenarioTest` failed. Each node now stores its verified time every 30 s.
 
 ## What remains
 

@@ -2,6 +2,7 @@ package labeljoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
@@ -257,6 +259,49 @@ class ClockScenarioTest {
   }
 
   @Test
+  void rebootedScorersAloneScoreAtEitherTime() {
+    simulator.runForMillis(5000);
+    simulator.getMachines().forEach(SimulatedMachine::losePower);
+    simulator.getMachines().forEach(machine -> machine.setWallOffsetMillis(400 * DAY_MILLIS));
+    startMachines(node -> node.hasRole(Role.SCORER));
+    simulator.runForMillis(10_000);
+
+    for (SimulatedMachine scorer : listRunningScorers()) {
+      for (long offsetMillis : List.of(0L, 400 * DAY_MILLIS)) {
+        ScoreRequest request =
+            new ScoreRequest("new", simulator.getEventTime() + offsetMillis, "m", Map.of(), 0);
+        simulator.await(cluster.score(scorer.getId(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+      }
+    }
+  }
+
+  /** The cuts that hold it have the held time, so they expire long before it does. */
+  @Test
+  void aPaymentFromBeforeTheConfirmationOutlivesItsCut() {
+    stepAllClocks(200 * DAY_MILLIS, true);
+    long now = simulator.getEventTime() + 200 * DAY_MILLIS;
+    score(new ScoreRequest("new", now - DAY_MILLIS, "m", Map.of(), 0));
+    score(new ScoreRequest("new", now - DAY_MILLIS, "m", Map.of(), 1));
+    List<Label> labels =
+        Stream.of("new", "later")
+            .map(id -> new Label(id, now - DAY_MILLIS, Label.Value.FRAUD, 0))
+            .toList();
+    sendBatch(new LabelBatch("issuer", 0, labels, null));
+    cluster.flush();
+    cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
+    sendBatch(new LabelBatch("issuer", 0, List.of(), now));
+    waitForGracePeriod();
+    suspendAllMachines(20 * DAY_MILLIS);
+    simulator.runForMillis(30_000);
+    score(new ScoreRequest("later", now - DAY_MILLIS, "m", Map.of(), 0));
+
+    assertThat(readExamples())
+        .extracting(
+            example -> example.record().request().attempt(), example -> example.outcome().label())
+        .containsExactlyInAnyOrder(tuple(1, 1), tuple(0, 1));
+  }
+
+  @Test
   void aHeldLabelBecomesUnmatchedByTheClockAfterAnOutage() {
     Label label =
         new Label("lost", simulator.getEventTime() - 179 * DAY_MILLIS, Label.Value.FRAUD, 0);
@@ -413,9 +458,12 @@ class ClockScenarioTest {
     listMachines(node -> !node.hasRole(Role.SCORER)).forEach(SimulatedMachine::kill);
     setOffset("a", 365 * DAY_MILLIS);
     setOffset("b", 365 * DAY_MILLIS);
-    // Without a controller, no rebooted scorer has a reason to doubt that time.
-    listMachines(node -> node.hasRole(Role.SCORER)).forEach(SimulatedMachine::losePower);
-    startMachines(node -> node.hasRole(Role.SCORER));
+    // Only a scorer that has accepted the step logs such a watermark.
+    for (SimulatedMachine scorer : listRunningScorers()) {
+      ClusterClock clock = scorer.getProcess().getClusterClock();
+      long offsetMillis = clock.getReferenceOffsetMillis().orElseThrow() + 365 * DAY_MILLIS;
+      clock.getStepVerifier().addEvidence(offsetMillis, /* isContinuous= */ true);
+    }
     simulator.runForMillis(12_000);
     sendBatch(new LabelBatch("issuer", 0, List.of(), simulator.getEventTime() + 364 * DAY_MILLIS));
     stepAllClocks(0, false);

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import labeljoin.control.agent.AgentStorage;
+import labeljoin.control.agent.AgentStorage.StoredClock;
 import labeljoin.control.agent.ClockProtocol;
 import labeljoin.control.agent.ClockProtocol.NodeTime;
 import labeljoin.control.agent.ClockProtocol.VerifiedTime;
@@ -59,6 +60,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each cut and each reply is also evidence for the {@link StepVerifier}, whose state outlasts
  * the process in the {@link RuntimeStore}. So one machine that has not rebooted verifies an outage.
+ * After a reboot it goes on from the time on the disk, so only the downtime is unverified.
  */
 public final class ClockSynchronizer {
   private static final String HEALTH_COMPONENT = "control.clock";
@@ -71,6 +73,7 @@ public final class ClockSynchronizer {
   private static final long MAX_PEER_LEAD_MILLIS = 2 * ClusterClock.MAX_SKEW_MILLIS;
 
   private static final long MAX_UNSAVED_CHANGE_MILLIS = 5;
+  private static final long SAVE_INTERVAL_MILLIS = StepVerifier.MAX_STEP_MILLIS / 2;
 
   /** The error of a sample is at most half of this, which is within the clock's tolerance. */
   private static final long MAX_ROUND_TRIP_MILLIS = ClusterClock.MAX_SKEW_MILLIS;
@@ -94,7 +97,7 @@ public final class ClockSynchronizer {
   private final RandomGenerator random;
   private final AgentStorage storage;
   private final OptionalLong restoredOffsetMillis;
-  private OptionalLong savedOffsetMillis;
+  private @Nullable StoredClock savedClock;
   private boolean controllerAnswers;
   private long nextRefreshMillis = Long.MIN_VALUE;
   private long round;
@@ -110,7 +113,7 @@ public final class ClockSynchronizer {
     state = agent;
     loop = agent.getLoop();
     storage = agent.getStorage();
-    savedOffsetMillis = storage.loadClockOffset();
+    savedClock = storage.loadClock();
     clock = context.getClock();
     clusterClock = context.getClusterClock();
     verifier = clusterClock.getStepVerifier();
@@ -123,11 +126,20 @@ public final class ClockSynchronizer {
     restoredOffsetMillis =
         saved != null && saved.isContinuous()
             ? OptionalLong.of(saved.offsetMillis())
-            : savedOffsetMillis;
-    // An offset from before a reboot matches no wall clock, so this one has counted the outage.
-    savedOffsetMillis.stream()
-        .filter(offset -> Math.abs(offset - getWallOffsetMillis()) <= StepVerifier.MAX_STEP_MILLIS)
-        .forEach(offset -> verifier.addEvidence(offset, /* isContinuous= */ true));
+            : savedClock == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(savedClock.offsetMillis());
+    if (savedClock == null) {
+      return;
+    }
+    // An offset from before a reboot matches no wall clock, so such a one has counted the outage.
+    if (Math.abs(savedClock.offsetMillis() - getWallOffsetMillis())
+        <= StepVerifier.MAX_STEP_MILLIS) {
+      verifier.addEvidence(savedClock.offsetMillis(), /* isContinuous= */ true);
+    } else if (savedClock.wallMillis() != 0) {
+      verifier.addEvidence(
+          savedClock.wallMillis() - clock.getMonotonicMillis(), /* isContinuous= */ false);
+    }
   }
 
   public static void start(NodeContext context, ClusterAgent agent) {
@@ -464,12 +476,14 @@ public final class ClockSynchronizer {
       return;
     }
     context.getRuntimeStore().writeValue(VERIFIED_TIME_NAME, verified);
-    if (!clusterClock.isHeld()
-        && (savedOffsetMillis.isEmpty()
-            || Math.abs(savedOffsetMillis.getAsLong() - offsetMillis)
-                > MAX_UNSAVED_CHANGE_MILLIS)) {
-      savedOffsetMillis = OptionalLong.of(offsetMillis);
-      storage.saveClockOffset(offsetMillis);
+    StoredClock current =
+        new StoredClock(
+            verified.offsetMillis(), clock.getMonotonicMillis() + verified.offsetMillis());
+    if (savedClock == null
+        || Math.abs(savedClock.offsetMillis() - current.offsetMillis()) > MAX_UNSAVED_CHANGE_MILLIS
+        || current.wallMillis() - savedClock.wallMillis() > SAVE_INTERVAL_MILLIS) {
+      savedClock = current;
+      storage.saveClock(current);
     }
   }
 }

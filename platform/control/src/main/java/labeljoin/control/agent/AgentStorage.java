@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,6 +22,7 @@ import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +70,7 @@ public final class AgentStorage {
 
   private static final Envelope STATE_ENTRIES_ENVELOPE = new Envelope("LJSE", 1);
   private static final Envelope POSITION_ENVELOPE = new Envelope("LJPO", 2);
-  private static final Envelope CLOCK_ENVELOPE = new Envelope("LJCR", 1);
+  private static final Envelope CLOCK_ENVELOPE = new Envelope("LJCR", 2, 1);
   private static final Envelope HISTORY_ENVELOPE = new Envelope("LJHN", 1);
   private static final Envelope ACCESS_ENVELOPE = new Envelope("LJAS", 1);
   private static final long WRITE_INTERVAL_MILLIS = 200;
@@ -85,7 +85,13 @@ public final class AgentStorage {
    */
   private record StoredPosition(long value, boolean keepsAccess) {}
 
-  private record StoredClock(long offsetMillis) {}
+  /**
+   * A node's verified time.
+   *
+   * @param offsetMillis that time less this machine's monotonic time; arbitrary after a reboot
+   * @param wallMillis that time when it was stored; 0 in format version 1
+   */
+  public record StoredClock(long offsetMillis, long wallMillis) {}
 
   private record StoredAccess(String clusterId, List<StateEntry> values) {}
 
@@ -254,22 +260,20 @@ public final class AgentStorage {
     }
   }
 
-  /** Returns the last offset of {@link #saveClockOffset}; none if the file is absent or damaged. */
-  public OptionalLong loadClockOffset() {
+  /** Returns the last value of {@link #saveClock}; null if the file is absent or damaged. */
+  public @Nullable StoredClock loadClock() {
     try {
       return disk.exists(CLOCK_PATH)
-          ? OptionalLong.of(
-              CLOCK_ENVELOPE.decode(disk.readAll(CLOCK_PATH), StoredClock.class).offsetMillis())
-          : OptionalLong.empty();
+          ? CLOCK_ENVELOPE.decode(disk.readAll(CLOCK_PATH), StoredClock.class)
+          : null;
     } catch (CorruptDataException | UncheckedIOException e) {
       LOG.warn("ignoring {}: {}", CLOCK_PATH, e.getMessage());
-      return OptionalLong.empty();
+      return null;
     }
   }
 
-  /** Stores the agreed wall time less this machine's monotonic time. */
-  public void saveClockOffset(long offsetMillis) {
-    unwrittenClock.set(new StoredClock(offsetMillis));
+  public void saveClock(StoredClock clock) {
+    unwrittenClock.set(clock);
     scheduleWrite();
   }
 
