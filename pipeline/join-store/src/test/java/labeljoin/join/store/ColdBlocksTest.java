@@ -260,7 +260,7 @@ class ColdBlocksTest {
                   index ->
                       history.createRecord(
                           "p" + index,
-                          index == 1 ? lostTime : ORIGIN + index % 2 * 31 * HOUR,
+                          index == 1 ? lostTime : ORIGIN + index % 2 * (31 * HOUR),
                           0,
                           1))
               .toList());
