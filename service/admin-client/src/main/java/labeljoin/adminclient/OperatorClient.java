@@ -38,7 +38,11 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   public JsonNode getJson(String path) {
-    return callScorers(path, null, DEFAULT_TIMEOUT);
+    return getJson(path, DEFAULT_TIMEOUT);
+  }
+
+  public JsonNode getJson(String path, Duration timeout) {
+    return callScorers(path, null, timeout);
   }
 
   /**

@@ -34,6 +34,8 @@ import labeljoin.api.v1.FlushRequest;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.NodeInfo;
+import labeljoin.api.v1.QualityReply;
+import labeljoin.api.v1.QualityRequest;
 import labeljoin.api.v1.StatusRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class LabeljoinClient implements AutoCloseable {
   private static final Duration STATUS_ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(35);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(90);
 
   /** Leaves time for a second attempt, which takes twice as long, after a paused scorer. */
   private static final Duration CLUSTER_TIME_TIMEOUT = ATTEMPT_TIMEOUT.multipliedBy(3);
@@ -350,6 +353,14 @@ public final class LabeljoinClient implements AutoCloseable {
         (stub, observer) -> stub.listCandidates(CandidatesRequest.getDefaultInstance(), observer),
         STATUS_ATTEMPT_TIMEOUT,
         CALL_TIMEOUT);
+  }
+
+  /** Returns estimates of some models' precision, recall and calibration. It can take seconds. */
+  public CompletableFuture<QualityReply> getQuality(QualityRequest request) {
+    return calls.callWithRetries(
+        (stub, observer) -> stub.getQuality(request, observer),
+        REPORT_TIMEOUT,
+        REPORT_TIMEOUT.multipliedBy(2));
   }
 
   /** Returns each feature's missing share and drift among the payments of a period. */

@@ -1,5 +1,6 @@
 package labeljoin.learning.quality;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.record.Decisions;
@@ -12,32 +13,32 @@ final class Cohort {
    *
    * @param stoppedShare the share of the explored payments that the caller declined anyway; 1 if
    *     none was explored
-   * @param fraudSize the typical number of final labels that one sampled, unexplored fraud stands
-   *     for
+   * @param fraudWeight the mean sample weight of the reported frauds; 0 if there is none
    */
-  record Weights(DelayCorrection delays, double stoppedShare, double fraudSize) {
+  record Weights(DelayCorrection delays, double stoppedShare, double fraudWeight) {
     /** Above this {@code stoppedShare}, the caller evidently does not follow the decisions. */
     private static final double MAX_STOPPED_SHARE = 0.5;
 
     static Weights create(List<Payment> period, DelayCorrection delays) {
       double exploredWeight = 0;
       double stoppedWeight = 0;
-      double sum = 0;
-      double squareSum = 0;
+      int fraudCount = 0;
+      double fraudWeight = 0;
       for (Payment payment : period) {
         if (payment.isExplored()) {
           exploredWeight += payment.weight();
           stoppedWeight += payment.stopped() ? payment.weight() : 0;
         }
         DelayCorrection.Fraud fraud = delays.findFraud(payment);
-        double size = fraud == null ? 0 : fraud.pseudoLabel * payment.weight();
-        sum += size;
-        squareSum += size * size;
+        if (fraud != null && fraud.pseudoLabel > 0) {
+          fraudCount++;
+          fraudWeight += payment.weight();
+        }
       }
       return new Weights(
           delays,
           exploredWeight == 0 ? 1 : stoppedWeight / exploredWeight,
-          sum == 0 ? 0 : squareSum / sum);
+          fraudWeight / Math.max(1, fraudCount));
     }
 
     boolean hasExploration() {
@@ -46,16 +47,24 @@ final class Cohort {
 
     /** Returns false if the period has no fraud label to estimate from. */
     boolean hasLabels() {
-      return delays.isDue() && fraudSize > 0;
+      return delays.isDue() && fraudWeight > 0;
     }
   }
 
   private final List<Payment> payments;
   private final Weights weights;
+  private final double[] fraudSizes;
 
   Cohort(List<Payment> payments, Weights weights) {
     this.payments = payments;
     this.weights = weights;
+    fraudSizes = new double[payments.size()];
+    Arrays.setAll(
+        fraudSizes,
+        index ->
+            weights.fraudWeight()
+                * weights.delays().predictPseudoLabel(payments.get(index))
+                * getInversePropensity(index));
   }
 
   int getSize() {
@@ -95,9 +104,9 @@ final class Cohort {
     return fraud == null ? 0 : fraud.pseudoLabel * getLabelWeight(index);
   }
 
-  /** Returns about what {@link #getFraudCount} would be for a reported fraud like this payment. */
+  /** Returns what {@link #getFraudCount} would be if the payment were a reported fraud. */
   double getFraudSize(int index) {
-    return weights.fraudSize() * getInversePropensity(index);
+    return fraudSizes[index];
   }
 
   /** Returns the variance that sampling adds to a sum in which this payment has a term of 1. */

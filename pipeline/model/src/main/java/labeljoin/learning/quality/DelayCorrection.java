@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,11 @@ final class DelayCorrection {
     final float[] deviations = new float[REPLICATE_COUNT];
     private final long[] signs;
 
-    private Fraud(Payment payment, double[] basis, SplittableRandom random) {
+    /** For each change of its label, how many sampled payments are at least that old. */
+    private final int[] olderCounts;
+
+    private Fraud(Payment payment, double[] basis, int[] olderCounts, SplittableRandom random) {
+      this.olderCounts = olderCounts;
       this.payment = payment;
       this.basis = basis;
       signs = random.longs(REPLICATE_COUNT / Long.SIZE).toArray();
@@ -77,6 +83,10 @@ final class DelayCorrection {
   /** The first frauds, which have their pseudo-labels. */
   private List<Fraud> references = List.of();
 
+  /** By the lowest age of each stratum, its maturity weight as a function of the basis. */
+  private final TreeMap<Long, ToDoubleFunction<double[]>> weightsByAge = new TreeMap<>();
+
+  private @Nullable DelayBasis basis;
   private @Nullable WeightFit lastFit;
   private double assumedShare;
   private double periodShare = 1;
@@ -118,6 +128,14 @@ final class DelayCorrection {
     return payment.labelChangeAges().length == 0 ? null : fraudsByPayment.get(payment);
   }
 
+  /** Returns the pseudo-label that {@code payment} would have as a reported fraud, or 1. */
+  double predictPseudoLabel(Payment payment) {
+    var stratum = weightsByAge.floorEntry(payment.ageMillis());
+    return basis == null || stratum == null
+        ? 1
+        : stratum.getValue().applyAsDouble(basis.createRow(payment));
+  }
+
   /** Returns the share of the final fraud labels that are reported within {@code delayMillis}. */
   double estimateReportedShare(long delayMillis) {
     long age = delayMillis + sample.lagMillis();
@@ -134,11 +152,14 @@ final class DelayCorrection {
     if (payments.isEmpty()) {
       return;
     }
-    double[][] basis = DelayBasis.createRows(payments, segments);
+    DelayBasis columns = new DelayBasis(payments, segments);
+    basis = columns;
     SplittableRandom random = new SplittableRandom(0);
-    for (int index = 0; index < basis.length; index++) {
-      frauds.add(new Fraud(payments.get(index), basis[index], random));
-      fraudsByPayment.put(payments.get(index), frauds.getLast());
+    for (Payment payment : payments) {
+      int[] olderCounts =
+          Arrays.stream(payment.labelChangeAges()).mapToInt(this::countAgesFrom).toArray();
+      frauds.add(new Fraud(payment, columns.createRow(payment), olderCounts, random));
+      fraudsByPayment.put(payment, frauds.getLast());
     }
   }
 
@@ -161,7 +182,9 @@ final class DelayCorrection {
         fitStratum(stratum, start, end);
       } else {
         assumedShare = Math.max(assumedShare, 1 - share);
-        assumeWeight(stratum, 1 + priorScale * (1 / share - 1));
+        double weight = 1 + priorScale * (1 / share - 1);
+        weightsByAge.put(ages[end - 1], _ -> weight);
+        assumeWeight(stratum, weight);
       }
       references = frauds.subList(0, fraudEnd);
       start = end;
@@ -211,8 +234,8 @@ final class DelayCorrection {
     double[] labels = new double[references.size()];
     for (int index = 0; index < labels.length; index++) {
       double sign = 1;
-      for (long changeAge : references.get(index).payment.labelChangeAges()) {
-        int olderEnd = Math.clamp(countAgesFrom(changeAge), start, end);
+      for (int olderCount : references.get(index).olderCounts) {
+        int olderEnd = Math.clamp(olderCount, start, end);
         labels[index] += sign * (cumulativeWeights[olderEnd] - cumulativeWeights[start]);
         sign = -sign;
       }
@@ -237,6 +260,7 @@ final class DelayCorrection {
   private void fitStratum(List<Fraud> stratum, int start, int end) {
     WeightFit fit = new WeightFit(references, censorReferences(start, end), lastFit);
     lastFit = fit;
+    weightsByAge.put(ages[end - 1], fit::computeWeight);
     for (Fraud fraud : stratum) {
       setPseudoLabel(fraud, fit.computeWeight(fraud.basis), fit.computeDeviations(fraud.basis));
     }

@@ -15,7 +15,9 @@ final class FraudSum {
   private double value;
   private final double[] deviations = new double[REPLICATE_COUNT];
 
-  /** The second and third cumulants that the scores predict, up to a common factor. */
+  /** The cumulants that the scores predict. The first is of the terms' magnitudes. */
+  private double firstCumulant;
+
   private double secondCumulant;
 
   private double thirdCumulant;
@@ -24,9 +26,10 @@ final class FraudSum {
   void addPayment(Cohort cohort, int index, double coefficient, double probability) {
     Payment payment = cohort.getPayment(index);
     double size = coefficient * cohort.getFraudSize(index);
-    double second = payment.weight() * Payment.clampScore(probability) * coefficient * size;
-    secondCumulant += second;
-    thirdCumulant += second * size;
+    double mean = payment.weight() * Payment.clampScore(probability) * coefficient;
+    firstCumulant += Math.abs(mean);
+    secondCumulant += mean * size;
+    thirdCumulant += mean * size * size;
     DelayCorrection.Fraud fraud = cohort.findFraud(index);
     if (fraud != null) {
       double factor = coefficient * cohort.getLabelWeight(index);
@@ -41,6 +44,7 @@ final class FraudSum {
     FraudSum copy = new FraudSum();
     copy.value = value;
     System.arraycopy(deviations, 0, copy.deviations, 0, REPLICATE_COUNT);
+    copy.firstCumulant = firstCumulant;
     copy.secondCumulant = secondCumulant;
     copy.thirdCumulant = thirdCumulant;
     return copy;
@@ -102,8 +106,13 @@ final class FraudSum {
     return 1 / (1 + rest.estimate() / part.estimate() * StrictMath.exp(-margin));
   }
 
+  /** The limit leaves out huge terms that are too rare to matter to a 95% interval. */
   private double getFurtherFraudSize() {
-    return secondCumulant == 0 ? 0 : thirdCumulant / secondCumulant;
+    if (secondCumulant == 0) {
+      return 0;
+    }
+    double limit = Math.max(Math.sqrt(secondCumulant), secondCumulant / firstCumulant);
+    return Math.clamp(thirdCumulant / secondCumulant, -limit, limit);
   }
 
   private double computeCovariance(FraudSum other) {

@@ -115,13 +115,19 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
     double[] paymentEffects = new double[size];
     double labelEffect = 0;
     double paymentEffect = 0;
-    for (int rank = size - 1; rank >= 0; rank--) {
-      int index = ranking.getIndex(rank);
-      // Tied payments raise each other's precision, so on average half of that is left out.
-      labelEffects[index] = (precisions[rank] + labelEffect - average) / fraudCount;
-      paymentEffects[index] = -paymentEffect / fraudCount;
-      labelEffect += cohort.getFraudCount(index) / counts[rank];
-      paymentEffect += cohort.getFraudCount(index) * precisions[rank] / counts[rank];
+    for (int end = size, start; end > 0; end = start) {
+      start = ranking.findTieStart(end - 1);
+      for (int rank = start; rank < end; rank++) {
+        double share = cohort.getFraudCount(ranking.getIndex(rank)) / counts[rank];
+        labelEffect += share;
+        paymentEffect += share * precisions[rank];
+      }
+      for (int rank = start; rank < end; rank++) {
+        int index = ranking.getIndex(rank);
+        double ownShare = cohort.getFraudCount(index) / counts[rank];
+        labelEffects[index] = (precisions[rank] + labelEffect - ownShare - average) / fraudCount;
+        paymentEffects[index] = (ownShare * precisions[rank] - paymentEffect) / fraudCount;
+      }
     }
     return new Linearization(average, labelEffects, paymentEffects, ranking.getScores());
   }

@@ -1,6 +1,7 @@
 package labeljoin.learning.quality;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ public record QualityReport(Figures total, @Nullable List<Segment> segments, Lis
   /** Why estimates are null, or what limits them. */
   public record Note(Code code, String message) {}
 
-  /** The kinds of {@link Note}. The API names them in lower case. */
+  /** The kinds of {@link Note}. */
   public enum Code {
     NO_PAYMENTS,
     LABELS_NOT_DUE,
@@ -91,6 +92,10 @@ public record QualityReport(Figures total, @Nullable List<Segment> segments, Lis
     LAGGING_SOURCE,
     TRAINED_ON_PERIOD,
     UNTRAINED_SCORES,
-    TRAINING_WARNING
+    TRAINING_HELD;
+
+    public String getApiName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 }

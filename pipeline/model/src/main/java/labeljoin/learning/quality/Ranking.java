@@ -41,6 +41,15 @@ final class Ranking {
     return end;
   }
 
+  /** Returns the rank of the first payment that has the score of {@code rank}. */
+  int findTieStart(int rank) {
+    int start = rank;
+    while (start > 0 && scores[indexes[start - 1]] == scores[indexes[rank]]) {
+      start--;
+    }
+    return start;
+  }
+
   /** Returns how many sampled payments have a score from {@code threshold} on. */
   int countFrom(float threshold) {
     int count = 0;

@@ -17,7 +17,7 @@ final class WeightFit {
   private static final double PENALTY = 10;
 
   private static final double MAX_STEP = 0.5;
-  private static final double TOLERANCE = 1e-6;
+  private static final double TOLERANCE = 1e-3;
   private static final int MAX_ITERATION_COUNT = 40;
 
   private final double[] coefficients;

@@ -13,7 +13,10 @@ import labeljoin.learning.quality.SimulatedCohort.Scenario;
 import labeljoin.learning.quality.SimulatedCohort.Truth;
 import org.jspecify.annotations.Nullable;
 
-/** Compares reports with the final labels. Its arguments are the first seed and the seed count. */
+/**
+ * Compares reports with the final labels. Its arguments are the first seed, the seed count and,
+ * optionally, a pattern of scenario names.
+ */
 final class CoverageRun {
   private static final List<Scenario> SCENARIOS =
       List.of(
@@ -29,7 +32,9 @@ final class CoverageRun {
   static final class Tally {
     int count;
     int coveredCount;
+    int lowCount;
     int positiveCount;
+    double squaredErrorSum;
     double truthSum;
     double estimateSum;
     double widthSum;
@@ -47,8 +52,9 @@ final class CoverageRun {
   }
 
   public static void main(String[] arguments) {
-    System.out.println("scenario;figure;count;truth;estimate;width;coverage;above 0");
+    System.out.println("scenario;figure;count;truth;estimate;width;coverage;above 0;too low;rmse");
     SCENARIOS.parallelStream()
+        .filter(scenario -> arguments.length < 3 || scenario.name().matches(arguments[2]))
         .map(
             scenario ->
                 new CoverageRun(
@@ -62,7 +68,7 @@ final class CoverageRun {
     tallies.forEach(
         (name, tally) ->
             rows.append(
-                "%s;%s;%d;%.4g;%.4g;%.3g;%.3f;%d%n"
+                "%s;%s;%d;%.4g;%.4g;%.3g;%.3f;%d;%d;%.3g%n"
                     .formatted(
                         scenarioName,
                         name,
@@ -71,7 +77,9 @@ final class CoverageRun {
                         tally.estimateSum / tally.count,
                         tally.widthSum / tally.count,
                         tally.getCoverage(),
-                        tally.positiveCount)));
+                        tally.positiveCount,
+                        tally.lowCount,
+                        Math.sqrt(tally.squaredErrorSum / tally.count))));
     return rows.toString();
   }
 
@@ -135,6 +143,8 @@ final class CoverageRun {
       tally.count++;
       tally.coveredCount += estimate.low() <= truth && truth <= estimate.high() ? 1 : 0;
       tally.positiveCount += estimate.estimate() > 0 ? 1 : 0;
+      tally.lowCount += estimate.high() < truth ? 1 : 0;
+      tally.squaredErrorSum += Math.pow(estimate.estimate() - truth, 2);
       tally.truthSum += truth;
       tally.estimateSum += estimate.estimate();
       tally.widthSum += estimate.high() - estimate.low();

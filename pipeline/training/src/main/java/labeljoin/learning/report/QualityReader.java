@@ -1,7 +1,6 @@
 package labeljoin.learning.report;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -65,11 +64,7 @@ public final class QualityReader {
     this.schema = schema;
     this.cut = cut.adaptToConfig(config);
     this.executor = executor;
-    windowIndex =
-        IntStream.range(0, config.windows().size())
-            .boxed()
-            .max(Comparator.comparingLong(index -> config.windows().get(index).lengthMillis()))
-            .orElseThrow();
+    windowIndex = config.listWindowsByLength().getLast();
     windowMillis = config.windows().get(windowIndex).lengthMillis();
     List<Long> watermarks =
         IntStream.range(0, config.labelSources().size()).mapToObj(this::findWatermark).toList();

@@ -38,6 +38,7 @@ public enum Loop {
   TRAFFIC(Priority.INTERACTIVE),
   ADMIN(Priority.BACKGROUND),
   MODEL_ADMIN(Priority.BACKGROUND),
+  REPORTS(Priority.BACKGROUND),
   COLD_STORAGE_ADMIN(Priority.BACKGROUND),
   BACKUP(Priority.BACKGROUND),
 

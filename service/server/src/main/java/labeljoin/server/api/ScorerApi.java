@@ -50,6 +50,7 @@ public final class ScorerApi {
   public final ScoringService scoring;
   public final ReadService reads;
   public final StatusService status;
+  public final QualityService quality;
   public final ModelAdmin modelAdmin;
   public final Explanations explanations;
 
@@ -85,6 +86,7 @@ public final class ScorerApi {
             Math.clamp(context.getMemoryBytes() / BYTES_PER_STREAM, 8, 256),
             5000);
     explanations = new Explanations(this);
+    quality = new QualityService(this);
     largeHistoryLimit = new ConcurrencyLimit("large look-ups", 1, 5000);
     labelDecodingLimit =
         new ConcurrencyLimit(

@@ -27,6 +27,8 @@ import labeljoin.api.v1.FlushRequest;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.LabeljoinGrpc;
+import labeljoin.api.v1.QualityReply;
+import labeljoin.api.v1.QualityRequest;
 import labeljoin.api.v1.StatusRequest;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.core.join.ExampleColumns;
@@ -162,6 +164,17 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
                 request.hasWindow() ? request.getWindow() : null,
                 toShard(request.getShard(), request.getShardCount()),
                 request.getOmitFeatures()));
+  }
+
+  @Override
+  public void getQuality(QualityRequest request, StreamObserver<QualityReply> observer) {
+    sendReply(
+        observer,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.READ);
+          return QualityMessages.toReply(
+              api.quality.readReport(QualityMessages.toArguments(request)));
+        });
   }
 
   @Override

@@ -3,10 +3,13 @@ package labeljoin.server.http;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.TimedCommand;
@@ -37,7 +40,7 @@ final class Request {
   final ByteWriter body;
   final Authorizer.Grant grant;
   private final String encodedPathParameter;
-  private final Map<String, String> query = new HashMap<>();
+  private final Map<String, List<String>> query = new HashMap<>();
 
   Request(
       String encodedPathParameter, String encodedQuery, ByteWriter body, Authorizer.Grant grant) {
@@ -49,7 +52,9 @@ final class Request {
       String[] parts = pair.split("=", 2);
       String name = decodePercent("the query", parts[0]);
       seenMask = QUERY_FIELDS.markSeen(seenMask, name);
-      query.put(name, parts.length < 2 ? "" : decodePercent(name, parts[1]));
+      query
+          .computeIfAbsent(name, _ -> new ArrayList<>())
+          .add(parts.length < 2 ? "" : decodePercent(name, parts[1]));
     }
   }
 
@@ -66,12 +71,21 @@ final class Request {
     return Math.clamp(getPathNumber("version"), 0, Integer.MAX_VALUE);
   }
 
+  Set<String> listNames() {
+    return query.keySet();
+  }
+
+  /** Returns each value of a parameter that may repeat. */
+  List<String> listStrings(String name) {
+    return query.getOrDefault(name, List.of());
+  }
+
   @Nullable String findString(String name) {
-    return query.get(name);
+    return query.containsKey(name) ? listStrings(name).getLast() : null;
   }
 
   @Nullable String getString(String name) {
-    return query.get(name);
+    return findString(name);
   }
 
   String getRequiredString(String name) {
@@ -83,7 +97,7 @@ final class Request {
   }
 
   @Nullable Long findNumber(String name) {
-    String value = query.get(name);
+    String value = findString(name);
     return value == null ? null : parseNumber(name, value);
   }
 
@@ -96,7 +110,7 @@ final class Request {
   }
 
   boolean getFlag(String name) {
-    String value = query.getOrDefault(name, "false");
+    String value = Objects.requireNonNullElse(findString(name), "false");
     if (!value.equals("true") && !value.equals("false")) {
       throw ServiceException.invalid(name + " must be true or false");
     }
@@ -113,7 +127,7 @@ final class Request {
   }
 
   @Nullable Long findTime(String name) {
-    String value = query.get(name);
+    String value = findString(name);
     return value == null ? null : Times.parseTime(name, value);
   }
 

@@ -13,11 +13,11 @@ export function setToken(token) {
 }
 
 /** Returns the body of a 200. Any other reply throws an error that has its HTTP `status`. */
-async function fetchText(path) {
+async function fetchText(path, timeoutMillis = TIMEOUT_MILLIS) {
   const response = await fetch(path, {
     headers: getToken() ? { Authorization: `Bearer ${getToken()}` } : {},
     cache: "no-store",
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(timeoutMillis),
   });
   if (!response.ok) {
     const body = await response.json().catch(() => null);
@@ -26,8 +26,13 @@ async function fetchText(path) {
   return response.text();
 }
 
-export async function fetchJson(path) {
-  return JSON.parse(await fetchText(path));
+/** A segment's value can be an int64 that a double would round. */
+function keepLargeIntegers(name, value, context) {
+  return name === "value" && Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+}
+
+export async function fetchJson(path, timeoutMillis) {
+  return JSON.parse(await fetchText(path, timeoutMillis), keepLargeIntegers);
 }
 
 /** Returns each number as the string that the server wrote, since a double would round an int64. */

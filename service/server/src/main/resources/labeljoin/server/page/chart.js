@@ -7,15 +7,17 @@ const TOP = 14;
 const BOTTOM = 86;
 const MIN_SPAN_MILLIS = 30_000;
 const MAX_SPAN_MILLIS = 600_000;
+/** Samples are 2 s apart, unless calls fail or the tab is in the background. */
+const MAX_INTERVAL_MILLIS = 6000;
 
-function createSvg(tag, attributes, ...children) {
+export function createSvg(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   element.append(...children);
   return element;
 }
 
-function roundUpAxis(value) {
+export function roundUpAxis(value) {
   const magnitude = 10 ** Math.floor(Math.log10(value));
   return magnitude * ([1, 1.5, 2, 3, 5].find((step) => step * magnitude >= value) ?? 10);
 }
@@ -55,8 +57,10 @@ export class Chart {
     const hasValue = (sample) => Number.isFinite(sample?.values[seriesIndex]);
     return this.#samples
       .map((sample, index) => {
-        const command = hasValue(this.#samples[index - 1]) ? "L" : "M";
-        return hasValue(sample) ? command + locate(sample, sample.values[seriesIndex]) : "";
+        const previous = this.#samples[index - 1];
+        const command = hasValue(previous) && sample.time - previous.time <= MAX_INTERVAL_MILLIS ? "L" : "M";
+        // The segment of length 0 draws an isolated sample as a dot.
+        return hasValue(sample) ? `${command}${locate(sample, sample.values[seriesIndex])}h0` : "";
       })
       .join("");
   }

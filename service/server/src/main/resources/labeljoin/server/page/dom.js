@@ -23,8 +23,14 @@ export function setChildren(id, ...children) {
   }
 }
 
+/** On a narrow screen, the style sheet shows each cell below its `data-heading`. */
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", ...cells.map((cell) => createElement(tag, cell)));
+  const createCell = (tag, cell, index) => {
+    const element = createElement(tag, cell);
+    element.dataset.heading = headings[index];
+    return element;
+  };
+  const createRow = (tag, cells) => createElement("tr", ...cells.map((cell, index) => createCell(tag, cell, index)));
   return createElement(
     "table",
     createElement("thead", createRow("th", headings)),

@@ -10,6 +10,10 @@ export function formatCount(value) {
   return formatFinite(value, (count) => Math.round(count).toLocaleString("en-US"));
 }
 
+export function formatNumber(value) {
+  return formatFinite(value, (number) => number.toLocaleString("en-US", { maximumSignificantDigits: 3 }));
+}
+
 export function formatPercent(value) {
   return formatFinite(value, (share) => share.toLocaleString("en-US", { style: "percent", maximumSignificantDigits: 3 }));
 }

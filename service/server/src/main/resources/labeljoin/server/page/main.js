@@ -1,8 +1,8 @@
 // Polls the API. No call waits for another, since some are slow while the controller is down.
 
-import { fetchJson, getToken, setToken } from "./api.js";
+import { fetchJson } from "./api.js";
 import { getElement, setChildren } from "./dom.js";
-import { searchRequest } from "./search.js";
+import { initializeShell, needsToken, showTokenForm } from "./shell.js";
 import { renderHealth, renderModels, renderStatus } from "./status.js";
 import { renderTraffic } from "./traffic.js";
 
@@ -37,16 +37,9 @@ async function refreshTraffic() {
   renderTraffic(await fetchJson("v1/traffic"));
 }
 
-function showTokenForm(error) {
-  renderHealth("Signed out", "muted");
-  setChildren("token-error", getToken() ? `Refused: ${error.message}` : "");
-  ["dashboard", "search-form"].forEach((id) => (getElement(id).hidden = true));
-  getElement("token-form").hidden = false;
-  getElement("token").focus();
-}
-
 function reportStatusError(error) {
-  if (error.status === 401 || error.status === 403) {
+  if (needsToken(error)) {
+    renderHealth("Signed out", "muted");
     showTokenForm(error);
   } else {
     getElement("dashboard").classList.add("outdated");
@@ -61,19 +54,6 @@ async function pollUntilSignedOut(refresh, reportError) {
   }
 }
 
-function handleSubmit(formId, handle) {
-  getElement(formId).addEventListener("submit", (event) => {
-    event.preventDefault();
-    handle();
-  });
-}
-
-handleSubmit("search-form", () => searchRequest(getElement("request-id").value));
-handleSubmit("token-form", () => {
-  setToken(getElement("token").value.trim());
-  location.reload();
-});
-getElement("search-close").addEventListener("click", () => (getElement("search-card").hidden = true));
-
+initializeShell();
 pollUntilSignedOut(refreshStatus, reportStatusError);
 pollUntilSignedOut(refreshTraffic, (error) => setChildren("rate-note", `not current: ${error.message}`));

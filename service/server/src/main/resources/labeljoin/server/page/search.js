@@ -1,9 +1,11 @@
-// Shows one request's served records, labels and examples.
+// Shows one request's served records, labels and examples, and what moved its score.
 
-import { fetchExactJson } from "./api.js";
+import { fetchExactJson, fetchJson } from "./api.js";
 import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
+import { formatNumber } from "./format.js";
 
 const LABEL_CLASSES = { fraud: "bad", legit: "good", declined: "muted", withdrawn: "muted" };
+const MAX_CONTRIBUTION_COUNT = 12;
 let searchCount = 0;
 
 function createFeatureList(title, features) {
@@ -25,13 +27,43 @@ function createRecord(record) {
   ];
 }
 
+function createExplanation({ model_version: version, score, base_logit: baseLogit, contributions }) {
+  const entries = Object.entries(contributions).filter(([, value]) => value !== 0).sort(([, a], [, b]) => Math.abs(b) - Math.abs(a));
+  const shown = entries.slice(0, MAX_CONTRIBUTION_COUNT).map(([name, value]) => [createElement("code", name), value]);
+  const others = entries.slice(MAX_CONTRIBUTION_COUNT);
+  if (others.length > 0) {
+    shown.push([createElement("span.muted", `${others.length} others`), others.reduce((sum, [, value]) => sum + value, 0)]);
+  }
+  const maximum = Math.max(...shown.map(([, value]) => Math.abs(value)));
+  const createRow = ([name, value]) => {
+    const bar = createElement(`div.bar.${value > 0 ? "bad" : "good"}`);
+    const width = (50 * Math.abs(value)) / maximum;
+    Object.assign(bar.style, { width: `${width}%`, marginLeft: `${value > 0 ? 50 : 50 - width}%` });
+    return [name, createElement("span", `${value > 0 ? "+" : ""}${formatNumber(value)}`), bar];
+  };
+  return [
+    createElement("p.muted", `v${version} starts from log-odds of ${formatNumber(baseLogit)}. With these contributions, the score is ${formatNumber(score)}.`),
+    createElement("div.contributions", ...shown.flatMap(createRow)),
+  ];
+}
+
+/** The explanation needs the version's model, so the rest of the result does not wait for it. */
+function loadExplanation(path) {
+  const element = createElement("div", createElement("p.muted", "Loading…"));
+  element.id = "explanation";
+  fetchJson(`${path}/explanation`)
+    .then(createExplanation, (error) => [createElement("p.warning", `There is no explanation: ${error.message}`)])
+    .then((children) => element.replaceChildren(...children));
+  return [createElement("h3", "Explanation"), element];
+}
+
 function createSection(title, headings, rows) {
   return [createElement("h3", title), rows.length ? createTable(headings, rows) : createElement("span.muted", "None yet.")];
 }
 
-function createHistory({ records, labels, examples }) {
+function createHistory(path, { records, labels, examples }) {
   return [
-    ...(records.length ? records.flatMap(createRecord) : [createElement("p.warning", "No record has this id. Its labels are held.")]),
+    ...(records.length ? [...records.flatMap(createRecord), ...loadExplanation(path)] : [createElement("p.warning", "No record has this id. Its labels are held.")]),
     ...createSection(
       "Labels",
       ["Label time", "Source", "Partition", "Label", "Revision"],
@@ -59,7 +91,8 @@ async function loadResult(requestId) {
     return [createElement("p.warning", "A browser removes this id from a URL's path. Read it with curl --path-as-is.")];
   }
   try {
-    return createHistory(await fetchExactJson(`v1/predictions/${encodeURIComponent(requestId)}`));
+    const path = `v1/predictions/${encodeURIComponent(requestId)}`;
+    return createHistory(path, await fetchExactJson(path));
   } catch (error) {
     if (error.name === "TimeoutError") {
       return [createElement("p.bad", "The search timed out: the join is down or overloaded, or this scorer does not answer.")];
@@ -77,6 +110,6 @@ export async function searchRequest(requestId) {
   setChildren("search-result", createElement("p.muted", "Searching…"));
   const result = await loadResult(requestId);
   if (searchIndex === searchCount) {
-    setChildren("search-result", ...result);
+    getElement("search-result").replaceChildren(...result);
   }
 }

@@ -3,6 +3,7 @@
 import { Chart } from "./chart.js";
 import { createBadge, createElement, createFigure, createTable, createTime, getElement, setChildren } from "./dom.js";
 import { formatCount, formatDuration, formatPercent } from "./format.js";
+import { showBanner } from "./shell.js";
 
 const MAX_DETAILED_NODE_COUNT = 12;
 const NODE_STATE_CLASSES = { up: "good", draining: "warning", down: "bad" };
@@ -13,8 +14,7 @@ const fraudChart = new Chart(formatPercent);
 export function renderHealth(text, className, bannerText = "") {
   getElement("health").className = `badge ${className}`;
   setChildren("health", text);
-  setChildren("banner", bannerText);
-  getElement("banner").hidden = !bannerText;
+  showBanner(bannerText);
 }
 
 function describeHealth(status) {
@@ -69,7 +69,7 @@ function renderTraining(status) {
   setChildren("trainer", status.trainer_node ? `on ${status.trainer_node}, at cut ${formatCount(status.trained_cut)}` : "no active trainer");
   setChildren(
     "progress",
-    createFigure(`v${status.model_version}`, "serving model"),
+    createFigure(`v${status.model_version}`, status.pinned_version === null ? "serving model" : "serving model, pinned"),
     createFigure(formatCount(status.pending_count), "live predictions"),
     createFigure(formatCount(status.held_label_count), "held labels"),
     createFigure(formatCount(status.under_replicated_count), "under-replicated", status.under_replicated_count ? "warning" : ""),
@@ -79,7 +79,9 @@ function renderTraining(status) {
     items.unshift(createElement("li.warning", status.refusal_reason));
   }
   const warnings = status.training_warnings.map((warning) => createElement("li.warning", warning));
-  const idleText = `Nothing blocks training. A round runs every ${formatDuration(status.training_interval_ms)}.`;
+  const { state, detail } = status.stages.training;
+  const idleText =
+    state === "running" ? `Nothing blocks training. A round runs every ${formatDuration(status.training_interval_ms)}.` : `Training is ${state}. ${detail}`;
   setChildren("wait-reasons", ...(items.length ? items : [createElement("li.muted", idleText)]), ...warnings);
 }
 
@@ -87,7 +89,7 @@ function renderNodes({ nodes, stale }) {
   const createNode = (node) => {
     const roles = node.roles.join(", ");
     const text = node.state === "up" ? node.id : `${node.id} ${node.state}`;
-    const badge = createBadge(text, stale ? "muted" : NODE_STATE_CLASSES[node.state], roles);
+    const badge = createBadge(text, stale && node.state === "up" ? "muted" : NODE_STATE_CLASSES[node.state], roles);
     return nodes.length > MAX_DETAILED_NODE_COUNT ? badge : createElement("p", badge, createElement("small", roles));
   };
   const createZone = (zone) => {

@@ -1,0 +1,154 @@
+package labeljoin.learning.report;
+
+import static labeljoin.core.join.DailyCount.DAY_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import labeljoin.core.config.ConfigParser;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.JoinReader.SampleQuery;
+import labeljoin.core.join.Pages;
+import labeljoin.core.join.SampledPrediction;
+import labeljoin.core.model.Model;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.learning.quality.QualityReport;
+import labeljoin.learning.quality.QualityReport.Code;
+import labeljoin.learning.quality.QualityReport.Note;
+import labeljoin.learning.report.QualityQuery.Subject;
+import org.junit.jupiter.api.Test;
+
+class QualityReaderTest {
+  private static final PipelineConfig CONFIG =
+      ConfigParser.parse(
+          """
+          features: [{name: amount, type: float32}, {name: country, type: string}]
+          label_sources: [{name: customer, partitions: 1}, {name: issuer, partitions: 2}]
+          """);
+  private static final long NOW = 200 * DAY_MILLIS;
+  private static final int ISSUER = 1;
+
+  private static final Model MODEL =
+      new Model() {
+        @Override
+        public void deriveFeatures(PredictionRecord record) {}
+
+        @Override
+        public float score(PredictionRecord record) {
+          return (float) record.getNumber(0);
+        }
+      };
+
+  @Test
+  void aLaggingSourceDoesNotLowerTheEstimate() {
+    QualityReader reader = createReader(100, NOW, NOW, NOW - 10 * DAY_MILLIS);
+
+    QualityReport report = readReport(reader, 20, Subject.createServed(MODEL));
+
+    assertThat(report.total().reportedFraudCount()).isBetween(350, 550);
+    assertThat(report.total().fraudRate().estimate()).isCloseTo(0.5, withinPercentage(10));
+    assertThat(report.notes()).extracting(Note::code).contains(Code.LAGGING_SOURCE);
+  }
+
+  @Test
+  void agesEndAtTheLatestWatermarkOrWithoutOneAtTheCut() {
+    assertThat(createReader(1, 5, 7, 8).getLabelTime()).isEqualTo(7);
+    assertThat(createReader(1, 5, 7, Times.NONE).getLabelTime()).isEqualTo(NOW);
+  }
+
+  @Test
+  void manyFraudsAreThinnedAndWeighted() {
+    QualityReport report =
+        readReport(createReader(600, NOW, NOW, NOW), 100, Subject.createServed(MODEL));
+
+    assertThat(report.total().reportedFraudCount()).isBetween(10_000, 20_000);
+    assertThat(report.total().paymentCount()).isCloseTo(60_000, withinPercentage(2));
+    assertThat(report.total().fraudRate().estimate()).isCloseTo(0.5, withinPercentage(3));
+    assertThat(report.notes()).extracting(Note::code).contains(Code.SAMPLED);
+  }
+
+  @Test
+  void rescoringUsesTheModelAndSaysThatItWasTrainedOnThePeriod() {
+    QualityReport report =
+        readReport(
+            createReader(100, NOW, NOW, NOW),
+            20,
+            Subject.createServed(MODEL),
+            Subject.createRescored("new", MODEL, NOW - DAY_MILLIS));
+
+    assertThat(report.total().models().getLast().averagePrecisionGain().low()).isPositive();
+    assertThat(report.notes())
+        .extracting(Note::code)
+        .containsExactly(Code.TIED_SCORES, Code.TRAINED_ON_PERIOD, Code.UNTRAINED_SCORES);
+  }
+
+  @Test
+  void anUnsuitableFeatureIsRefusedByItsField() {
+    QualityReader reader = createReader(1, NOW, NOW, NOW);
+    List<Subject> subjects = List.of(Subject.createServed(MODEL));
+
+    assertThatThrownBy(
+            () -> reader.readReport(new QualityQuery(0, 1, subjects, List.of(), "x", null)))
+        .hasMessageStartingWith("by ");
+    assertThatThrownBy(
+            () -> reader.readReport(new QualityQuery(0, 1, subjects, List.of(), null, "country")))
+        .hasMessageStartingWith("amount_feature ");
+  }
+
+  private static QualityReport readReport(QualityReader reader, int dayCount, Subject... subjects) {
+    return reader
+        .readReport(
+            new QualityQuery(
+                NOW - dayCount * DAY_MILLIS, NOW, List.of(subjects), List.of(0.1), null, "amount"))
+        .join();
+  }
+
+  private static QualityReader createReader(int dailyCount, long... watermarks) {
+    JoinReader join =
+        (JoinReader)
+            Proxy.newProxyInstance(
+                JoinReader.class.getClassLoader(),
+                new Class<?>[] {JoinReader.class},
+                (_, _, arguments) -> createPages((SampleQuery) arguments[0], dailyCount));
+    CutSummary cut = new CutSummary(1, NOW, new long[0], new double[0], watermarks);
+    return new QualityReader(join, CONFIG, CONFIG.initialSchema(), cut, Runnable::run);
+  }
+
+  /** A payment's amount is its fraud probability. The issuer reports each fraud after a day. */
+  private static Pages<SampledPrediction> createPages(SampleQuery query, int dailyCount) {
+    SplittableRandom random = new SplittableRandom(query.fromTime());
+    List<SampledPrediction> rows = new ArrayList<>();
+    PredictionRecord record = new PredictionRecord(CONFIG.initialSchema());
+    long lagMillis = query.sourceLagsMillis().get(ISSUER);
+    for (long time = query.fromTime(); time < query.toTime(); time += DAY_MILLIS / dailyCount) {
+      float amount = random.nextFloat();
+      record.setFloat32(0, amount);
+      record.score = 0.005f;
+      long reportTime = time + DAY_MILLIS + lagMillis;
+      long[] times =
+          random.nextFloat() < amount && reportTime <= NOW ? new long[] {reportTime} : new long[0];
+      rows.add(
+          new SampledPrediction(
+              random.nextLong(), time, 1, record.encode(), false, times, times.length * lagMillis));
+    }
+    return new Pages<>() {
+      @Override
+      public CompletableFuture<List<SampledPrediction>> readNext() {
+        List<SampledPrediction> page = List.copyOf(rows);
+        rows.clear();
+        return CompletableFuture.completedFuture(page);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}
