@@ -1,6 +1,8 @@
 package labeljoin.cli.cluster;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,11 +69,18 @@ final class NodeProcesses {
 
   /**
    * A process that has exited stays alive as a zombie until its parent, which may be another
-   * program, reaps it.
+   * program, reaps it. Its sockets are closed only once its last thread is that zombie.
    */
   private static boolean hasThreads(ProcessHandle process) {
-    String[] threads = Path.of("/proc", Long.toString(process.pid()), "task").toFile().list();
-    return process.isAlive()
-        && (threads == null || threads.length > 1 || process.info().command().isPresent());
+    try {
+      String status =
+          Files.readString(
+              Path.of("/proc", Long.toString(process.pid()), "status"),
+              StandardCharsets.ISO_8859_1);
+      return process.isAlive()
+          && !(status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    } catch (IOException noProcessFile) {
+      return process.isAlive();
+    }
   }
 }
