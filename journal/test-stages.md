@@ -15,3 +15,12 @@ The first run took 17 minutes, while other work kept 20 to 50 threads busy: 7:33
 `CalendarTrafficTest` (248 s) bounds the first stage. With more tests, that stage later took 8:21 on an otherwise idle machine, which misses the goal of 5 minutes.
 
 The system tests now run on the packaged jars, as a release does. That broke one test, whose Java agent had relied on the test class path.
+
+## Failures by chance
+
+| Test | Cause | How it was shown | Fix |
+|---|---|---|---|
+| `RunningClusterTest.aPolicysDecisionReachesRepliesRecordsAndExports` | The Java client hedged, and the second record had another `count`, as rule 14 allows. The test expected one record | With a hedge delay of 1 ns, 5 of 200 payments had two records | It expects that decision in every record, and in exactly two examples |
+| `LoadCommandsTest.chaosRunPassesItsAudit`, on 2 cores | `LocalCluster` took a killed process for gone once it had no executable. Linux frees the memory before it closes the sockets, so the restart found the port in use | A model of both checks, with 100 kills each: the port was open once with the old one, and never with the new | It waits until the last thread is a zombie |
+
+Tests of aggregates also depended on their 200 ms deadline, and so asserted a speed. Their clusters now have a deadline of 10 s.
