@@ -348,23 +348,8 @@ paths:
                 cluster_id: {type: string, description: The call is refused by any other cluster.}
       responses:
         "200":
-          description: Every node that was ever replaced.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  replaced_nodes:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        id: {type: string}
-                        zone: {type: string}
-                        roles: {type: array, items: {type: string}}
-                        host: {type: string}
-                        base_port: {type: integer}
-                        generation: {type: integer}
+          description: The content of the new machine's identity.json, which is confidential.
+          content: {application/json: {schema: {type: object, required: [identity], properties: {identity: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/clock/confirm:
     post:
@@ -557,14 +542,14 @@ paths:
           description: The tokens.
           content:
             application/json:
-              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {type: object, required: [name, sha256, scopes], properties: {name: {type: string}, sha256: {type: string}, scopes: {type: array, items: {type: string}}}}}}}
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {type: object, required: [name, sha256, scopes], properties: {name: {type: string}, expires_at: {type: [string, "null"], format: date-time}, sha256: {type: string}, scopes: {type: array, items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/tokens/{name}/add:
     post:
       operationId: addToken
       summary: Makes every node accept the token with this SHA-256. Scope admin.
       parameters: [{name: name, in: path, required: true, schema: {type: string}, example: gateway}]
-      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [sha256, scopes], properties: {sha256: {type: string}, scopes: {type: array, items: {type: string}}}}}}}
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [sha256, scopes], properties: {expires_at: {type: string, format: date-time, description: "A wall time; default: never."}, sha256: {type: string}, scopes: {type: array, items: {type: string}}}}}}}
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/tokens/{name}/revoke:
     post:

@@ -83,9 +83,9 @@ class MembershipTest {
     simulator.addMachine(NEW_NODE);
     cluster.startNode(NEW_NODE.id());
     simulator.waitUntil("the node has joined", () -> cluster.isUp(scorerId, NEW_NODE.id()), 1000);
+    simulator.getMachine(otherScorerId).getDisk().setHang(SimulatedDisk.Hang.SYNCS);
     cluster.await(admin.drainNode(NEW_NODE.id()));
     simulator.runForMillis(4000);
-    simulator.getMachine(otherScorerId).getDisk().setHang(SimulatedDisk.Hang.SYNCS);
     long startMillis = simulator.getNowMillis();
     cluster.await(admin.removeNode(NEW_NODE.id()));
     assertThat(simulator.getNowMillis() - startMillis).isBetween(3900L, 5000L);

@@ -43,6 +43,14 @@ public final class ConnectionOptions {
     return urls != null;
   }
 
+  public @Nullable Path getAuthorityFile() {
+    return authorityFile;
+  }
+
+  public boolean usesTls() {
+    return urls != null && urls.stream().anyMatch(url -> "https".equals(url.getScheme()));
+  }
+
   public Endpoints getEndpoints() throws IOException {
     List<URI> scorerUrls = Objects.requireNonNullElse(urls, List.of(URI.create(LOCAL_URL)));
     for (URI url : scorerUrls) {

@@ -151,6 +151,25 @@ class RevocationTest {
   }
 
   @Test
+  void aScorerThatIsCutOffRefusesATokenFromItsExpiry() {
+    scorer.state.setCurrent(false);
+    long nowMillis = System.currentTimeMillis();
+    List<String> scopes = List.of(Authorizer.SCORE);
+    tokens =
+        new Tokens(
+            Map.of(
+                Authorizer.hashToken("expired"),
+                new Tokens.Token("expired", scopes, nowMillis),
+                Authorizer.hashToken("valid"),
+                new Tokens.Token("valid", scopes, nowMillis + 3_600_000)));
+    String body = FakeScorer.createBody("a", Instant.now().toString(), "");
+
+    scorer.post("/v1/score", body, "Authorization", "Bearer expired").assertError(401, "expired");
+    assertThat(scorer.post("/v1/score", body, "Authorization", "Bearer valid").status())
+        .isEqualTo(200);
+  }
+
+  @Test
   void endsAGrpcExport() throws Exception {
     prepareLongExport();
     try (var connection = startCall("ReadExampleChanges")) {

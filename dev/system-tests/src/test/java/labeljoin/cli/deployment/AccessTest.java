@@ -89,7 +89,7 @@ class AccessTest {
   void tokensChangeOnEveryNodeAndOnOpenConnections() throws Exception {
     addedToken = runCommand("tokens", "add", "gateway", "--scope", "score").strip();
     assertThat(runCommand("tokens", "list"))
-        .containsPattern("gateway +score")
+        .containsPattern("gateway +score +never")
         .contains("label-issuer")
         .doesNotContain(addedToken);
     ApiCaller keptAlive = createCaller("n2", revokedToken);
@@ -117,6 +117,13 @@ class AccessTest {
     runCommand("tokens", "revoke", "score");
     assertThatThrownBy(() -> runCommand("tokens", "revoke", "scor"))
         .hasMessageContaining("no token has the name");
+    assertThatThrownBy(
+            () ->
+                runCommand(
+                    "tokens", "add", "past", "--scope=read", "--expires-at=2020-01-01T00:00:00Z"))
+        .hasMessageContaining("expires_at must be in the future");
+    runCommand("tokens", "add", "temporary", "--scope=admin", "--expires-at=2100-01-01T00:00:00Z");
+    assertThat(runCommand("tokens", "list")).containsPattern("temporary +admin +2100-01-01");
     assertThatThrownBy(() -> runCommand("tokens", "revoke", "admin"))
         .hasMessageContaining("is the last");
     assertThatThrownBy(() -> runCommand("tokens", "add", "gateway", "--scope", "read"))

@@ -58,7 +58,7 @@ final class Deployment implements AutoCloseable {
 
   /** Runs {@code nodes replace}, and moves the old machine's files to the returned directory. */
   Path replaceMachine(String nodeId, String host, int newBasePort) throws Exception {
-    runReplaceCommand(nodeId, host, newBasePort).assertSuccess();
+    runReplaceCommand(nodeId, host, newBasePort, directory.path()).assertSuccess();
     processes.get(nodeId).onExit().join();
     rebootMachine(nodeId);
     Path oldMachine =
@@ -68,7 +68,8 @@ final class Deployment implements AutoCloseable {
     return oldMachine;
   }
 
-  Launcher.Result runReplaceCommand(String nodeId, String host, int newBasePort) throws Exception {
+  Launcher.Result runReplaceCommand(
+      String nodeId, String host, int newBasePort, Path outputDirectory) throws Exception {
     return Launcher.runCommand(
         root,
         "nodes",
@@ -79,7 +80,7 @@ final class Deployment implements AutoCloseable {
         "--base-port",
         newBasePort,
         "--output",
-        directory.path(),
+        outputDirectory,
         "--url",
         String.join(",", NODE_IDS.stream().map(this::getUrl).toList()),
         "--ca-file",

@@ -351,9 +351,15 @@ class DeploymentTest {
   void aLiveCoordinatorIsReplacedAtANewAddress() throws Exception {
     int port = LoopbackPorts.reserveBasePort(1);
     waitUntilReplicated();
-    deployment.runReplaceCommand("n3", "host:7400", port).assertRefusal("host must be a DNS name");
+    Path output = root.resolve("new-identity");
     deployment
-        .runReplaceCommand("n3", "127.0.0.1", deployment.getBasePort("n1"))
+        .runReplaceCommand("n3", "127.0.0.1", port, deployment.getIdentityDirectory("n1"))
+        .assertRefusal("or the identity of node n3");
+    deployment
+        .runReplaceCommand("n3", "host:7400", port, output)
+        .assertRefusal("host must be a DNS name");
+    deployment
+        .runReplaceCommand("n3", "127.0.0.1", deployment.getBasePort("n1"), output)
         .assertRefusal("from that of node n1");
     Path oldMachine = deployment.replaceMachine("n3", "127.0.0.1", port);
     assertThat(deployment.readLog("n3")).contains("node n3 was replaced");
@@ -364,9 +370,10 @@ class DeploymentTest {
     waitUntilReplicated();
     assertThat(listFiles(identity)).isEqualTo(identityFiles);
 
-    TlsFiles issued = deployment.directory.getIdentityDirectory("n3").getTlsFiles();
-    deployment.runReplaceCommand("n3", "127.0.0.1", port).assertSuccess();
-    assertThat(issued.certificate()).hasSameBinaryContentAs(identity.resolve("certificate.pem"));
+    deployment.runReplaceCommand("n3", "127.0.0.1", port, output).assertSuccess();
+    for (String name : List.of("identity.json", "certificate.pem", "key.pem")) {
+      assertThat(output.resolve(name)).hasSameBinaryContentAs(identity.resolve(name));
+    }
 
     IdentityDirectory oldIdentity = new IdentityDirectory(oldMachine.resolve("identity"));
     for (int offset : List.of(3, 5)) {

@@ -101,10 +101,15 @@ public final class TokenRegistry {
                 () -> new ServiceException(ErrorCode.NOT_FOUND, "no token has the name " + name));
     Map<String, Tokens.Token> next = new TreeMap<>(tokensByHash);
     next.remove(hash);
-    if (next.values().stream().noneMatch(token -> token.scopes().contains(Tokens.ADMIN_SCOPE))) {
+    if (next.values().stream()
+        .noneMatch(
+            token ->
+                token.scopes().contains(Tokens.ADMIN_SCOPE) && token.expiryWallMillis() == null)) {
       throw new ServiceException(
           ErrorCode.CONFLICT,
-          "token " + name + " is the last with the scope admin; add another first");
+          "token "
+              + name
+              + " is the last with the scope admin that does not expire; add another first");
     }
     revokedNames =
         Stream.concat(Stream.of(name), revokedNames.stream())

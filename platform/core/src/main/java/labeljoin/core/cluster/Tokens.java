@@ -1,8 +1,10 @@
 package labeljoin.core.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The bearer tokens that the cluster accepts, by their SHA-256 in lower-case hexadecimal. */
 public record Tokens(Map<String, Token> tokensByHash) {
@@ -11,8 +13,20 @@ public record Tokens(Map<String, Token> tokensByHash) {
 
   private static final int NAME_SUFFIX_LENGTH = 8;
 
-  /** A token's unique name, and what it allows. */
-  public record Token(String name, List<String> scopes) {}
+  /**
+   * A token's unique name, and what it allows.
+   *
+   * @param expiryWallMillis from then on each node refuses it by its own clock, so that needs no
+   *     message; null if it does not expire
+   */
+  public record Token(
+      String name,
+      List<String> scopes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiryWallMillis) {
+    public Token(String name, List<String> scopes) {
+      this(name, scopes, null);
+    }
+  }
 
   /** Names each token after its scopes, as {@code init} names its file. */
   public static Tokens createInitial(Map<String, List<String>> scopesByTokenHash) {

@@ -67,7 +67,8 @@ public final class Authorizer {
   }
 
   /**
-   * The scopes of one credential. A connection may keep it, since each check notices a revocation.
+   * The scopes of one credential. A connection may keep it, since each check notices a revocation
+   * or an expiry.
    */
   public static final class Grant {
     /** The grant of a caller that sent no token. */
@@ -169,7 +170,17 @@ public final class Authorizer {
           : ServiceException.unavailable(
               "the token in the Authorization header is unknown, but this node's tokens may be outdated; retry on any scorer");
     }
-    return new Grant(token.scopes(), () -> !token.equals(getTokens().tokensByHash().get(hash)));
+    if (hasExpired(token)) {
+      throw createUnknownFailure();
+    }
+    return new Grant(
+        token.scopes(),
+        () -> hasExpired(token) || !token.equals(getTokens().tokensByHash().get(hash)));
+  }
+
+  private static boolean hasExpired(Tokens.Token token) {
+    Long expiryMillis = token.expiryWallMillis();
+    return expiryMillis != null && System.currentTimeMillis() >= expiryMillis;
   }
 
   /** The identity's initial tokens are no fallback, since some of them may have been revoked. */
@@ -183,6 +194,7 @@ public final class Authorizer {
 
   private static ServiceException createUnknownFailure() {
     return new ServiceException(
-        ErrorCode.UNAUTHENTICATED, "the token in the Authorization header is unknown or revoked");
+        ErrorCode.UNAUTHENTICATED,
+        "the token in the Authorization header is unknown or revoked, or has expired");
   }
 }

@@ -53,7 +53,7 @@ public record ClusterDirectory(Path path) {
     return path.resolve("tokens").resolve(name + ".token");
   }
 
-  boolean exists() {
+  public boolean exists() {
     return Files.exists(getIdentitiesPath());
   }
 
@@ -130,27 +130,24 @@ public record ClusterDirectory(Path path) {
   }
 
   /**
-   * Writes the identity of each of {@code replacedNodes} that this directory lacks, and their
-   * addresses into every other one.
+   * Writes the identity of a replaced node unless this directory has it, and its addresses into
+   * every other one.
    */
-  public void recordReplacements(List<NodeSpec> replacedNodes) throws IOException {
+  public IdentityDirectory recordReplacement(NodeIdentity replacement) throws IOException {
     Posix.restrictFileCreation();
-    List<NodeIdentity> identities = readIdentities();
-    for (NodeSpec node : replacedNodes) {
-      if (identities.stream()
-          .map(NodeIdentity::self)
-          .noneMatch(
-              self -> self.id().equals(node.id()) && self.generation() >= node.generation())) {
-        writeIdentity(
-            identities.getFirst().withSelf(node).withAddresses(replacedNodes).withoutTokens(),
-            readFurtherNames(node.id()));
-      }
+    NodeSpec node = replacement.self();
+    if (readIdentities().stream()
+        .map(NodeIdentity::self)
+        .noneMatch(self -> self.id().equals(node.id()) && self.generation() >= node.generation())) {
+      writeIdentity(replacement, readFurtherNames(node.id()));
     }
     for (NodeIdentity identity : readIdentities()) {
-      if (!identity.withAddresses(replacedNodes).equals(identity)) {
-        getIdentityDirectory(identity.self().id()).write(identity.withAddresses(replacedNodes));
+      NodeIdentity updated = identity.withAddresses(replacement.initialNodes());
+      if (!updated.equals(identity)) {
+        getIdentityDirectory(identity.self().id()).write(updated);
       }
     }
+    return getIdentityDirectory(node.id());
   }
 
   /**

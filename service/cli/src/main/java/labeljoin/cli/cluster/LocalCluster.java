@@ -323,7 +323,8 @@ public final class LocalCluster {
   }
 
   private synchronized void describe(NodeSpec spec, int nodeCount, boolean useTls) {
-    Path dataDirectory = directory.path().resolve("data").resolve(spec.id());
+    String suffix = spec.generation() == 0 ? "" : ".generation-" + spec.generation();
+    Path dataDirectory = directory.path().resolve("data").resolve(spec.id() + suffix);
     Path identityDirectory = directory.getIdentityDirectory(spec.id()).path();
     List<String> command =
         new ArrayList<>(

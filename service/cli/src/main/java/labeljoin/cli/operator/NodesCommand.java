@@ -8,15 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.cli.UsageException;
-import labeljoin.cli.cluster.ClusterDirectory;
-import labeljoin.core.config.NodeSpec;
-import labeljoin.core.config.Role;
+import labeljoin.cli.cluster.ReplacementOutput;
+import labeljoin.server.identity.JsonFiles;
+import labeljoin.server.identity.NodeIdentity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -168,7 +167,7 @@ public final class NodesCommand {
       name = "replace",
       description = {
         "Gives a node, live or dead, a new address and identity. The old machine is refused from then on.",
-        "Copy OUTPUT/identities/NODE to the new machine, and start it on an empty data directory. Repeating the command changes nothing."
+        "Copy the identity to the new machine, and start it on an empty data directory. Repeating the command changes nothing."
       })
   static final class ReplaceNode extends OperatorCommand {
     @Parameters(paramLabel = "NODE", description = "The node's id.")
@@ -191,7 +190,8 @@ public final class NodesCommand {
         names = "--output",
         required = true,
         paramLabel = "DIRECTORY",
-        description = "The cluster's directory, from `labeljoin init`.")
+        description =
+            "The cluster's directory from `labeljoin init`, or a new directory for the identity alone.")
     private Path outputDirectory;
 
     @Option(
@@ -203,31 +203,24 @@ public final class NodesCommand {
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output)
         throws IOException, InterruptedException {
-      ClusterDirectory directory = new ClusterDirectory(outputDirectory);
-      Map<String, Object> body =
-          new HashMap<>(Map.of("host", host, "cluster_id", directory.checkCanIssue()));
+      ReplacementOutput destination =
+          new ReplacementOutput(outputDirectory, nodeId, connection.getAuthorityFile());
+      Map<String, Object> body = new HashMap<>(Map.of("host", host));
+      if (destination.getClusterId() != null) {
+        body.put("cluster_id", destination.getClusterId());
+      } else if (connection.usesTls()) {
+        throw ReplacementOutput.createMissingIssuerFailure();
+      }
       if (basePort != null) {
         body.put("base_port", basePort);
       }
       JsonNode reply = postWithRetries(client, getPath(nodeId, "replace"), body, waitSeconds);
-      directory.recordReplacements(
-          reply.path("replaced_nodes").valueStream().map(ReplaceNode::readNode).toList());
+      Path identity =
+          destination.writeIdentity(
+              JsonFiles.parse(reply.path("identity").asText(), NodeIdentity.class));
       output.println(
           "Node %s is replaced. Copy %s to %s, and start it on an empty data directory."
-              .formatted(nodeId, directory.getIdentityDirectory(nodeId).path(), host));
-    }
-
-    private static NodeSpec readNode(JsonNode node) {
-      return new NodeSpec(
-          node.path("id").asText(),
-          node.path("zone").asText(),
-          node.path("roles")
-              .valueStream()
-              .map(role -> Role.valueOf(role.asText().toUpperCase(Locale.ROOT)))
-              .toList(),
-          node.path("host").asText(),
-          node.path("base_port").asInt(),
-          node.path("generation").asInt());
+              .formatted(nodeId, identity, host));
     }
   }
 }

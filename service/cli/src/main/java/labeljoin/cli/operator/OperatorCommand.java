@@ -16,7 +16,7 @@ import picocli.CommandLine.Spec;
 
 /** A command that calls a running cluster and prints the result. */
 public abstract class OperatorCommand implements Callable<Integer> {
-  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin protected final ConnectionOptions connection = new ConnectionOptions();
 
   @Spec private @Nullable CommandSpec spec;
 

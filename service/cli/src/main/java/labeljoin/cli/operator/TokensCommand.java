@@ -3,11 +3,13 @@ package labeljoin.cli.operator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.server.security.Authorizer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -28,11 +30,12 @@ public final class TokensCommand {
     return PATH + "/" + OperatorClient.encodeSegment(name) + "/" + action;
   }
 
-  @Command(name = "list", description = "Lists the tokens' names, scopes and hashes.")
+  @Command(name = "list", description = "Lists the tokens' names, scopes, expiry times and hashes.")
   static final class ListTokens extends OperatorCommand {
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
-      List<List<String>> rows = new ArrayList<>(List.of(List.of("NAME", "SCOPES", "SHA256")));
+      List<List<String>> rows =
+          new ArrayList<>(List.of(List.of("NAME", "SCOPES", "EXPIRES", "SHA256")));
       for (JsonNode token : client.getJson(PATH).path("tokens")) {
         rows.add(
             List.of(
@@ -42,6 +45,7 @@ public final class TokensCommand {
                     .valueStream()
                     .map(JsonNode::asText)
                     .collect(Collectors.joining(",")),
+                token.path("expires_at").asText("never"),
                 token.path("sha256").asText()));
       }
       printTable(output, rows);
@@ -62,11 +66,22 @@ public final class TokensCommand {
         description = "score, read, alias, model, admin or label:SOURCE. Repeat it for several.")
     private List<String> scopes = new ArrayList<>();
 
+    @Option(
+        names = "--expires-at",
+        paramLabel = "TIME",
+        description =
+            "From this wall time, such as 2028-01-01T00:00:00Z, every node refuses it. Default: never.")
+    private @Nullable String expiryTime;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
       String token = Authorizer.generateToken();
-      client.postJson(
-          getPath(name, "add"), Map.of("sha256", Authorizer.hashToken(token), "scopes", scopes));
+      Map<String, Object> body =
+          new HashMap<>(Map.of("sha256", Authorizer.hashToken(token), "scopes", scopes));
+      if (expiryTime != null) {
+        body.put("expires_at", expiryTime);
+      }
+      client.postJson(getPath(name, "add"), body);
       output.println(token);
     }
   }

@@ -227,6 +227,10 @@ public final class ScorerApi {
         .listOpenGroups(nodeId);
   }
 
+  public boolean isTlsEnabled() {
+    return tlsEnabled;
+  }
+
   public String getHttpUrl(NodeSpec node) {
     return node.getHttpUrl(tlsEnabled);
   }

@@ -70,7 +70,8 @@ final class AdminRoutes {
     modelAdmin = api.modelAdmin;
     candidateRoutes = new CandidateRoutes(api);
     tokenRoutes = new TokenRoutes(api, admin);
-    replacementRoute = new ReplacementRoute(admin, services.context().getCluster().clusterId());
+    replacementRoute =
+        new ReplacementRoute(admin, services.context().getCluster(), api.isTlsEnabled());
     coldStorageRoutes = new ColdStorageRoutes(api);
     declarationRoutes = new DeclarationRoutes(api, modelAdmin);
     backupRoutes = new BackupRoutes(api);

@@ -5,17 +5,20 @@ import java.io.IOException;
 import java.util.List;
 import labeljoin.control.AdminClient;
 import labeljoin.control.admin.AdminService;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.request.RequestRules;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.http.json.JsonInput;
-import labeljoin.server.http.json.JsonOutput;
+import labeljoin.server.identity.JsonFiles;
+import labeljoin.server.identity.NodeIdentity;
 import labeljoin.server.security.Authorizer;
 
-/** Gives a node's id to another machine. The caller then issues that machine's identity. */
-record ReplacementRoute(AdminClient admin, String clusterId) {
+/** Gives a node's id to another machine. The caller then issues that machine's certificate. */
+record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls) {
   private static final FieldNames FIELDS = new FieldNames(1, "host", "base_port", "cluster_id");
   private static final int MAX_BASE_PORT = 65_536 - NodeSpec.PORT_COUNT;
 
@@ -30,27 +33,22 @@ record ReplacementRoute(AdminClient admin, String clusterId) {
             request.body, input -> readReplacement(request.getPathString("id"), input));
     List<NodeSpec> nodes =
         Blocking.await(admin.withDeadline(request.getDeadline()).replaceNode(replacement));
-    return Reply.createJson(
-        json ->
-            JsonOutput.writeObjects(
-                json,
-                "replaced_nodes",
-                nodes,
-                (object, node) -> {
-                  object.writeStringField("id", node.id());
-                  object.writeStringField("zone", node.zone());
-                  JsonOutput.writeStrings(
-                      object,
-                      "roles",
-                      node.roles().stream().map(role -> role.getPublicName()).toList());
-                  object.writeStringField("host", node.host());
-                  object.writeNumberField("base_port", node.basePort());
-                  object.writeNumberField("generation", node.generation());
-                }));
+    NodeSpec self =
+        nodes.stream()
+            .filter(node -> node.id().equals(replacement.nodeId()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ServiceException(
+                        ErrorCode.NOT_FOUND,
+                        "node " + replacement.nodeId() + " was removed meanwhile"));
+    NodeIdentity identity = NodeIdentity.create(cluster, self, usesTls).withAddresses(nodes);
+    return Reply.createJson(json -> json.writeStringField("identity", JsonFiles.format(identity)));
   }
 
   private AdminService.Replacement readReplacement(String nodeId, JsonInput input)
       throws IOException {
+    String clusterId = cluster.clusterId();
     String host = "";
     Integer basePort = null;
     String expectedClusterId = clusterId;

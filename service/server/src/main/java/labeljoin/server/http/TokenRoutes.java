@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -13,6 +14,7 @@ import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
+import labeljoin.core.config.Times;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.request.RequestRules;
@@ -21,13 +23,14 @@ import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.JsonInput;
 import labeljoin.server.http.json.JsonOutput;
 import labeljoin.server.security.Authorizer;
+import org.jspecify.annotations.Nullable;
 
 /** Lists, adds and revokes tokens. The caller creates a token, and sends only its SHA-256. */
 final class TokenRoutes {
-  private static final FieldNames FIELDS = new FieldNames(2, "sha256", "scopes");
+  private static final FieldNames FIELDS = new FieldNames(2, "sha256", "scopes", "expires_at");
   private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
 
-  private record NewToken(String hash, List<String> scopes) {}
+  private record NewToken(String hash, List<String> scopes, @Nullable Long expiryMillis) {}
 
   private final ScorerApi api;
   private final AdminClient admin;
@@ -79,6 +82,10 @@ final class TokenRoutes {
                   object.writeStringField("name", entry.getValue().name());
                   object.writeStringField("sha256", entry.getKey());
                   JsonOutput.writeStrings(object, "scopes", entry.getValue().scopes());
+                  JsonOutput.writeTime(
+                      object,
+                      "expires_at",
+                      Objects.requireNonNullElse(entry.getValue().expiryWallMillis(), Times.NONE));
                 }));
   }
 
@@ -92,7 +99,7 @@ final class TokenRoutes {
     Blocking.await(
         admin
             .withDeadline(request.getDeadline())
-            .addToken(token.hash, new Tokens.Token(name, token.scopes)));
+            .addToken(token.hash, new Tokens.Token(name, token.scopes, token.expiryMillis)));
     return Reply.createJson(_ -> {});
   }
 
@@ -105,12 +112,14 @@ final class TokenRoutes {
   private NewToken readToken(JsonInput input) throws IOException {
     String hash = "";
     List<String> scopes = List.of();
+    Long expiryMillis = null;
     int seenMask = 0;
     for (String name = input.nextMember(); name != null; name = input.nextMember()) {
       seenMask = FIELDS.markSeen(seenMask, name);
       switch (name) {
         case "sha256" -> hash = input.readString(name);
         case "scopes" -> scopes = readScopes(input);
+        case "expires_at" -> expiryMillis = input.readTime(name);
         default -> input.skipValue();
       }
     }
@@ -119,8 +128,12 @@ final class TokenRoutes {
       throw ServiceException.invalid("sha256 must be 64 lower-case hexadecimal digits");
     } else if (scopes.isEmpty()) {
       throw ServiceException.invalid("scopes must not be empty");
+    } else if (expiryMillis != null
+        && expiryMillis <= api.services.context().getClock().getWallMillis()) {
+      throw ServiceException.invalid(
+          "expires_at must be in the future, but is " + Times.formatTime(expiryMillis));
     }
-    return new NewToken(hash, scopes);
+    return new NewToken(hash, scopes, expiryMillis);
   }
 
   private List<String> readScopes(JsonInput input) throws IOException {

@@ -26,6 +26,14 @@ public final class JsonFiles {
     return MAPPER.readValue(Files.readAllBytes(file), type);
   }
 
+  public static <T> T parse(String text, Class<T> type) throws IOException {
+    return MAPPER.readValue(text, type);
+  }
+
+  public static String format(Object value) throws IOException {
+    return MAPPER.writeValueAsString(value);
+  }
+
   /** Replaces {@code file} atomically and durably. */
   public static void write(Path file, Object value) throws IOException {
     writeBytes(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));

@@ -32,6 +32,20 @@ public record NodeIdentity(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RestorePoint restorePoint) {
   public static final int FORMAT_VERSION = 1;
 
+  /** Returns the identity of a member that gets its tokens from the running cluster. */
+  public static NodeIdentity create(ClusterSpec cluster, NodeSpec self, boolean usesTls) {
+    return new NodeIdentity(
+        FORMAT_VERSION,
+        cluster.clusterId(),
+        cluster.idHashKey(),
+        cluster.clockAnchorWallMillis(),
+        cluster.configYaml(),
+        cluster.initialNodes(),
+        self,
+        usesTls ? Map.of() : null,
+        cluster.restorePoint());
+  }
+
   public ClusterSpec toClusterSpec() {
     return new ClusterSpec(
         clusterId,

@@ -171,7 +171,7 @@ public final class JsonInput {
     return utf8.length;
   }
 
-  long readTime(String field) throws IOException {
+  public long readTime(String field) throws IOException {
     if (parser.currentToken() != JsonToken.VALUE_STRING) {
       throw TimeParser.refuseTime(field);
     }
