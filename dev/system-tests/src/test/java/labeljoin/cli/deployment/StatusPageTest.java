@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import labeljoin.cli.api.ApiCaller;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assertions;
@@ -24,8 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.JavascriptException;
+import org.openqa.selenium.Keys;
 
-/** The status page in a real browser, on a cluster that is training. */
+/** The status page and the model page in a real browser, on a cluster that is training. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StatusPageTest {
@@ -100,6 +102,7 @@ class StatusPageTest {
         .containsPattern("issuer 0 fraud 0")
         .containsPattern("10m 0 none 1")
         .containsPattern("30m 1 issuer 1");
+    browser.waitForText("explanation", "v\\d+ starts from log-odds of -?[\\d.]+\\. With these");
     assertThat(browser.findElement("searched-id").getText()).isEqualTo(requestId);
     assertThat(browser.findElement("search-card").findElements(By.cssSelector("img, b"))).isEmpty();
     assertThat(browser.readErrors()).isEmpty();
@@ -109,6 +112,109 @@ class StatusPageTest {
 
     browser.submitText("request-id", "unknown");
     browser.waitForText("search-result", "No record, label or example");
+
+    browser.findElement("search-close").sendKeys(Keys.ENTER);
+    assertThat(browser.driver.switchTo().activeElement())
+        .isEqualTo(browser.findElement("request-id"));
+  }
+
+  @Test
+  void modelPageComparesAVersionAndShowsSegmentsAsText() {
+    String note = "<img src=x onerror=\"document.title='changed'\">";
+    cluster.api.score("segment", cluster.readClock(), Map.of("amount", 1, "note", note));
+    cluster.api.flush();
+    browser.driver.findElement(By.linkText("Model")).click();
+    browser.waitForText("summary", "(?s)fraud rate, [\\d.]+% to [\\d.]+%.*served [\\d.]+ ");
+
+    browser.findElement("by").sendKeys("note");
+    browser.submitText("compare", "0");
+
+    browser.waitForText("summary", "(?s)0 against served.*Average precision: .*Log loss: ");
+    browser.waitForText("thresholds", "(?s)Fraud amount stopped.*10% served .*10% 0 ");
+    browser.waitForText("segments", Pattern.quote(note));
+    browser.waitForText("drift", "amount [\\d.]+% ");
+    browser.waitForText("nowcast", "nowcast");
+    for (String chart : List.of("precision", "recall", "calibration")) {
+      assertThat(
+              browser
+                  .findElement(chart + "-chart")
+                  .findElements(By.cssSelector("g.secondary circle")))
+          .isNotEmpty();
+    }
+    assertThat(browser.findElement("dashboard").findElements(By.tagName("img"))).isEmpty();
+    assertThat(browser.driver.getCurrentUrl()).endsWith("/model?compare=0&by=note&amount=amount");
+    assertThat(browser.readErrors()).noneMatch(error -> !error.contains("503"));
+
+    browser.submitText("compare", "<b>unknown</b>");
+    browser.waitForText("summary", "could not be loaded: .*<b>unknown</b>");
+    browser.driver.get(url + "/model?to=2025-06-01T00:00");
+    browser.waitForText("summary", "The period has no payment");
+  }
+
+  @Test
+  void bothPagesFitAPhone() {
+    cluster.api.score("phone", cluster.readClock(), Map.of("amount", 1, "note", "n".repeat(200)));
+    cluster.api.flush();
+    browser.driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      browser.waitForText("models", "v\\d+");
+      browser.submitText("request-id", "phone");
+      browser.waitForText("search-result", "starts from log-odds");
+      assertThat(listClippedTexts()).isEmpty();
+
+      browser.driver.get(url + "/model?compare=0&by=note&amount=amount");
+      browser.waitForText("segments", "missing");
+      browser.waitForText("drift", "amount");
+      assertThat(listClippedTexts()).isEmpty();
+    } finally {
+      browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  private List<?> listClippedTexts() {
+    return (List<?>)
+        browser.driver.executeScript(
+            """
+            return [...document.querySelectorAll('header *, main *')]
+              .filter(element => element.getBoundingClientRect().right > innerWidth)
+              .map(element => element.textContent);
+            """);
+  }
+
+  @Test
+  void trainingPanelAgreesWithAStoppedStage() {
+    String change = "status.stages.training = {state: 'stopped', detail: 'No trainer is active.'};";
+    assertThat(renderChangedStatus(change, "#wait-reasons li"))
+        .containsExactly("Training is stopped. No trainer is active.");
+  }
+
+  @Test
+  void showsAPinDuringAPauseAndADownNodeWithoutAController() {
+    String change =
+        """
+        Object.assign(status, {training_paused: true, pinned_version: 1, stale: true,
+          nodes: ['up', 'down'].map(state => ({id: 'n-' + state, zone: 'a', roles: [], state}))});
+        """;
+    assertThat(renderChangedStatus(change, "#progress small")).contains("serving model, pinned");
+    assertThat(renderChangedStatus(change, "#zones .bad")).containsExactly("n-down down");
+  }
+
+  @Test
+  void aChartDrawsNoLineAcrossATimeWithoutData() {
+    String script =
+        """
+        return (async () => {
+          const {Chart} = await import(new URL('chart.js', document.querySelector('script').src));
+          const chart = new Chart(String);
+          return [0, 2000, 60000].map(time => {
+            performance.now = () => time;
+            return chart.addSample(1).querySelector('path').getAttribute('d').replace(/[^ML]/g, '');
+          }).at(-1);
+        })()
+        """;
+    assertThat(browser.driver.executeScript(script)).isEqualTo("MLM");
   }
 
   @Test

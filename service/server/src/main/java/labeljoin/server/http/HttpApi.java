@@ -71,6 +71,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
     List<Route> routes = new ArrayList<>(List.of(ScoreHandler.ROUTE));
     routes.addAll(new DataRoutes(api).getRoutes());
     routes.addAll(new ModelRoutes(api).getRoutes());
+    routes.add(QualityRoute.createRoute(api.quality));
     routes.addAll(new AdminRoutes(api).getRoutes());
     routes.add(new TrafficRoute(api.services, resources.registry()).getRoute());
     routes.addAll(

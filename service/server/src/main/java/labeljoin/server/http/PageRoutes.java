@@ -12,9 +12,13 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.request.RequestRules;
 
-/** Serves the status page's static files. They hold no data, so they need no token. */
+/**
+ * Serves the static files of the status page and the model page. They hold no data, so they need no
+ * token.
+ */
 final class PageRoutes {
-  static final String PAGE_PATH = "/";
+  private static final String STATUS_PATH = "/";
+  private static final String MODEL_PATH = "/model";
 
   private static final String RESOURCE_DIRECTORY = "/labeljoin/server/page/";
   private static final Pattern FILE_NAME = Pattern.compile("[a-z]+\\.(html|css|js|svg)");
@@ -33,9 +37,14 @@ final class PageRoutes {
 
   private PageRoutes() {}
 
+  static boolean isPage(String uri) {
+    return uri.equals(STATUS_PATH) || uri.equals(MODEL_PATH) || uri.startsWith(MODEL_PATH + "?");
+  }
+
   static List<Route> createRoutes() {
     return List.of(
-        new Route(HttpMethod.GET, PAGE_PATH, Route.PUBLIC, _ -> readFile("index.html")),
+        new Route(HttpMethod.GET, STATUS_PATH, Route.PUBLIC, _ -> readFile("index.html")),
+        new Route(HttpMethod.GET, MODEL_PATH, Route.PUBLIC, _ -> readFile("model.html")),
         new Route(
             HttpMethod.GET,
             "/assets/{file}",

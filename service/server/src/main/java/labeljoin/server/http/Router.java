@@ -38,8 +38,8 @@ final class Router {
 
   Decision route(HttpRequest request) {
     try {
-      // A link on another site may open the status page, which is static.
-      if (!request.uri().equals(PageRoutes.PAGE_PATH)) {
+      // A link on another site may open a page, which is static.
+      if (!PageRoutes.isPage(request.uri())) {
         browserGuard.checkRequest(request.headers());
       }
       return findRoute(request);
