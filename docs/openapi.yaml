@@ -155,6 +155,55 @@ paths:
       responses:
         "200": {description: One event per line., content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LabelEvent"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/quality:
+    get:
+      operationId: getQuality
+      summary: Estimates some models' precision, recall and calibration on the payments of a period. Scope read.
+      parameters:
+        - {name: from_time, in: query, description: "Inclusive. Default: 30 days before to_time.", schema: {$ref: "#/components/schemas/Time"}, example: "2026-01-01T00:00:00Z"}
+        - {name: to_time, in: query, description: "Exclusive. Default: the present.", schema: {$ref: "#/components/schemas/Time"}, example: "2026-01-08T00:00:00Z"}
+        - {name: model, in: query, description: "Up to 8 times: served, a version or a candidate.", schema: {type: string, default: served}, example: served}
+        - {name: decline_rate, in: query, description: "Up to 32 times. Default: 0.001, 0.005, 0.01, 0.02 and 0.05.", schema: {type: number, exclusiveMinimum: 0, maximum: 1}, example: 0.01}
+        - {name: by, in: query, description: "A feature, or merchant_id.", schema: {type: string}, example: merchant_id}
+        - {name: amount_feature, in: query, description: The numeric feature that fraud_amount sums., schema: {type: string}, example: amount}
+      responses:
+        "200":
+          description: The report, as of the newest joined cut.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cut, from_time, to_time, label_time, payment_count, unmeasured_share, reported_fraud_count, explored_fraud_count, fraud_rate, models, notes]
+                properties:
+                  cut: {type: integer}
+                  from_time: {$ref: "#/components/schemas/Time"}
+                  to_time: {$ref: "#/components/schemas/Time"}
+                  label_time: {$ref: "#/components/schemas/Time"}
+                  payment_count: {type: integer, description: An estimate if the period was sampled.}
+                  unmeasured_share: {type: [number, "null"]}
+                  reported_fraud_count: {type: integer}
+                  explored_fraud_count: {type: integer}
+                  fraud_rate: {$ref: "#/components/schemas/Estimate"}
+                  models: {type: array, items: {$ref: "#/components/schemas/ModelQuality"}}
+                  segments:
+                    type: array
+                    description: Present with by. The 256 largest, in descending order.
+                    items:
+                      type: object
+                      required: [value, payment_count, unmeasured_share, reported_fraud_count, explored_fraud_count, fraud_rate, models]
+                      properties:
+                        value: {type: [string, number, boolean, "null"]}
+                        payment_count: {type: integer}
+                        unmeasured_share: {type: number}
+                        reported_fraud_count: {type: integer}
+                        explored_fraud_count: {type: integer}
+                        fraud_rate: {$ref: "#/components/schemas/Estimate"}
+                        models: {type: array, items: {$ref: "#/components/schemas/ModelQuality"}}
+                  notes:
+                    type: array
+                    description: Why estimates are null, and what limits the others.
+                    items: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/feature-statistics:
     get:
       operationId: getFeatureStatistics
@@ -246,6 +295,13 @@ paths:
     get:
       operationId: getStatusPage
       summary: Returns the status page, which holds no data.
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+  /model:
+    get:
+      operationId: getModelPage
+      summary: Returns the model page, which holds no data.
       security: []
       responses:
         "200": {description: The page., content: {text/html: {}}}
@@ -714,6 +770,40 @@ components:
       description: Whether training is now paused, and whether the call accepted the label feeds.
       content: {application/json: {schema: {type: object, required: [paused, feeds_accepted], properties: {paused: {type: boolean}, feeds_accepted: {type: boolean}}}}}
   schemas:
+    Estimate:
+      type: [object, "null"]
+      description: A figure of the longest window's final labels, with its 95% interval. Null if the data cannot give it.
+      required: [estimate, low, high]
+      properties: {estimate: {type: number}, low: {type: number}, high: {type: number}}
+    ModelQuality:
+      type: object
+      required: [model, mean_score, average_precision, log_loss, observed_over_expected, average_precision_gain, log_loss_gain, thresholds, calibration]
+      properties:
+        model: {type: string}
+        mean_score: {type: [number, "null"]}
+        average_precision: {$ref: "#/components/schemas/Estimate"}
+        log_loss: {$ref: "#/components/schemas/Estimate"}
+        observed_over_expected: {$ref: "#/components/schemas/Estimate"}
+        average_precision_gain: {$ref: "#/components/schemas/Estimate"}
+        log_loss_gain: {$ref: "#/components/schemas/Estimate"}
+        thresholds:
+          type: array
+          items:
+            type: object
+            required: [decline_rate, threshold, declined_share, precision, recall, fraud_amount]
+            properties:
+              decline_rate: {type: number}
+              threshold: {type: [number, "null"], description: "That of the whole period, also in a segment."}
+              declined_share: {type: [number, "null"]}
+              precision: {$ref: "#/components/schemas/Estimate"}
+              recall: {$ref: "#/components/schemas/Estimate"}
+              fraud_amount: {$ref: "#/components/schemas/Estimate"}
+        calibration:
+          type: array
+          items:
+            type: object
+            required: [mean_score, payment_count, fraud_rate]
+            properties: {mean_score: {type: number}, payment_count: {type: integer}, fraud_rate: {$ref: "#/components/schemas/Estimate"}}
     ReportCalendar:
       type: object
       properties:

@@ -1,5 +1,6 @@
 package labeljoin.cli;
 
+import labeljoin.cli.operator.QualityCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -65,6 +66,7 @@ public final class Main {
           RetentionCommand.class,
           TokensCommand.class,
           ModelsCommand.class,
+          QualityCommand.class,
           ExplainCommand.class,
           PolicyCommand.class,
           ClockCommand.class,

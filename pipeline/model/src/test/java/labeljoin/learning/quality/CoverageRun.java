@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class CoverageRun {
   private static final List<Scenario> SCENARIOS =
       List.of(
-          new Scenario("1 to 8 days old, 5% explored", 20_000, 1, 8, 100, 0.05, 1),
-          new Scenario("the last 30 days, sampled", 20_000, 0, 30, 100, 0.05, 8),
-          new Scenario("1% explored", 20_000, 1, 8, 100, 0.01, 1),
-          new Scenario("declines without a policy", 20_000, 1, 8, 100, 0, 1),
-          new Scenario("1,000 payments a day", 1_000, 1, 8, 100, 0.05, 1),
-          new Scenario("a cluster of 30 days", 20_000, 1, 8, 30, 0.05, 1),
-          new Scenario("a cluster of 8 days", 20_000, 1, 8, 8, 0.05, 1));
+          new Scenario("declines without a policy", 8000, 1, 8, 90, 0, 1),
+          new Scenario("1 to 8 days old, 5% explored", 8000, 1, 8, 90, 0.05, 1),
+          new Scenario("the last 30 days, sampled", 8000, 0, 30, 90, 0.05, 8),
+          new Scenario("1% explored", 8000, 1, 8, 90, 0.01, 1),
+          new Scenario("1,000 payments a day", 1_000, 1, 8, 90, 0.05, 1),
+          new Scenario("a cluster of 30 days", 8000, 1, 8, 30, 0.05, 1),
+          new Scenario("a cluster of 8 days", 8000, 1, 8, 8, 0.05, 1));
 
   /** The results of one figure. */
   static final class Tally {
@@ -48,19 +48,20 @@ final class CoverageRun {
 
   CoverageRun(Scenario scenario, long firstSeed, int seedCount) {
     LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
         .forEach(seed -> addCohort(new SimulatedCohort(scenario, seed)));
   }
 
   public static void main(String[] arguments) {
     System.out.println("scenario;figure;count;truth;estimate;width;coverage;above 0;too low;rmse");
-    SCENARIOS.parallelStream()
+    SCENARIOS.stream()
         .filter(scenario -> arguments.length < 3 || scenario.name().matches(arguments[2]))
         .map(
             scenario ->
                 new CoverageRun(
                         scenario, Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]))
                     .formatRows(scenario.name()))
-        .forEachOrdered(System.out::print);
+        .forEach(System.out::print);
   }
 
   private String formatRows(String scenarioName) {
@@ -137,7 +138,7 @@ final class CoverageRun {
     addEstimate(prefix + "log_loss_gain", challenger.logLossGain(), losses[0] - losses[1]);
   }
 
-  private void addEstimate(String name, @Nullable Estimate estimate, double truth) {
+  private synchronized void addEstimate(String name, @Nullable Estimate estimate, double truth) {
     if (estimate != null) {
       Tally tally = tallies.computeIfAbsent(name, _ -> new Tally());
       tally.count++;
