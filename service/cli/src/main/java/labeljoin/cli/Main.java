@@ -1,6 +1,5 @@
 package labeljoin.cli;
 
-import labeljoin.cli.operator.QualityCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -29,6 +28,7 @@ import labeljoin.cli.operator.FeaturesCommand;
 import labeljoin.cli.operator.ModelsCommand;
 import labeljoin.cli.operator.NodesCommand;
 import labeljoin.cli.operator.PolicyCommand;
+import labeljoin.cli.operator.QualityCommand;
 import labeljoin.cli.operator.RetentionCommand;
 import labeljoin.cli.operator.SourcesCommand;
 import labeljoin.cli.operator.StatusCommand;

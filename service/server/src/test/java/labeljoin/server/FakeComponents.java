@@ -218,7 +218,7 @@ final class FakeComponents {
 
     @Override
     public Pages<SampledPrediction> readSample(SampleQuery query) {
-      throw new UnsupportedOperationException();
+      return createPages(List.of());
     }
 
     @Override

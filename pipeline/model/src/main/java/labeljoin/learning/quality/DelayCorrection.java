@@ -35,6 +35,12 @@ final class DelayCorrection {
    */
   private static final double MIN_STRATUM_SHARE = 0.15;
 
+  /**
+   * A weight is at most this many times its stratum's mean. The fit has no finite solution for a
+   * kind of fraud that is never reported within the stratum's ages.
+   */
+  private static final double MAX_RELATIVE_WEIGHT = 30;
+
   private static final int MIN_REFERENCE_COUNT = 20;
 
   /** A stratum's lowest age over its highest. The first is narrow, since it rests on the prior. */
@@ -179,7 +185,7 @@ final class DelayCorrection {
       }
       List<Fraud> stratum = frauds.subList(references.size(), fraudEnd);
       if (hasReferences()) {
-        fitStratum(stratum, start, end);
+        fitStratum(stratum, start, end, MAX_RELATIVE_WEIGHT / share);
       } else {
         assumedShare = Math.max(assumedShare, 1 - share);
         double weight = 1 + priorScale * (1 / share - 1);
@@ -257,12 +263,13 @@ final class DelayCorrection {
     return low;
   }
 
-  private void fitStratum(List<Fraud> stratum, int start, int end) {
+  private void fitStratum(List<Fraud> stratum, int start, int end, double maxWeight) {
     WeightFit fit = new WeightFit(references, censorReferences(start, end), lastFit);
     lastFit = fit;
-    weightsByAge.put(ages[end - 1], fit::computeWeight);
+    ToDoubleFunction<double[]> weights = row -> Math.min(maxWeight, fit.computeWeight(row));
+    weightsByAge.put(ages[end - 1], weights);
     for (Fraud fraud : stratum) {
-      setPseudoLabel(fraud, fit.computeWeight(fraud.basis), fit.computeDeviations(fraud.basis));
+      setPseudoLabel(fraud, weights.applyAsDouble(fraud.basis), fit.computeDeviations(fraud.basis));
     }
   }
 

@@ -166,6 +166,31 @@ class QualityEstimatorTest {
   }
 
   @Test
+  void oneSlowFraudWithOutlyingScoresKeepsTheIntervalsFinite() {
+    IntFunction<Payment> create =
+        index -> {
+          float[] scores = {index % 10 == 0 ? 0.9f : 0.001f};
+          long[] ages = index == 4999 ? AFTER_A_WEEK : index % 10 == 0 ? new long[] {0} : NO_AGES;
+          return new Payment(
+              index * DAY_MILLIS / 50,
+              1,
+              Decisions.NONE,
+              false,
+              ages,
+              scores,
+              scores,
+              1000 * scores[0],
+              null);
+        };
+
+    QualityReport report =
+        estimate(listPayments(create), IntStream.range(1000, 5000).mapToObj(create).toList());
+
+    assertThat(report.total().fraudRate().estimate()).isCloseTo(0.1, within(0.01));
+    assertThat(report.total().fraudRate().high()).isLessThan(0.2);
+  }
+
+  @Test
   void noPaymentsOrNoFraudsGiveNullsWithAReason() {
     QualityReport empty = estimate(List.of(), List.of());
     QualityReport unlabeled =
