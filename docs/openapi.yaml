@@ -525,6 +525,13 @@ paths:
       operationId: clearPolicy
       summary: Ends the policy. Scope admin.
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Turns on the formats of the release that every node runs. 409 names the nodes that run an earlier one or do not answer. Scope admin.
+      responses:
+        "200": {description: The version in use., content: {application/json: {schema: {type: object, required: [protocol_version], properties: {protocol_version: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/sources:
     post:
       operationId: addSource
@@ -1112,6 +1119,7 @@ components:
         predicted_fraud_rate: {type: [number, "null"]}
         observed_fraud_rate: {type: [number, "null"]}
         policy: {$ref: "#/components/schemas/Policy"}
+        protocol_version: {type: integer, description: "That of the messages between nodes and of the stored formats, which `upgrade finalize` raises."}
         retention_ms: {type: integer}
         dedupe_window_ms: {type: integer}
         training_interval_ms: {type: integer}

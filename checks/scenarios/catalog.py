@@ -80,6 +80,7 @@ run_failover = faults.create_fault_run([latency.fail_over_joiners, latency.fail_
 run_operations = faults.create_fault_run(
     [operations.add_feature, operations.restart_node_by_node, operations.roll_back_model]
 )
+run_rolling_upgrade = faults.create_fault_run([operations.upgrade_node_by_node])
 run_membership = faults.create_fault_run([operations.replace_nodes])
 run_bulk = bulk.create_bulk_run(
     [bulk.wait_until_checkpointed, bulk.crash_every_node, bulk.wipe_zone, bulk.crash_every_node]
@@ -162,6 +163,7 @@ SCENARIOS = {
     "latency": Scenario(latency.run_latency, LOAD_CONFIG, node_count=9),
     "failover": Scenario(run_failover, LOAD_CONFIG, node_count=9),
     "operations": Scenario(run_operations, LOAD_CONFIG),
+    "rolling-upgrade": Scenario(run_rolling_upgrade, LOAD_CONFIG),
     "membership": Scenario(run_membership, LOAD_CONFIG, node_count=9),
     "bulk": Scenario(run_bulk, BULK_CONFIG),
     "upgrade-bulk": Scenario(run_bulk_upgrade, BULK_CONFIG, is_upgrade=True),

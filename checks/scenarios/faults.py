@@ -272,6 +272,16 @@ def expect_scoring(session: Session, absent: list[Node], age_ms: int = 0) -> set
     return versions
 
 
+def expect_refusal(session: Session, node: Node, message: str) -> None:
+    log_file = session.cluster.get_restart_log(node)
+    offset = log_file.stat().st_size if log_file.exists() else 0
+    session.cluster.restart([node])
+    wait_until(f"{node.id} has exited", 60, lambda: not node.is_running())
+    output = log_file.read_bytes()[offset:].decode()
+    session.expect("the refusal names the remedy", message in output, output[-1000:])
+    expect_progress(session, [node])
+
+
 def expect_progress(session: Session, absent: list[Node]) -> None:
     expect_scoring(session, absent)
     wait_for_new_model(session)

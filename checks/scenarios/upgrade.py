@@ -7,7 +7,7 @@ import time
 from checks.client import wait_until
 from checks.cluster import Node
 from checks.history import Payment
-from checks.scenarios.faults import expect_progress, restart, wait_for_new_model, wait_until_replicated
+from checks.scenarios.faults import expect_progress, expect_refusal, restart, wait_for_new_model, wait_until_replicated
 from checks.scenarios.operations import expect_reproducible
 from checks.session import Session
 
@@ -63,16 +63,6 @@ def leave_old_node_behind(session: Session, generator: random.Random) -> None:
     expect_progress(session, [old_node])
     cluster.kill([old_node])
     start_upgraded(session, [old_node])
-
-
-def expect_refusal(session: Session, node: Node, message: str) -> None:
-    log_file = session.cluster.get_restart_log(node)
-    offset = log_file.stat().st_size if log_file.exists() else 0
-    session.cluster.restart([node])
-    wait_until(f"{node.id} has exited", 60, lambda: not node.is_running())
-    output = log_file.read_bytes()[offset:].decode()
-    session.expect("the refusal names the remedy", message in output, output[-1000:])
-    expect_progress(session, [node])
 
 
 def reproduce_versions(session: Session, _: random.Random) -> None:

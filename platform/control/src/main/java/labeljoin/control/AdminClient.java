@@ -87,6 +87,11 @@ public final class AdminClient {
             nodeId, AgentProtocol.CONFIRM_DISK, Empty.INSTANCE, NODE_TIMEOUT_MILLIS, loop);
   }
 
+  /** Turns on the formats of the release that every node runs, and returns its protocol version. */
+  public CompletableFuture<Integer> finalizeUpgrade() {
+    return sendCommand(AdminService.FINALIZE_UPGRADE, Empty.INSTANCE);
+  }
+
   /** Discards the data that has no reachable copy, and returns a description of each loss. */
   public CompletableFuture<List<String>> declareDataLost() {
     return sendCommand(AdminService.DECLARE_DATA_LOST, Empty.INSTANCE)

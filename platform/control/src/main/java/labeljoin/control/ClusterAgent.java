@@ -26,6 +26,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
@@ -243,6 +244,10 @@ public final class ClusterAgent implements ClusterState {
         AgentProtocol.READ_HEALTH,
         loop,
         (_, _) -> CompletableFuture.completedFuture(health.getSum()));
+    network.serve(
+        AgentProtocol.READ_PROTOCOL_VERSIONS,
+        loop,
+        (_, _) -> CompletableFuture.completedFuture(ProtocolVersions.SUPPORTED));
     network.serve(
         AgentProtocol.CONFIRM_DISK,
         loop,

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import labeljoin.control.admin.AdminService;
+import labeljoin.control.admin.ProtocolRegistry;
 import labeljoin.control.admin.SchemaRegistry;
 import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.ClockProtocol;
@@ -124,16 +125,15 @@ public final class Controller {
     next.reportHealth(
         HEALTH_COMPONENT,
         new Health(1, List.of(WaitReason.Code.CONTROLLER_STARTING.createReason()), List.of()));
-    CompletableFuture<?> prepared = prepareMetadata.apply(next);
-    if (prepared.isDone()) {
-      loadState(next);
-    } else {
-      continueAfter(next, prepared, () -> loadState(next));
-    }
+    ProtocolRegistry protocol = new ProtocolRegistry(next);
+    continueAfter(
+        next,
+        prepareMetadata.apply(next).thenCompose(_ -> protocol.loadVersion()),
+        () -> loadState(next, protocol));
     return next;
   }
 
-  private void loadState(Term next) {
+  private void loadState(Term next, ProtocolRegistry protocol) {
     MemberRegistry members = new MemberRegistry(next);
     SchemaRegistry schema = new SchemaRegistry(next);
     SourceRegistry sources = new SourceRegistry(next, schema::getConfig);
@@ -155,12 +155,13 @@ public final class Controller {
           continueAfter(
               next,
               next.getAgreedClock().awaitSamples(),
-              () -> startModules(next, members, schema, sources, tokens, cuts));
+              () -> startModules(next, protocol, members, schema, sources, tokens, cuts));
         });
   }
 
   private void startModules(
       Term current,
+      ProtocolRegistry protocol,
       MemberRegistry members,
       SchemaRegistry schema,
       SourceRegistry sources,
@@ -191,7 +192,8 @@ public final class Controller {
         current,
         CompletableFuture.allOf(starts),
         () -> {
-          AdminService.serveCommands(current, members, schema, sources, tokens, cuts, modules);
+          AdminService.serveCommands(
+              current, protocol, members, schema, sources, tokens, cuts, modules);
           current.reportHealth(HEALTH_COMPONENT, Health.GOOD);
         });
   }

@@ -33,6 +33,7 @@ import labeljoin.cli.operator.RetentionCommand;
 import labeljoin.cli.operator.SourcesCommand;
 import labeljoin.cli.operator.StatusCommand;
 import labeljoin.cli.operator.TokensCommand;
+import labeljoin.cli.operator.UpgradeCommand;
 import labeljoin.cli.operator.WindowsCommand;
 import labeljoin.client.LabeljoinException;
 import labeljoin.connectors.ConnectorException;
@@ -58,7 +59,7 @@ public final class Main {
           NodeCommand.class,
           StatusCommand.class,
           NodesCommand.class,
-          CertificatesCommand.class,
+          CertificatesCommand.class, UpgradeCommand.class,
           FeaturesCommand.class,
           AggregatesCommand.class,
           SourcesCommand.class,

@@ -36,6 +36,12 @@ public final class TrainerDriver {
     monitor = new FeedMonitor(config, new FeedMonitor.State());
   }
 
+  /** Makes the next round follow a later version. */
+  public void setConfig(PipelineConfig config) {
+    state.setConfig(config);
+    monitor.setConfig(config);
+  }
+
   public RecentPayments getRecentPayments() {
     return recentPayments;
   }

@@ -98,6 +98,8 @@ public final class AdminService {
   public static final Endpoint<NewRetention, Empty> SET_RETENTION =
       new Endpoint<>(
           "admin.set-retention", 1, NewRetention.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<Empty, Integer> FINALIZE_UPGRADE =
+      new Endpoint<>("admin.finalize-upgrade", 1, Empty.class, Integer.class, TrafficClass.CONTROL);
   public static final Endpoint<NewToken, Empty> ADD_TOKEN =
       new Endpoint<>("admin.add-token", 1, NewToken.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<Target, Empty> REVOKE_TOKEN =
@@ -110,6 +112,7 @@ public final class AdminService {
   /** Serves the commands. Every one of {@code modules} must have started. */
   public static void serveCommands(
       ControllerTerm term,
+      ProtocolRegistry protocol,
       MemberRegistry members,
       SchemaRegistry schema,
       SourceRegistry sources,
@@ -175,6 +178,13 @@ public final class AdminService {
         term,
         SET_RETENTION,
         (_, retention) -> deliver.apply(schema.setRetention(retention.lengthMillis(), cuts)));
+    TimedCommand.serveEndpoint(
+        term,
+        FINALIZE_UPGRADE,
+        (_, _) ->
+            protocol
+                .finalizeUpgrade()
+                .thenCompose(version -> members.awaitDelivery().thenApply(_ -> version)));
     term.serve(
         SchemaProtocol.FINISH_RETIREMENT,
         (_, request) -> deliver.apply(schema.finishRetirement(request.featureIndex())));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.MetadataHistory;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.format.Codec;
 import labeljoin.core.runtime.Endpoint;
@@ -101,6 +102,10 @@ public final class AgentProtocol {
       new Endpoint<>("agent.health", 1, Empty.class, Health.class, TrafficClass.CONTROL);
   public static final Endpoint<Empty, Empty> CONFIRM_DISK =
       new Endpoint<>("agent.confirm-disk", 1, Empty.class, Empty.class, TrafficClass.CONTROL);
+
+  public static final Endpoint<Empty, ProtocolVersions> READ_PROTOCOL_VERSIONS =
+      new Endpoint<>(
+          "agent.protocol-versions", 1, Empty.class, ProtocolVersions.class, TrafficClass.CONTROL);
 
   private AgentProtocol() {}
 }

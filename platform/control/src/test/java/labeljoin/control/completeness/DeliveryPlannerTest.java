@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -13,6 +14,7 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.join.LabelEffect;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feed 1 pauses on day 20, and feed 0 goes on to day 25. Every label is an hour late. */
@@ -206,6 +208,25 @@ class DeliveryPlannerTest {
     addEvents(0, true, 0, 19, 10_000);
     progress = new SourceProgress(Map.of(), Map.of(), DAY, List.of());
     assertThat(planFrontier()).isEqualTo(HEALTHY_FRONTIER);
+  }
+
+  /** The first source's second partition is paused and has never had a label. */
+  @ParameterizedTest
+  @CsvSource({"19,20,19", "19,23,22", "19,25,24", "5,20,24"})
+  void anAddedSourceCountsByItsWatermarkUntilItHasHistory(
+      int addedDay, int watermarkDay, int expectedDay) {
+    PipelineConfig config =
+        CONFIG.applyChange(
+            ConfigChange.addSource(
+                new PipelineConfig.LabelSource("added", 1, 0, addedDay * DAY), null));
+    addEvents(0, true, 0, 19, 10_000);
+    CutSummary cut = createCut(25 * DAY, 25 * DAY, 20 * DAY, watermarkDay * DAY);
+    DeliveryPlanner planner = new DeliveryPlanner(CONFIG, history);
+    planner.setConfig(config);
+    history.append(batch, cut);
+
+    assertThat(planner.planFrontiers(cut, cut.time(), cut.watermarks(), progress, true).frontiers())
+        .containsExactly(expectedDay * DAY);
   }
 
   private void restoreAsFormat1() {

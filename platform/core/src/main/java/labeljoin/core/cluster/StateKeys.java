@@ -27,6 +27,10 @@ public final class StateKeys {
   public static final StateKey<SourceStates> SOURCES =
       new StateKey<>("sources", SourceStates.class, true);
 
+  /** The one of the {@link ProtocolVersions} that every node uses. Published by {@code control}. */
+  public static final StateKey<Integer> PROTOCOL_VERSION =
+      new StateKey<>("protocol-version", Integer.class, true);
+
   /** Absent on a cluster without TLS. Published by {@code control}. */
   public static final StateKey<Tokens> TOKENS = new StateKey<>("tokens", Tokens.class, true);
 

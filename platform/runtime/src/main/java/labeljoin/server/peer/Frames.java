@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.ClusterConstants;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Frames {
-  /** Must rise with each release that changes a message between nodes. */
-  static final int PROTOCOL_VERSION = 5;
 
   /** The call id of a failure that refuses the whole connection. */
   static final long CONNECTION_CALL_ID = 0;
@@ -51,8 +50,15 @@ final class Frames {
   private static final int INITIAL_BUFFER_BYTES = 256;
   private static final int MAX_FRAME_BYTES = Endpoint.MAX_MESSAGE_BYTES + 1024;
 
+  /**
+   * Opens a connection.
+   *
+   * @param protocolVersion the lowest that the sender offers
+   * @param maxProtocolVersion the highest; the releases before 0.4 omit it, so it reads as 0
+   */
   record Hello(
       int protocolVersion,
+      int maxProtocolVersion,
       String clusterId,
       String senderId,
       String receiverId,
@@ -64,9 +70,9 @@ final class Frames {
   /**
    * A failed call, or a refused connection.
    *
-   * @param protocolVersion that of the sender; the releases before 0.4 omit it, so it reads as 0
+   * @param protocolVersions those that the sender offers; the releases before 0.4 omit them
    */
-  record Failure(ErrorCode code, String message, int protocolVersion) {}
+  record Failure(ErrorCode code, String message, @Nullable ProtocolVersions protocolVersions) {}
 
   private Frames() {}
 

@@ -217,7 +217,8 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
         Frames.encode(
             Frames.FAILURE,
             callId,
-            new Frames.Failure(failure.getCode(), failure.getMessage(), Frames.PROTOCOL_VERSION)));
+            new Frames.Failure(
+                failure.getCode(), failure.getMessage(), network.getProtocolVersions())));
   }
 
   private void send(ByteBuf frame) {

@@ -196,7 +196,9 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
       long callId = frame.readLong();
       if (kind == Frames.FAILURE && callId == Frames.CONNECTION_CALL_ID) {
         Frames.Failure refusal = Frames.decode(frame, Frames.Failure.class);
-        hasOtherProtocolVersion = refusal.protocolVersion() != Frames.PROTOCOL_VERSION;
+        hasOtherProtocolVersion =
+            refusal.protocolVersions() == null
+                || !refusal.protocolVersions().overlapsRange(policy.getProtocolVersions());
         refusalReason = refusal.message();
         policy.onAnswer(peer.id(), new ServiceException(refusal.code(), refusal.message()));
         close();

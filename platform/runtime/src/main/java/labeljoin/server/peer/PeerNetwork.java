@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.MetadataHistory;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.ClusterConstants;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
@@ -274,7 +275,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
             route.trafficClass == Endpoint.TrafficClass.SCORING ? scoringThreads : threads),
         peer,
         new Frames.Hello(
-            Frames.PROTOCOL_VERSION,
+            getProtocolVersions().min(),
+            getProtocolVersions().max(),
             clusterId,
             self.id(),
             peer.id(),
@@ -320,7 +322,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
   String checkHello(Frames.Hello hello, @Nullable X509Certificate certificate) {
     String certifiedId = certificate == null ? null : NodeCertificates.getNodeId(certificate);
     String senderId = Objects.requireNonNull(hello.senderId(), "senderId");
-    if (!clusterId.equals(hello.clusterId())
+    ProtocolVersions offered = new ProtocolVersions(hello.protocolVersion(), Math.max(hello.protocolVersion(), hello.maxProtocolVersion()));
+if (!clusterId.equals(hello.clusterId())
         || !self.id().equals(hello.receiverId())
         || hello.receiverGeneration() != self.generation()) {
       throw refuseSender(
@@ -343,12 +346,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
           "node %s has generation %d, but a certificate of generation %d"
               .formatted(
                   senderId, hello.senderGeneration(), NodeCertificates.getGeneration(certificate)));
-    } else if (hello.protocolVersion() != Frames.PROTOCOL_VERSION || hello.constants() == null) {
+    } else if (!offered.overlapsRange(getProtocolVersions()) || hello.constants() == null) {
       throw refuseSender(
           senderId,
           ErrorCode.CONFLICT,
-          "node %s has peer protocol version %d, and node %s has %d; every node must run the same release"
-              .formatted(senderId, hello.protocolVersion(), self.id(), Frames.PROTOCOL_VERSION));
+          "node %s has peer protocol version %s, and node %s has %s; every node must run a release that supports the version of the cluster"
+              .formatted(senderId, offered, self.id(), getProtocolVersions()));
     }
     List<String> fields = constants.listDifferences(hello.constants());
     if (!fields.isEmpty()) {
@@ -359,6 +362,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
               .formatted(String.join(", ", fields), senderId, self.id()));
     }
     return senderId;
+  }
+
+  ProtocolVersions getProtocolVersions() {
+    return policy.getProtocolVersions();
   }
 
   MetadataHistory getHistory() {

@@ -2,6 +2,7 @@ package labeljoin.server.peer;
 
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.MetadataHistory;
+import labeljoin.core.cluster.ProtocolVersions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,10 @@ public interface PeerPolicy {
    */
   void checkSender(String nodeId);
 
-  /** Returns the one generation of {@code nodeId} that this node serves and calls. */
+  /** Returns the versions that this node offers. It serves the peers that offer one of them. */
+default ProtocolVersions getProtocolVersions() { return ProtocolVersions.SUPPORTED; }
+
+/** Returns the one generation of {@code nodeId} that this node serves and calls. */
   default int getGeneration(String nodeId) {
     return 0;
   }

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.MetadataHistory;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.ClusterConstants;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
@@ -261,11 +262,12 @@ class PeerNetworkTest {
 
   /** A node exits once most coordinators have refused it with {@code CONFLICT}. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, Frames.PROTOCOL_VERSION + 1})
+  @ValueSource(ints = {2, 3, 4, 6})
   void refusesAnotherProtocolVersion(int protocolVersion) throws IOException {
     start("a", 1);
     Frames.Hello hello =
         new Frames.Hello(
+            protocolVersion,
             protocolVersion,
             "a",
             "n1",
@@ -276,11 +278,21 @@ class PeerNetworkTest {
             0);
 
     assertThatThrownBy(() -> networks.getFirst().checkHello(hello, null))
-        .hasMessageContaining("every node must run the same release")
+        .hasMessageContaining("every node must run a release that supports")
         .hasMessageContaining("node n1 has peer protocol version " + protocolVersion)
         .isInstanceOfSatisfying(
             ServiceException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.CONFLICT));
+  }
+
+  @Test
+  void acceptsALaterReleaseThatSupportsItsVersionToo() throws IOException {
+    start("a", 1);
+    Frames.Hello hello =
+        new Frames.Hello(
+            5, 6, "a", "n1", "n2", ECHO.trafficClass(), ClusterConstants.compute(createSpec("a")), 0, 0);
+
+    assertThat(networks.getFirst().checkHello(hello, null)).isEqualTo("n1");
   }
 
   @ParameterizedTest
@@ -296,7 +308,7 @@ class PeerNetworkTest {
               Frames.CONNECTION_CALL_ID,
               expected
                   ? new FailureOfRelease031(ErrorCode.CONFLICT, "refused")
-                  : new Frames.Failure(ErrorCode.CONFLICT, "refused", Frames.PROTOCOL_VERSION));
+                  : new Frames.Failure(ErrorCode.CONFLICT, "refused", ProtocolVersions.SUPPORTED));
       byte[] bytes = ByteBufUtil.getBytes(frame);
       frame.release();
       // The greeting's timeout runs on this loop, so it cannot pass before the refusal is read.
@@ -387,7 +399,7 @@ class PeerNetworkTest {
               new Bootstrap().group(threads).channelFactory(failingFactory),
               nodes.get(1),
               new Frames.Hello(
-                  Frames.PROTOCOL_VERSION, "a", "n1", "n2", ECHO.trafficClass(), null, 0, 0),
+                  5, 5, "a", "n1", "n2", ECHO.trafficClass(), null, 0, 0),
               null,
               PeerPolicy.OPEN,
               1024);

@@ -332,6 +332,7 @@ public final class StatusService {
     Health health = Objects.requireNonNullElse(state.get(StateKeys.HEALTH), NO_HEALTH_REPORT);
     List<WaitReason> waitReasons = new ArrayList<>(health.waitReasons());
     if (cut != null) {
+      state.getSchema().checkConfigVersion(cut.configVersion());
       PipelineConfig config = PipelineConfig.getCurrent(context, state);
       waitReasons.addAll(
           WatermarkWaits.listReasons(

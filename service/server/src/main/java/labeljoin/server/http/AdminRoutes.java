@@ -116,6 +116,7 @@ final class AdminRoutes {
             request -> getAdmin(request).removeNode(request.getPathString("id"))),
         createCommand(
             "nodes/{id}/confirm", request -> admin.confirmDisk(request.getPathString("id"))),
+        createRoute("upgrade/finalize", this::finalizeUpgrade),
         createRoute("data-loss", request -> declareDataLost(request)),
         createCommand("clock/confirm", request -> getAdmin(request).confirmTime()),
         createCommand(
@@ -264,6 +265,11 @@ final class AdminRoutes {
     Policy policy =
         JsonInput.readBody(request.body, input -> PolicyJson.readPolicy(input, state.getSchema()));
     return getModelAdmin(request).addThreshold(policy).thenCompose(getAdmin(request)::setPolicy);
+  }
+
+  private Reply finalizeUpgrade(Request request) {
+    int version = Blocking.await(getAdmin(request).finalizeUpgrade());
+    return Reply.createJson(json -> json.writeNumberField("protocol_version", version));
   }
 
   private Reply declareDataLost(Request request) {

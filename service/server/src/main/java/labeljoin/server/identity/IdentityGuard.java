@@ -13,6 +13,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.MetadataHistory;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.RemovedNodes;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterConstants;
@@ -52,6 +53,7 @@ public final class IdentityGuard implements PeerPolicy {
   private final ReplacedNodes replacedNodes;
   private final Disk dataDisk;
   private final ForkDetector forkDetector;
+  private final ProtocolGuard protocol;
   private final EventLoop loop = new ThreadLoop("identity", true, ProcessContext::halt);
 
   /** How each coordinator's constants differed at the last contact, or "". Used on the loop. */
@@ -79,6 +81,7 @@ public final class IdentityGuard implements PeerPolicy {
         new ReplacedNodes(new FileDisk(directory.statePath(), ProcessContext::halt), cluster);
     coordinatorIds = initialCoordinators.stream().map(NodeSpec::id).toList();
     dataDisk = new FileDisk(dataDirectory, ProcessContext::halt);
+    protocol = new ProtocolGuard(dataDisk);
     forkDetector =
         new ForkDetector(
             AgentStorage.loadHistory(dataDisk, new FileDisk(logDirectory, ProcessContext::halt)));
@@ -119,7 +122,7 @@ public final class IdentityGuard implements PeerPolicy {
     for (int index = 0; index < checks.size(); index++) {
       if (checks.get(index).join()) {
         throw ServiceException.invalid(
-            "node %s runs another release, which cannot be in one cluster with this one. Stop every node, and then start each with the newer release"
+            "node %s runs another release, which cannot be in one cluster with this one. After `labeljoin upgrade finalize`, start this node with that release. To upgrade from a release before 0.4: Stop every node, and then start each with the newer release"
                 .formatted(coordinatorIds.get(index)));
       }
     }
@@ -137,6 +140,8 @@ public final class IdentityGuard implements PeerPolicy {
     newState.subscribe(StateKeys.MEMBERSHIP, loop, _ -> followReplacements(newState, network));
     state = newState;
     forkDetector.start(newState, loop);
+    newState.subscribe(
+        StateKeys.PROTOCOL_VERSION, loop, version -> protocol.acceptVersion(version, exitReason));
     newState.subscribe(StateKeys.NEWEST_CUT, loop, _ -> storeConstants());
     newState.subscribe(
         StateKeys.REMOVED_NODES,
@@ -190,6 +195,11 @@ public final class IdentityGuard implements PeerPolicy {
   /** Returns whether {@code nodeId} has recently shown another branch of the metadata history. */
   public boolean isForked(String nodeId) {
     return forkDetector.isForked(nodeId);
+  }
+
+  @Override
+  public ProtocolVersions getProtocolVersions() {
+    return protocol.getUsableVersions();
   }
 
   @Override

@@ -10,6 +10,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.AggregateStatus;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
@@ -163,6 +164,10 @@ public final class ClusterWriter {
     writeStages(json, status);
     writeTraining(json, config, status.training());
     PolicyJson.writePolicy(json, status.schema(), api.services.models().getNewest().threshold());
+    Integer protocolVersion = api.services.state().get(StateKeys.PROTOCOL_VERSION);
+    if (protocolVersion != null) {
+      json.writeNumberField("protocol_version", protocolVersion);
+    }
     json.writeNumberField("retention_ms", config.retentionMillis());
     json.writeNumberField("dedupe_window_ms", config.dedupeWindowMillis());
     json.writeNumberField("training_interval_ms", config.trainingIntervalMillis());
