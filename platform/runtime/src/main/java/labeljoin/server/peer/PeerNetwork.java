@@ -322,8 +322,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
   String checkHello(Frames.Hello hello, @Nullable X509Certificate certificate) {
     String certifiedId = certificate == null ? null : NodeCertificates.getNodeId(certificate);
     String senderId = Objects.requireNonNull(hello.senderId(), "senderId");
-    ProtocolVersions offered = new ProtocolVersions(hello.protocolVersion(), Math.max(hello.protocolVersion(), hello.maxProtocolVersion()));
-if (!clusterId.equals(hello.clusterId())
+    ProtocolVersions offered =
+        new ProtocolVersions(
+            hello.protocolVersion(), Math.max(hello.protocolVersion(), hello.maxProtocolVersion()));
+    if (!clusterId.equals(hello.clusterId())
         || !self.id().equals(hello.receiverId())
         || hello.receiverGeneration() != self.generation()) {
       throw refuseSender(

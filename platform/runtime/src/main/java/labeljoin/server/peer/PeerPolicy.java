@@ -24,9 +24,11 @@ public interface PeerPolicy {
   void checkSender(String nodeId);
 
   /** Returns the versions that this node offers. It serves the peers that offer one of them. */
-default ProtocolVersions getProtocolVersions() { return ProtocolVersions.SUPPORTED; }
+  default ProtocolVersions getProtocolVersions() {
+    return ProtocolVersions.SUPPORTED;
+  }
 
-/** Returns the one generation of {@code nodeId} that this node serves and calls. */
+  /** Returns the one generation of {@code nodeId} that this node serves and calls. */
   default int getGeneration(String nodeId) {
     return 0;
   }

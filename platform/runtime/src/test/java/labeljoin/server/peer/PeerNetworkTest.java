@@ -290,7 +290,15 @@ class PeerNetworkTest {
     start("a", 1);
     Frames.Hello hello =
         new Frames.Hello(
-            5, 6, "a", "n1", "n2", ECHO.trafficClass(), ClusterConstants.compute(createSpec("a")), 0, 0);
+            5,
+            6,
+            "a",
+            "n1",
+            "n2",
+            ECHO.trafficClass(),
+            ClusterConstants.compute(createSpec("a")),
+            0,
+            0);
 
     assertThat(networks.getFirst().checkHello(hello, null)).isEqualTo("n1");
   }
@@ -398,8 +406,7 @@ class PeerNetworkTest {
           new OutboundConnection(
               new Bootstrap().group(threads).channelFactory(failingFactory),
               nodes.get(1),
-              new Frames.Hello(
-                  5, 5, "a", "n1", "n2", ECHO.trafficClass(), null, 0, 0),
+              new Frames.Hello(5, 5, "a", "n1", "n2", ECHO.trafficClass(), null, 0, 0),
               null,
               PeerPolicy.OPEN,
               1024);
