@@ -86,6 +86,7 @@ def decode_status(status: Any) -> Json:
         "trainer_node": status.trainer_node or None,
         "held_label_count": status.held_label_count,
         "under_replicated_count": status.under_replicated_count,
+        "protocol_version": status.protocol_version,
     }
 
 

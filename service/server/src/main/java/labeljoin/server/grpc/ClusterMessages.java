@@ -17,6 +17,7 @@ import labeljoin.api.v1.SourceState;
 import labeljoin.api.v1.WindowState;
 import labeljoin.core.aggregate.AggregateStatus;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
@@ -99,6 +100,8 @@ public final class ClusterMessages {
     PipelineConfig config = api.getConfig();
     Optional.ofNullable(status.cut())
         .ifPresent(cut -> message.setCut(toCut(api, config, cut.adaptToConfig(config))));
+    Optional.ofNullable(api.services.state().get(StateKeys.PROTOCOL_VERSION))
+        .ifPresent(message::setProtocolVersion);
     Optional.ofNullable(status.findTrainerId()).ifPresent(message::setTrainerNode);
     Optional.ofNullable(status.training().refusalReason()).ifPresent(message::setRefusalReason);
     AggregateStatus aggregates = api.services.state().get(AggregateStatus.STATE_KEY);
