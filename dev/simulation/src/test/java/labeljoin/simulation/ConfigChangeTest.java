@@ -110,7 +110,7 @@ class ConfigChangeTest {
     runDays(3);
 
     assertThat(cluster.flush().frontiers()).containsExactly(frontier);
-    assertThat(cluster.readStatus().health().waitReasons())
+    assertThat(cluster.readStatus().waitReasons())
         .map(WaitReason::code)
         .contains(WaitReason.Code.WATERMARK_MISSING);
     sendBatch(new LabelBatch("review", 0, List.of(), simulator.getEventTime()));
