@@ -116,7 +116,7 @@ paths:
       operationId: readExamples
       summary: Streams each example of a window as of a cut, once. Scope read.
       parameters:
-        - {name: window, in: query, required: true, schema: {type: string}, example: 1h}
+        - {name: window, in: query, required: true, description: "newest gives each prediction once, with the longest window that has its example.", schema: {type: string}, example: 1h}
         - {name: cut, in: query, description: "Default: the newest joined cut.", schema: {type: integer, minimum: 0}, example: 3}
         - {name: from_time, in: query, description: Inclusive., schema: {$ref: "#/components/schemas/Time"}, example: "2026-01-01T00:00:00Z"}
         - {name: to_time, in: query, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}, example: "2026-02-01T00:00:00Z"}
@@ -641,6 +641,7 @@ paths:
       summary: Publishes an XGBoost JSON or LightGBM text model as a version and pins it, or stages it. Scope model.
       parameters:
         - {name: stage, in: query, description: Stores the model as the candidate of this name instead., schema: {type: string}}
+        - {name: force, in: query, description: "Skips the check that gives 409 for a model that is plainly wrong on recent payments.", schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, description: The file that save_model wrote.}}}
@@ -679,6 +680,7 @@ paths:
       operationId: promoteCandidate
       summary: Publishes a candidate as a version. A staged one is pinned, and learner ends any pin. Scope model.
       parameters:
+        - {name: force, in: query, description: "Skips the check that gives 409 for a model that is plainly wrong on recent payments.", schema: {type: boolean}}
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         "200": {description: The version., content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}}
@@ -998,6 +1000,7 @@ components:
         weight: {enum: [0, 1]}
         revision: {type: integer, minimum: 1}
         cut: {type: integer, description: Where this revision was emitted.}
+        exposure: {type: number, description: "Only for the window newest. The estimated share of the longest window's fraud labels that this example's window has."}
     Cut:
       type: object
       required: [cut, time, windows, sources]

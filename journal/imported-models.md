@@ -13,10 +13,10 @@ case for each pair of library and type.
 | A new kind of node with a bit set | The fastest, but a new artifact format and a branch in the scoring loop | No |
 | A binary search over ranges, with shared subtrees | Depth about log2(k) + 1, and up to 4k nodes | Yes |
 
-Only the last was built; the others' costs are estimates. Its errors are [below](#accuracy-on-release-030).
+Only the last was built, and it now searches [codes](candidates.md#categories) and not hashes; the others' costs are estimates. Its errors are [below](#accuracy-on-release-030).
 
 **Pins.** The contract says that the highest effective version scores a request. Publishing candidates as versions that do not serve would break that, so a pin is a flag
-beside `paused` that stops publishing and not rounds. The price is that no current challenger can be scored during a pin. An import pins, since otherwise the next round would replace it.
+beside `paused` that stops publishing and not rounds. The learner's newest model is a [candidate](candidates.md) meanwhile. An import pins, since otherwise the next round would replace it.
 
 **Wrong guesses.** We expected every XGBoost model to hold its category names: those before 3.1 do not. An earlier revision of its Python source counts a name's length in characters and stores
 bytes, which would corrupt names beyond ASCII. They are accepted only from 3.4.2 on, which we tested. That release also writes a DART model as `gbtree`, with `weight_drop`.

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from checks.config import Config, Source
+from checks.config import Aggregate, Config, Source
 from checks.scenarios import (
     aggregate_faults,
     aggregates,
@@ -61,6 +61,13 @@ IDLE_CONFIG = Config(speed=1, sources=(Source("issuer", 1, "1h"),), windows=("1h
 PAUSED_FEED_CONFIG = Config(speed=86_400, sources=paused_feed.SOURCES, windows=paused_feed.WINDOWS, retention="3650d")
 LEARNING_CONFIG = Config(speed=43_200, sources=learning.SOURCES)
 CALIBRATION_CONFIG = Config(speed=86_400, windows=calibration.WINDOWS, retention="3650d")
+OWN_TRAINING_CONFIG = Config(
+    speed=1,
+    sources=(Source("issuer", 1),),
+    windows=("1h", "1d", "7d", "30d"),
+    interval="5s",
+    aggregates=(Aggregate("merchant_count_1d", "merchant_id", "count", "1d"),),
+)
 
 run_process_faults = faults.create_fault_run(
     [faults.kill_nodes, faults.pause_nodes, faults.pause_briefly, faults.leave_one_zone, faults.kill_everything]
@@ -88,6 +95,13 @@ run_bulk = bulk.create_bulk_run(
 run_bulk_upgrade = bulk.create_bulk_run(
     [bulk.wait_until_checkpointed, upgrade.upgrade_after_crash, bulk.wipe_zone, bulk.crash_every_node]
 )
+
+
+def run_own_training(session: Session) -> None:
+    # No other scenario needs LightGBM and pandas.
+    from checks.scenarios import own_training
+
+    own_training.run_training_loop(session)
 
 
 def create_upgrade(node_count: int, *upgrade_steps: faults.Step) -> Scenario:
@@ -137,6 +151,7 @@ SCENARIOS = {
     "backup": Scenario(backup.run_backup, cold_storage.CONFIG),
     "aggregates": Scenario(aggregates.run_aggregates, aggregates.CONFIG),
     "aggregate-faults": Scenario(aggregate_faults.run_aggregate_faults, aggregates.CONFIG, node_count=9),
+    "own-training": Scenario(run_own_training, OWN_TRAINING_CONFIG),
     "aliases-3": Scenario(aliases.run_aliases, aliases.CONFIG),
     "aliases-9": Scenario(aliases.run_aliases, aliases.CONFIG, node_count=9),
     "overload": Scenario(overload.run_overload, overload.CONFIG),

@@ -30,6 +30,7 @@ import labeljoin.core.join.Pages;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.log.LogWriter;
+import labeljoin.core.model.Explanation;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Model;
 import labeljoin.core.model.ServedModels;
@@ -38,7 +39,7 @@ import labeljoin.core.record.BatchEntryReader;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.learning.model.Artifacts;
+import labeljoin.core.record.Schema;
 import labeljoin.testkit.TestExamples;
 
 /**
@@ -305,6 +306,11 @@ final class FakeComponents {
       }
 
       @Override
+      public Explanation explainScore(PredictionRecord record, Schema schema) {
+        return new Explanation(-5, Map.of("amount", 0.25));
+      }
+
+      @Override
       public float score(PredictionRecord record) {
         hook.accept(record);
         return record.derivedFeatures[0] + (record.isPresent(0) ? (float) record.getNumber(0) : 0);
@@ -348,7 +354,7 @@ final class FakeComponents {
 
     @Override
     public CompletableFuture<byte[]> readArtifact(int version) {
-      return loadVersion(version).thenApply(_ -> Artifacts.createPrior());
+      return loadVersion(version).thenApply(_ -> new byte[] {'m', (byte) ('0' + version)});
     }
 
     @Override

@@ -310,6 +310,8 @@ class HttpProtocolTest {
             Map.of(
                 Authorizer.hashToken("s"),
                 List.of("score"),
+                Authorizer.hashToken("m"),
+                List.of("model"),
                 Authorizer.hashToken("l"),
                 List.of("label:issuer")));
     try (FakeScorer secured =
@@ -325,6 +327,17 @@ class HttpProtocolTest {
       secured
           .post("/v1/labels", "{\"source\":\"customer\"}", "Authorization", "Bearer l")
           .assertError(403, "label:customer");
+      secured
+          .post("/v1/admin/models/import", "", "Authorization", "Bearer s")
+          .assertError(403, "model");
+      secured
+          .post("/v1/admin/models/import", "", "Authorization", "Bearer m")
+          .assertError(400, "neither XGBoost");
+      secured.get("/v1/predictions/a", "Authorization", "Bearer m").assertError(404, "request_id");
+      secured
+          .post("/v1/admin/models/unpin", "", "Authorization", "Bearer m")
+          .assertError(403, "admin");
+      secured.post("/v1/score", body, "Authorization", "Bearer m").assertError(403, "score");
       assertThat(secured.log.records).isEmpty();
       assertThat(
               secured

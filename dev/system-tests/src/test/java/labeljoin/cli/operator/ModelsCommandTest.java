@@ -18,9 +18,13 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import labeljoin.adminclient.Endpoints;
 import labeljoin.adminclient.OperatorClient;
+import labeljoin.api.v1.ExplanationReply;
+import labeljoin.api.v1.ExplanationRequest;
+import labeljoin.api.v1.ModelCandidate;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.UsageException;
+import labeljoin.client.LabeljoinClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,7 +99,10 @@ class ModelsCommandTest {
       publishVersion(client, 1);
       runModels("pause");
       int restoredVersion = readManifests(client).getLast().path("version").asInt();
+      runModels("stage", "saved");
+      JsonNode saved = client.getJson("/v1/candidates").at("/candidates/1");
       cluster.backUp(backup);
+      runModels("delete", "saved");
       runModels("rollback", "1");
       cluster.restore(backup);
       runModels("rollback", "1");
@@ -109,6 +116,10 @@ class ModelsCommandTest {
       int nextVersion = newest.path("version").asInt() + 1;
       publishVersion(client, nextVersion);
       assertThat(runModels("reproduce", Integer.toString(nextVersion))).contains("is reproduced");
+
+      assertThat(runModels("candidates")).contains("saved");
+      assertThat(runModels("promote", "saved", "--force")).contains("is pinned");
+      assertThat(readManifests(client).getLast().get("sha256")).isEqualTo(saved.required("sha256"));
     }
   }
 
@@ -145,6 +156,10 @@ class ModelsCommandTest {
         }
       }
 
+      assertThatThrownBy(() -> runModels("import", modelFile.toString(), "--stage=12"))
+          .hasMessageContaining("neither a number");
+      assertThat(runModels("import", modelFile.toString(), "--stage=own"))
+          .contains("Candidate own");
       assertThat(runModels("import", modelFile.toString())).contains("Version 1 is pinned");
       client.postJson(
           "/v1/labels",
@@ -168,6 +183,7 @@ class ModelsCommandTest {
         assertThat(reply.path("score").asDouble())
             .isCloseTo(row.path("score").asDouble(), within(1e-6));
       }
+      assertExplainsAsLightgbm(cluster, readGzip(fixtures.resolve("lightgbm-pandas.rows.gz")));
       assertThat(runModels("list")).contains("imported from lightgbm", "Version 1 is pinned");
       assertThat(client.getJson("/v1/status").at("/stages/training/detail").asText())
           .contains("pinned");
@@ -176,6 +192,28 @@ class ModelsCommandTest {
       publishVersion(client, 2);
       assertThat(runModels("pin", "1")).contains("serves the model of version 1", "is pinned");
       assertThat(runModels("list")).contains("pin of 1, imported from lightgbm");
+    }
+  }
+
+  /** The first of {@code rows} has been scored. */
+  private static void assertExplainsAsLightgbm(TestCluster cluster, String rows)
+      throws IOException {
+    String line = rows.lines().findFirst().orElseThrow();
+    JsonNode expected = new ObjectMapper().readTree(line).required("contributions");
+    ExplanationRequest.Builder request =
+        ExplanationRequest.newBuilder().setRequestId("imported-" + line.hashCode());
+    try (LabeljoinClient client =
+        LabeljoinClient.builder(List.of(cluster.get().getNode("n1").grpcAddress())).connect()) {
+      client.flush().join();
+      ExplanationReply reply = client.explainPrediction(request.build()).join();
+      assertThat(reply.getBaseLogit()).isCloseTo(expected.get("base").asDouble(), within(1e-5));
+      assertThat(reply.getContributionsOrThrow("country"))
+          .isCloseTo(expected.get("country").asDouble(), within(1e-5));
+      assertThatThrownBy(() -> client.explainPrediction(request.setAttempt(7).build()).join())
+          .hasMessageContaining("no such record");
+      assertThat(client.listCandidates().join().getCandidatesList())
+          .map(ModelCandidate::getName)
+          .contains("own");
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.Sha256;
+import labeljoin.core.model.Model;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
@@ -49,6 +50,11 @@ public record ImportedModel(byte[] artifact, Map<String, String> notes) {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw ServiceException.invalid("the model file is malformed: " + e.getMessage());
     }
+  }
+
+  /** Returns a model for logged records. It has no merchant tables, so it derives no feature. */
+  public Model loadModel() {
+    return Artifacts.load(artifact, List.of());
   }
 
   private static SourceModel parseText(String text, Schema schema) throws JsonProcessingException {

@@ -19,8 +19,8 @@ public final class RecentPayments {
 
   private static final int MAX_DAY_COUNT = 7;
 
-  /** A threshold with this many rows at or above it gives the rate a standard error under 2%. */
-  private static final int STABLE_DECLINED_ROW_COUNT = 4000;
+  /** The standard error, as a share of the rate, from which no older day is added. */
+  private static final double SUFFICIENT_ERROR = 0.02;
 
   /** In standard errors. */
   private static final double MAX_NEWEST_DAY_DEVIATION = 2.5;
@@ -39,6 +39,9 @@ public final class RecentPayments {
   private record Payment(SampledRow row, double weight, long dayIndex) {}
 
   private record ScoredPayment(float score, double weight, double declineProbability) {}
+
+  /** The declines beyond the rate, as a share of it. */
+  private record Deviation(double value, double standardError) {}
 
   /** Newest first. */
   private final List<Payment> payments;
@@ -76,7 +79,8 @@ public final class RecentPayments {
     List<ScoredPayment> scored = new ArrayList<>();
     List<ScoredPayment> newestDay = List.of();
     Threshold threshold = Threshold.NONE;
-    for (int day = 0; day < MAX_DAY_COUNT; day++) {
+    double lowestError = Double.POSITIVE_INFINITY;
+    for (int day = 0; day < MAX_DAY_COUNT && lowestError > SUFFICIENT_ERROR; day++) {
       while (scored.size() < payments.size() && payments.get(scored.size()).dayIndex() == day) {
         Payment payment = payments.get(scored.size());
         RetiredFeatures.decodeWithoutRetired(record, payment.row().record(), schema);
@@ -92,30 +96,35 @@ public final class RecentPayments {
       if (declinedRowCount < MIN_DECLINED_ROW_COUNT) {
         continue;
       }
+      Deviation newest = measureDeviation(newestDay, candidate, policy.declineRate());
       if (!threshold.equals(Threshold.NONE)
-          && missesRate(newestDay, candidate, policy.declineRate())) {
+          && Math.abs(newest.value()) > MAX_NEWEST_DAY_DEVIATION * newest.standardError()) {
         break;
       }
-      threshold = candidate;
-      if (declinedRowCount >= STABLE_DECLINED_ROW_COUNT) {
-        break;
+      // A day that was sampled more thinly than the newer ones can raise the error.
+      double error = measureDeviation(scored, candidate, policy.declineRate()).standardError();
+      if (error < lowestError) {
+        lowestError = error;
+        threshold = candidate;
       }
     }
     return threshold;
   }
 
-  private static boolean missesRate(
+  private static Deviation measureDeviation(
       List<ScoredPayment> scored, Threshold threshold, double declineRate) {
+    double expected = 0;
     double excess = 0;
     double variance = 0;
     for (ScoredPayment payment : scored) {
       double declineProbability =
           threshold.getReachingShare(payment.score()) * payment.declineProbability();
       double term = payment.weight() * (declineProbability - declineRate);
+      expected += payment.weight() * declineRate;
       excess += term;
       variance += term * term;
     }
-    return Math.abs(excess) > MAX_NEWEST_DAY_DEVIATION * Math.sqrt(variance);
+    return new Deviation(excess / expected, Math.sqrt(variance) / expected);
   }
 
   /** {@code scored} is in descending order. */

@@ -2,8 +2,10 @@ package labeljoin.learning.model;
 
 import java.util.Arrays;
 import java.util.List;
+import labeljoin.core.model.Explanation;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
 
 /**
  * A served model version: a forest and the merchant tables, of which the first with an entry
@@ -61,6 +63,11 @@ final class ForestModel implements Model {
     for (int row = 0; row < count; row++) {
       records[row].score = toProbability(margins[row]);
     }
+  }
+
+  @Override
+  public Explanation explainScore(PredictionRecord record, Schema schema) {
+    return ScoreExplainer.explainScore(forest.getForest(), record, schema);
   }
 
   static float toProbability(double margin) {

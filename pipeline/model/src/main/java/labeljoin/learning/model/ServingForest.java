@@ -60,6 +60,10 @@ final class ServingForest {
     splitWords = layout.splits.stream().flatMapToInt(this::encodeSplit).toArray();
   }
 
+  Forest getForest() {
+    return forest;
+  }
+
   private IntStream encodeSplit(ForestLayout.Split split) {
     int input = forest.inputIndexes()[split.node()];
     int start = layout.boundStarts[input];

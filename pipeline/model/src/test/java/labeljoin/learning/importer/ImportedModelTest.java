@@ -22,13 +22,13 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.model.Explanation;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.record.Schema.Feature;
 import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.model.Explanation;
 import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +64,6 @@ class ImportedModelTest {
   void scoresAndContributionsMatchTheLibrary(String name) throws IOException {
     byte[] artifact = compileText(readFixture(name + ".model.gz"), SCHEMA).artifact();
     Model model = Artifacts.load(artifact, List.of());
-    Forest forest = Artifacts.readForest(artifact);
     List<String> lines = readFixture(name + ".rows.gz").lines().toList();
     ObjectMapper mapper = new ObjectMapper();
     double maxError = 0;
@@ -74,8 +73,7 @@ class ImportedModelTest {
       double error =
           Math.abs(model.score(createRecord(row.path("features"))) - row.path("score").asDouble());
       maxError = Math.max(maxError, error);
-      Explanation explanation =
-          Explanation.explainScore(forest, createRecord(row.path("features")), SCHEMA);
+      Explanation explanation = model.explainScore(createRecord(row.path("features")), SCHEMA);
       Map<String, Double> terms = new HashMap<>(explanation.contributions());
       terms.put("base", explanation.baseLogit());
       for (Map.Entry<String, JsonNode> expected : row.required("contributions").properties()) {
@@ -192,7 +190,7 @@ class ImportedModelTest {
     assertThat(forest.computeMargin(record, 0, keys)).isEqualTo(3);
     record.setMerchantId("unlisted");
     assertThat(forest.computeMargin(record, 0, keys)).isEqualTo(4);
-    assertThat(Explanation.explainScore(forest, record, SCHEMA).contributions())
+    assertThat(compileText(text, SCHEMA).loadModel().explainScore(record, SCHEMA).contributions())
         .containsOnlyKeys("amount", "merchant_fraud_rate", "merchant_id");
   }
 

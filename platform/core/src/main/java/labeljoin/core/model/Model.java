@@ -1,6 +1,8 @@
 package labeljoin.core.model;
 
+import java.util.Map;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
 
 /**
  * One whole, immutable model version. Thread-safe and bit-reproducible. The record's schema may be
@@ -23,6 +25,12 @@ public interface Model {
    * alone.
    */
   float score(PredictionRecord record);
+
+  /** Explains {@link #score}, far more slowly. By default no feature contributes. */
+  default Explanation explainScore(PredictionRecord record, Schema schema) {
+    double score = score(record);
+    return new Explanation(StrictMath.log(score / (1 - score)), Map.of());
+  }
 
   /** Sets the score of each of the first {@code count} records, at most {@link #MAX_BATCH_SIZE}. */
   default void scoreBatch(PredictionRecord[] records, int count) {

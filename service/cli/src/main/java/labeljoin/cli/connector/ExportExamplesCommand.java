@@ -2,9 +2,20 @@ package labeljoin.cli.connector;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import labeljoin.api.v1.AggregateInfo;
+import labeljoin.api.v1.Discovery;
+import labeljoin.api.v1.ExampleBatch;
+import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
+import labeljoin.api.v1.FeatureInfo;
 import labeljoin.cli.UsageException;
 import labeljoin.client.LabeljoinClient;
+import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.parquet.ParquetExport;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +26,26 @@ import picocli.CommandLine.Option;
 @Command(
     name = "export",
     description =
-        "Writes one window's examples, as of one cut, to a Parquet file that appears whole or not at all.")
+        "Writes examples as of one cut, or their changes since another, to a Parquet file that appears whole or not at all.")
 final class ExportExamplesCommand extends ConnectorCommand {
   @Option(
       names = "--window",
-      required = true,
       paramLabel = "NAME",
-      description = "The window, such as 60d.")
-  private String window;
+      description =
+          "A window, such as 60d; or `newest` for each prediction once, with the longest window that has its example.")
+  private @Nullable String window;
+
+  @Option(
+      names = "--after-cut",
+      paramLabel = "N",
+      description =
+          "Writes the change feed instead: each example or revision of the later cuts, of every window by default.")
+  private @Nullable Long afterCut;
+
+  @Option(
+      names = "--for-training",
+      description = "Leaves out the log-only and the retired features.")
+  private boolean forTraining;
 
   @Option(
       names = "--output",
@@ -59,6 +82,35 @@ final class ExportExamplesCommand extends ConnectorCommand {
     } else if (shard == null && shardCount > 1) {
       throw new UsageException("--shard-count needs --shard");
     }
+    Function<LabeljoinClient, Iterator<ExampleBatch>> query =
+        afterCut == null ? createExampleQuery() : createChangeQuery(afterCut);
+    try (LabeljoinClient client = connect()) {
+      ParquetExport.Result result =
+          ParquetExport.export(
+              client,
+              () -> query.apply(client),
+              forTraining ? listUntrainableNames(LabelSink.await(client.getDiscovery())) : Set.of(),
+              output);
+      System.out.println(
+          "Wrote " + result.rowCount() + " examples as of cut " + result.cut() + " to " + output);
+    }
+  }
+
+  private static Set<String> listUntrainableNames(Discovery discovery) {
+    return Stream.concat(
+            discovery.getFeaturesList().stream()
+                .filter(feature -> feature.getLogOnly() || feature.getRetired())
+                .map(FeatureInfo::getName),
+            discovery.getAggregatesList().stream()
+                .filter(aggregate -> Set.of("retiring", "retired").contains(aggregate.getState()))
+                .map(AggregateInfo::getName))
+        .collect(Collectors.toSet());
+  }
+
+  private Function<LabeljoinClient, Iterator<ExampleBatch>> createExampleQuery() {
+    if (window == null) {
+      throw new UsageException("--window or --after-cut is required");
+    }
     ExamplesRequest.Builder request =
         ExamplesRequest.newBuilder()
             .setWindow(window)
@@ -73,10 +125,24 @@ final class ExportExamplesCommand extends ConnectorCommand {
     if (toTime != null) {
       request.setToTimeMs(Times.parseTime("--to", toTime));
     }
-    try (LabeljoinClient client = connect()) {
-      ParquetExport.Result result = ParquetExport.export(client, request.build(), output);
-      System.out.println(
-          "Wrote " + result.rowCount() + " examples as of cut " + result.cut() + " to " + output);
+    return client -> client.readExamples(request.build());
+  }
+
+  private Function<LabeljoinClient, Iterator<ExampleBatch>> createChangeQuery(long firstCut) {
+    if (fromTime != null || toTime != null) {
+      throw new UsageException("--after-cut selects by cut, so it excludes --from and --to");
     }
+    ExampleChangesRequest.Builder request =
+        ExampleChangesRequest.newBuilder()
+            .setAfterCut(firstCut)
+            .setShard(shard == null ? 0 : shard)
+            .setShardCount(shardCount);
+    if (cut != null) {
+      request.setCut(cut);
+    }
+    if (window != null) {
+      request.setWindow(window);
+    }
+    return client -> client.readExampleChanges(request.build());
   }
 }

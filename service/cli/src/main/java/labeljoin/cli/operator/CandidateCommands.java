@@ -6,12 +6,12 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.cli.UsageException;
-import labeljoin.learning.trainer.CandidateReader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +21,11 @@ import picocli.CommandLine.Parameters;
 final class CandidateCommands {
   private static final int MAX_FILE_BYTES = 16 << 20;
   private static final String NAME_DESCRIPTION = "The name that `models candidates` shows.";
+  private static final String FORCE_DESCRIPTION =
+      "Skips the check of its level and ranking on recent payments.";
+
+  /** The command's deadline is a third of it, and must allow for a quality report. */
+  private static final Duration REVIEW_TIMEOUT = Duration.ofMinutes(6);
 
   private CandidateCommands() {}
 
@@ -42,12 +47,15 @@ final class CandidateCommands {
         description = "Stores it as the candidate NAME, which serves nothing until it is promoted.")
     private @Nullable String name;
 
+    @Option(names = "--force", description = FORCE_DESCRIPTION)
+    private boolean force;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
-      String query = name != null ? "?stage=" + OperatorClient.encodeSegment(name) : "";
+      String query =
+          name != null ? "?stage=" + OperatorClient.encodeSegment(name) : "?force=" + force;
       JsonNode reply =
-          client.postBytes(
-              "/v1/admin/models/import" + query, readFile(), ModelsCommand.PUBLICATION_TIMEOUT);
+          client.postBytes("/v1/admin/models/import" + query, readFile(), REVIEW_TIMEOUT);
       if (name != null) {
         output.printf(
             "Candidate %s has the model of %s. Compare it with `labeljoin quality --model served --model %1$s`.%n",
@@ -117,14 +125,17 @@ final class CandidateCommands {
     @Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION)
     private String name;
 
+    @Option(names = "--force", description = FORCE_DESCRIPTION)
+    private boolean force;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
       JsonNode manifest =
-          client.postJson(getPath(name, "promote"), Map.of(), ModelsCommand.PUBLICATION_TIMEOUT);
+          client.postJson(getPath(name, "promote?force=" + force), Map.of(), REVIEW_TIMEOUT);
       output.printf(
           "Version %s serves the candidate %s from %s.%n",
           manifest.path("version"), name, manifest.path("effective_from").asText());
-      if (name.equals(CandidateReader.LEARNER)) {
+      if (name.equals("learner")) {
         output.println("No version is pinned.");
       } else {
         ModelsCommand.printPin(output, manifest.path("version"));

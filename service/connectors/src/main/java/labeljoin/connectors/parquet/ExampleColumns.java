@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import labeljoin.api.v1.Decision;
 import labeljoin.api.v1.ExampleBatch;
@@ -37,7 +38,9 @@ final class ExampleColumns {
 
   private ExampleColumns() {}
 
-  static List<Column> create(List<FeatureInfo> features, List<FeatureColumn> derivedFeatures) {
+  /** {@code first} is the stream's first batch. */
+  static List<Column> create(
+      List<FeatureInfo> features, Set<String> omittedNames, ExampleBatch first) {
     List<Column> columns =
         new ArrayList<>(
             List.of(
@@ -88,22 +91,31 @@ final class ExampleColumns {
                             readDecision(batch, row) == null
                                 ? null
                                 : batch.getApproveProbabilities(row))));
+    if (first.getWindowExposuresCount() > 0) {
+      columns.add(
+          new Column(
+              Types.required(FLOAT).named("exposure"),
+              batch -> row -> batch.getWindowExposures(batch.getWindows(row))));
+    }
     ExportNames names = new ExportNames();
     for (FeatureInfo feature : features) {
-      columns.add(
-          createFeature(
-              names.addCallerFeature(feature.getName()),
-              feature.getName(),
-              feature.getKind(),
-              batch -> batch.getPayments().getFeaturesList()));
+      String name = names.addCallerFeature(feature.getName());
+      if (!omittedNames.contains(feature.getName())) {
+        columns.add(
+            createFeature(
+                name,
+                feature.getName(),
+                feature.getKind(),
+                batch -> batch.getPayments().getFeaturesList()));
+      }
     }
-    for (FeatureColumn feature : derivedFeatures) {
-      columns.add(
-          createFeature(
-              names.addDerivedFeature(feature.getName()),
-              feature.getName(),
-              feature.getKind(),
-              ExampleBatch::getDerivedFeaturesList));
+    for (FeatureColumn feature : first.getDerivedFeaturesList()) {
+      String name = names.addDerivedFeature(feature.getName());
+      if (!omittedNames.contains(feature.getName())) {
+        columns.add(
+            createFeature(
+                name, feature.getName(), feature.getKind(), ExampleBatch::getDerivedFeaturesList));
+      }
     }
     return columns;
   }

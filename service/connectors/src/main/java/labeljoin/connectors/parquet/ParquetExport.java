@@ -17,14 +17,14 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import labeljoin.api.v1.ExampleBatch;
-import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.label.LabelSink;
 
-/** Writes one window's examples to a Parquet file, which appears whole or not at all. */
+/** Writes a stream of examples to a Parquet file, which appears whole or not at all. */
 public final class ParquetExport {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
@@ -33,8 +33,16 @@ public final class ParquetExport {
 
   private ParquetExport() {}
 
-  /** Replaces {@code output}. A stream that fails part-way is read again from its start. */
-  public static Result export(LabeljoinClient client, ExamplesRequest request, Path output)
+  /**
+   * Replaces {@code output}. A stream that fails part-way is opened again.
+   *
+   * @param omittedNames the features and aggregates that get no column
+   */
+  public static Result export(
+      LabeljoinClient client,
+      Supplier<Iterator<ExampleBatch>> openStream,
+      Set<String> omittedNames,
+      Path output)
       throws IOException {
     Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
     Path directory = target.getParent();
@@ -47,7 +55,7 @@ public final class ParquetExport {
     // SIGTERM and SIGINT run no finally block.
     temporary.toFile().deleteOnExit();
     try {
-      Result result = writeWithRetries(client, request, temporary);
+      Result result = writeWithRetries(client, openStream, omittedNames, temporary);
       try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
         channel.force(true);
       }
@@ -73,12 +81,16 @@ public final class ParquetExport {
     Files.setPosixFilePermissions(target, permissions);
   }
 
-  private static Result writeWithRetries(LabeljoinClient client, ExamplesRequest request, Path file)
+  private static Result writeWithRetries(
+      LabeljoinClient client,
+      Supplier<Iterator<ExampleBatch>> openStream,
+      Set<String> omittedNames,
+      Path file)
       throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         List<FeatureInfo> features = LabelSink.await(client.fetchSchema()).getFeatures();
-        return write(client.readExamples(request), features, file);
+        return write(openStream.get(), features, omittedNames, file);
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() != Status.Code.UNAVAILABLE || attempt == MAX_ATTEMPT_COUNT) {
           throw new ConnectorException(
@@ -88,11 +100,14 @@ public final class ParquetExport {
     }
   }
 
-  private static Result write(Iterator<ExampleBatch> batches, List<FeatureInfo> features, Path file)
+  private static Result write(
+      Iterator<ExampleBatch> batches,
+      List<FeatureInfo> features,
+      Set<String> omittedNames,
+      Path file)
       throws IOException {
     ExampleBatch first = batches.next();
-    List<ExampleColumns.Column> columns =
-        ExampleColumns.create(features, first.getDerivedFeaturesList());
+    List<ExampleColumns.Column> columns = ExampleColumns.create(features, omittedNames, first);
     long rowCount = 0;
     try (ExampleFileWriter writer = new ExampleFileWriter(columns, file)) {
       for (ExampleBatch batch = first;

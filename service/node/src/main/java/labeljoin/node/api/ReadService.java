@@ -33,8 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class ReadService {
   public static final long FLUSH_TIMEOUT_MILLIS = 30_000;
 
-  /** A streamed result as of {@code cut}. */
-  public record Snapshot<T>(long cut, Pages<T> pages) {}
+  /**
+   * A streamed result as of {@code cut}.
+   *
+   * @param exposures by window index, for {@link NewestExamples} alone
+   */
+  public record Snapshot<T>(long cut, Pages<T> pages, List<Float> exposures) {
+    public Snapshot(long cut, Pages<T> pages) {
+      this(cut, pages, List.of());
+    }
+  }
 
   /**
    * Selects examples; a null {@code cut} is the newest joined one. A null {@code window} selects

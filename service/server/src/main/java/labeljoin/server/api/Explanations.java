@@ -5,11 +5,11 @@ import java.util.List;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.model.Explanation;
+import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.RequestRules;
-import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.model.Explanation;
 import org.jspecify.annotations.Nullable;
 
 /** Explains logged scores (rule 17) on the caller's thread, which it blocks. Thread-safe. */
@@ -21,7 +21,7 @@ public final class Explanations {
 
   private final ScorerApi api;
 
-  /** Leaves most cores to scoring, and bounds the histories and artifacts in the heap. */
+  /** Leaves most cores to scoring, and bounds the histories in the heap. */
   private final ConcurrencyLimit limit;
 
   Explanations(ScorerApi api) {
@@ -55,9 +55,8 @@ public final class Explanations {
                 .formatted(RequestRules.quoteName(requestId), encoded.isEmpty() ? "" : "such "));
       }
       PredictionRecord record = chooseRecord(records);
-      byte[] artifact = Blocking.await(api.services.models().readArtifact(record.modelVersion));
-      return new Result(
-          record, Explanation.explainScore(Artifacts.readForest(artifact), record, schema));
+      Model model = Blocking.await(api.services.models().loadVersion(record.modelVersion)).model();
+      return new Result(record, model.explainScore(record, schema));
     }
   }
 

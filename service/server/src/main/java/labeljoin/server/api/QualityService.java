@@ -1,6 +1,7 @@
 package labeljoin.server.api;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -11,6 +12,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.DailyCount;
+import labeljoin.core.model.Model;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.request.RequestRules;
@@ -71,9 +73,7 @@ public final class QualityService {
               arguments.fromTime(), Math.min(now, toTime) - DEFAULT_PERIOD_MILLIS);
       List<String> names =
           arguments.models().isEmpty() ? List.of(QualityQuery.SERVED) : arguments.models();
-      QualityReader reader =
-          new QualityReader(
-              api.services.join(), config, api.services.state().getSchema(), cut, executor);
+      QualityReader reader = createReader(cut);
       QualityQuery query =
           new QualityQuery(
               fromTime,
@@ -90,6 +90,49 @@ public final class QualityService {
           reader.getLabelTime(),
           report.withFurtherNotes(listTrainingNotes()));
     }
+  }
+
+  /**
+   * Blocks until it has the figures of the served scores and of {@code model} on recent payments.
+   */
+  public QualityReport.Figures compareWithServed(Model model, double declineRate) {
+    try (var _ = limit.acquire()) {
+      CutSummary cut = Blocking.await(api.reads.readCut(null));
+      QualityReader reader = createReader(cut);
+      long periodMillis =
+          Math.max(DEFAULT_PERIOD_MILLIS, api.getConfig().getLongestWindow().lengthMillis());
+      QualityQuery query =
+          new QualityQuery(
+              reader.getLabelTime() - periodMillis,
+              reader.getLabelTime(),
+              List.of(
+                  loadSubject(QualityQuery.SERVED, api.getConfig()),
+                  Subject.createRescored("new", model, Times.NONE)),
+              List.of(declineRate),
+              null,
+              null);
+      return Blocking.await(reader.readReport(query), Blocking.PAGE_TIMEOUT).total();
+    }
+  }
+
+  /**
+   * Blocks until it has, by window index, the share of the final fraud labels that a window has.
+   */
+  List<Float> readExposures(CutSummary cut) {
+    long[] lengthsMillis =
+        api.getConfig().windows().stream().mapToLong(PipelineConfig.Window::lengthMillis).toArray();
+    try (var _ = limit.acquire()) {
+      return Arrays.stream(
+              Blocking.await(
+                  createReader(cut).readReportedShares(lengthsMillis), Blocking.PAGE_TIMEOUT))
+          .mapToObj(share -> (float) share)
+          .toList();
+    }
+  }
+
+  private QualityReader createReader(CutSummary cut) {
+    return new QualityReader(
+        api.services.join(), api.getConfig(), api.services.state().getSchema(), cut, executor);
   }
 
   private static void checkArguments(Arguments arguments) {

@@ -15,6 +15,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.record.FeatureType;
@@ -25,6 +26,7 @@ import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.LabelThrottle;
+import labeljoin.node.api.NewestExamples;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.api.StatusService;
 import labeljoin.scoring.ScoringService;
@@ -191,6 +193,23 @@ public final class ScorerApi {
       return Blocking.await(
           reads.readFeatureStatistics(fromTime, toTime, ForkJoinPool.commonPool()));
     }
+  }
+
+  /**
+   * Like {@link ReadService#readExamples}, but it also reads {@link NewestExamples}, and blocks.
+   */
+  public CompletableFuture<ReadService.Snapshot<ExampleColumns>> readExamples(
+      ReadService.ExampleFilter filter, boolean omitFeatures) {
+    if (!NewestExamples.WINDOW_NAME.equals(filter.window())) {
+      return reads.readExamples(filter, omitFeatures);
+    }
+    CutSummary cut = Blocking.await(reads.readCut(filter.cut()));
+    NewestExamples pages =
+        new NewestExamples(
+            NewestExamples.planQueries(getConfig(), cut, filter),
+            query -> services.join().readExamples(query, omitFeatures));
+    return CompletableFuture.completedFuture(
+        new ReadService.Snapshot<>(cut.number(), pages, quality.readExposures(cut)));
   }
 
   public void markWarm() {

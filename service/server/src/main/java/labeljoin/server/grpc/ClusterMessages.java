@@ -172,6 +172,7 @@ public final class ClusterMessages {
           .addFeaturesBuilder()
           .setName(feature.name())
           .setKind(toKind(feature.type()))
+          .setLogOnly(feature.logOnly())
           .setRetired(feature.retired());
     }
     for (int index : api.getConfig().sourcePrecedence()) {

@@ -35,12 +35,14 @@ final class ExampleBatchWriter {
   private final int[] aggregateIndexes;
 
   /** {@code schema} must have every feature of the examples. */
-  ExampleBatchWriter(PipelineConfig config, Schema schema, long cut, boolean omitFeatures) {
+  ExampleBatchWriter(
+      PipelineConfig config, Schema schema, long cut, List<Float> exposures, boolean omitFeatures) {
     features = schema.features();
     callerIndexes = omitFeatures ? new int[0] : schema.listCallerIndexes();
     aggregateIndexes = omitFeatures ? new int[0] : schema.listAggregateIndexes();
     derivedNames = omitFeatures ? List.of() : DerivedFeatures.NAMES;
-    ExampleBatch.Builder names = ExampleBatch.newBuilder().setAsOfCut(cut);
+    ExampleBatch.Builder names =
+        ExampleBatch.newBuilder().setAsOfCut(cut).addAllWindowExposures(exposures);
     config.windows().forEach(window -> names.addWindowNames(window.name()));
     config.labelSources().forEach(source -> names.addSourceNames(source.name()));
     emptyBatch = names.build();

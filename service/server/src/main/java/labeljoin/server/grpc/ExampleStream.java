@@ -71,7 +71,8 @@ final class ExampleStream {
   private void sendPages(ReadService.Snapshot<ExampleColumns> snapshot, boolean omitFeatures) {
     Schema schema = api.services.state().getSchema();
     ExampleBatchWriter writer =
-        new ExampleBatchWriter(api.getConfig(), schema, snapshot.cut(), omitFeatures);
+        new ExampleBatchWriter(
+            api.getConfig(), schema, snapshot.cut(), snapshot.exposures(), omitFeatures);
     List<ExampleColumns> page = Blocking.await(snapshot.pages().readNext(), Blocking.PAGE_TIMEOUT);
     if (page.isEmpty()) {
       replies.onNext(writer.encodeBatch(page));

@@ -134,7 +134,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
     streamExamples(
         observer,
         request.getOmitFeatures(),
-        () -> api.reads.readExamples(toFilter(request), request.getOmitFeatures()));
+        () -> api.readExamples(toFilter(request), request.getOmitFeatures()));
   }
 
   private static ReadService.ExampleFilter toFilter(ExamplesRequest request) {

@@ -7,8 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.model.Model;
 import labeljoin.learning.importer.ImportedModel;
+import labeljoin.learning.quality.ModelReview;
+import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.trainer.CandidateReader;
 import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
 import labeljoin.learning.trainer.CandidateReader.Summary;
@@ -63,6 +69,7 @@ final class CandidateRoutes {
       Summary candidate = Blocking.await(getModelAdmin(request).stageModel(name, model));
       return Reply.createJson(json -> writeCandidate(json, candidate));
     }
+    reviewModel(request, model::loadModel);
     return awaitManifest(getModelAdmin(request).importModel(model));
   }
 
@@ -76,12 +83,38 @@ final class CandidateRoutes {
   private Reply promoteCandidate(Request request) {
     LoadedCandidate candidate =
         Blocking.await(api.modelAdmin.loadCandidate(request.getPathString("name")));
+    reviewModel(request, candidate::getModel);
     return awaitManifest(getModelAdmin(request).promote(candidate));
   }
 
   private Reply deleteCandidate(Request request) {
     Blocking.await(getModelAdmin(request).deleteCandidate(request.getPathString("name")));
     return Reply.createJson(_ -> {});
+  }
+
+  /**
+   * Throws {@code CONFLICT} if the model is plainly wrong, unless the request has {@code force}.
+   */
+  private void reviewModel(Request request, Supplier<Model> loadModel) {
+    if (request.getFlag("force")) {
+      return;
+    }
+    QualityReport.Figures figures;
+    try {
+      figures = api.quality.compareWithServed(loadModel.get(), ModelReview.DECLINE_RATE);
+    } catch (ServiceException failure) {
+      throw new ServiceException(
+          failure.getCode(),
+          "cannot check the model on recent payments, which --force (force=true) skips: "
+              + failure.getMessage());
+    }
+    List<String> objections = ModelReview.listObjections(figures);
+    if (!objections.isEmpty()) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "the model is plainly wrong on %d recent payments. %s. --force (force=true) serves it anyway"
+              .formatted(figures.paymentCount(), String.join("; ", objections)));
+    }
   }
 
   private ModelAdmin getModelAdmin(Request request) {

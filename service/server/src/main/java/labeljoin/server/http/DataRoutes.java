@@ -175,7 +175,7 @@ final class DataRoutes {
             request.getTime("from_time", Long.MIN_VALUE),
             request.getTime("to_time", Long.MAX_VALUE),
             readShard(request));
-    return streamExamples(api.reads.readExamples(filter, /* omitFeatures= */ false));
+    return streamExamples(api.readExamples(filter, /* omitFeatures= */ false));
   }
 
   private Reply readFeatureStatistics(Request request) {
@@ -248,7 +248,8 @@ final class DataRoutes {
   private Reply streamExamples(CompletableFuture<Snapshot<ExampleColumns>> opened) {
     Snapshot<ExampleColumns> snapshot = Blocking.await(opened);
     ExampleLines lines =
-        new ExampleLines(createRecordWriter(), api.services.context().getProcessorCount());
+        new ExampleLines(
+            createRecordWriter(), snapshot.exposures(), api.services.context().getProcessorCount());
     return streamLines(snapshot, lines.getBatchesPerChunk(), lines);
   }
 

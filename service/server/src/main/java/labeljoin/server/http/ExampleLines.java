@@ -9,6 +9,7 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleRowReader;
 import labeljoin.server.api.Blocking;
+import labeljoin.server.http.json.JsonValues;
 import labeljoin.server.http.json.RecordWriter;
 
 /**
@@ -23,8 +24,12 @@ final class ExampleLines implements PagedChunks.Renderer<ExampleColumns> {
 
   private final RecordWriter writer;
 
+  /** By window index; empty if the rows have none. */
+  private final List<Float> exposures;
+
   /** One stream leaves at least one of {@code processorCount} processors to other work. */
-  ExampleLines(RecordWriter writer, int processorCount) {
+  ExampleLines(RecordWriter writer, List<Float> exposures, int processorCount) {
+    this.exposures = exposures;
     this.writer = writer;
     buffers = new ByteWriter[Math.clamp(processorCount - 1, 1, MAX_THREAD_COUNT)];
     Arrays.setAll(buffers, _ -> new ByteWriter(0));
@@ -53,6 +58,12 @@ final class ExampleLines implements PagedChunks.Renderer<ExampleColumns> {
     output.truncate(0);
     for (ExampleRowReader rows = new ExampleRowReader(batch); rows.readNextRow(); ) {
       writer.writeExampleRow(output, rows);
+      if (!exposures.isEmpty()) {
+        output.truncate(output.getSize() - 1);
+        JsonValues.writeAscii(output, ",\"exposure\":");
+        JsonValues.writeFloat32(output, exposures.get(rows.getWindowIndex()));
+        output.writeByte('}');
+      }
       output.writeByte('\n');
     }
     return output;

@@ -55,7 +55,9 @@ class ExampleBatchWriterTest {
     }
     ExampleBatch batch =
         ExampleBatch.parseFrom(
-            new ExampleBatchWriter(CONFIG, SCHEMA, 9, false).encodeBatch(parts).toByteArray());
+            new ExampleBatchWriter(CONFIG, SCHEMA, 9, List.of(), false)
+                .encodeBatch(parts)
+                .toByteArray());
 
     assertThat(batch.getLabelsCount()).isEqualTo(expected.size());
     byte[] encoded = batch.getPayments().toByteArray();

@@ -25,7 +25,7 @@ class ExampleLinesTest {
   void rendersConcurrentBatchesInOrderAndAsSingleExamples() {
     Schema schema = CONFIG.initialSchema();
     RecordWriter writer = new RecordWriter(CONFIG, schema);
-    ExampleLines lines = new ExampleLines(writer, 8);
+    ExampleLines lines = new ExampleLines(writer, List.of(), 8);
     for (int batchCount : new int[] {4, 1, 3, 0}) {
       ByteWriter expected = new ByteWriter(0);
       List<ExampleColumns> batches = new ArrayList<>();

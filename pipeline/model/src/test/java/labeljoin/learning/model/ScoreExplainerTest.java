@@ -7,13 +7,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import labeljoin.core.model.Explanation;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-class ExplanationTest {
+class ScoreExplainerTest {
   private static final int FEATURE_COUNT = 3;
   private static final Schema SCHEMA =
       new Schema(
@@ -36,7 +37,7 @@ class ExplanationTest {
     Forest forest = createForest(random, Forest.LEAF, 0.5f);
     PredictionRecord record = createRecord(random);
 
-    Explanation explanation = Explanation.explainScore(forest, record, SCHEMA);
+    Explanation explanation = ScoreExplainer.explainScore(forest, record, SCHEMA);
 
     double[] weightsBySize = {1 / 3.0, 1 / 6.0, 1 / 3.0};
     for (int feature = 0; feature < FEATURE_COUNT; feature++) {
@@ -61,7 +62,7 @@ class ExplanationTest {
     Forest forest = createForest(random, Forest.ADDITIVE_LEAF, 12);
     PredictionRecord record = createRecord(random);
 
-    Explanation explanation = Explanation.explainScore(forest, record, SCHEMA);
+    Explanation explanation = ScoreExplainer.explainScore(forest, record, SCHEMA);
 
     double score = new ForestModel(forest, List.of()).score(record);
     double sum = explanation.contributions().values().stream().mapToDouble(term -> term).sum();
@@ -74,9 +75,9 @@ class ExplanationTest {
     SplittableRandom random = new SplittableRandom(seed);
     Forest forest = createForest(random, Forest.ADDITIVE_LEAF, 0.5f);
 
-    assertThat(Explanation.explainScore(forest, createRecord(random), SCHEMA).baseLogit())
+    assertThat(ScoreExplainer.explainScore(forest, createRecord(random), SCHEMA).baseLogit())
         .isCloseTo(
-            Explanation.explainScore(forest, createRecord(random), SCHEMA).baseLogit(),
+            ScoreExplainer.explainScore(forest, createRecord(random), SCHEMA).baseLogit(),
             within(1e-9));
   }
 

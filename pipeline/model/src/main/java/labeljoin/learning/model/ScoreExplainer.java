@@ -6,23 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.core.model.Explanation;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The log-odds of a score, as a base and the Shapley value of each feature (rule 17).
- *
- * @param baseLogit the mean log-odds of the payments that the forest's weights describe
- * @param contributions by the name of each feature that the forest reads, in descending magnitude
- */
-public record Explanation(double baseLogit, Map<String, Double> contributions) {
+/** Turns the {@link TreeShap} values of a forest's inputs into an {@link Explanation}. */
+final class ScoreExplainer {
   /** Less than this between the logits of a margin and of its float32 score is ignored. */
   private static final double MAX_ROUNDING_ERROR = 1e-4;
 
+  private ScoreExplainer() {}
+
   /** Explains the score that {@code forest} serves for {@code record}. */
-  public static Explanation explainScore(Forest forest, PredictionRecord record, Schema schema) {
+  static Explanation explainScore(Forest forest, PredictionRecord record, Schema schema) {
     List<@Nullable String> inputNames =
         forest.inputs().stream().<@Nullable String>map(input -> findName(input, schema)).toList();
     List<String> names = inputNames.stream().flatMap(Stream::ofNullable).distinct().toList();

@@ -1,0 +1,46 @@
+# Candidates, refusals and explanations
+
+**Problem.** An adoption review, by a tester that is a model, imported a model with inverted labels. It took all traffic, with a mean score of 99.7% and no warning. During a pin the learner could be judged
+only by serving it. The documented training snippet gave a model that the import refused, and a model with 134,364 categories timed out after 135 s.
+
+## Where a candidate's files are
+
+The archive deletes only a prefix of a directory, and the versions' files expire by period. The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| With the versions' files, holding back their expiry | One forgotten candidate keeps every later model and merchant table |
+| With them, copied forward in each period | A background job that must not fall behind. A pin also stops that expiry, so the learner's candidates would pile up |
+| A directory for each name | Each name leaves a deletion bound for good |
+| 16 fixed directories, and one for the learner during a pin | Chosen. A compare-and-set of the whole list gives the files their prefix |
+
+## Refusals
+
+The check is the quality report, so it has no estimator of its own, and inherits its corrections for delay and declines. Its limits are wide, and need a whole interval beyond them: a scheduled job must not
+be stopped by noise, and the report is there for finer choices. Ranking has two tests, since the served scores of imported history are constant and so no reference. The limits were chosen by reasoning, and not tuned.
+
+## Categories
+
+Each split used to sort and test the hashes of all categories. Testing only those that the split lists would have fixed LightGBM. But an XGBoost split may send unlisted values one way and missing ones the other,
+which takes two ranges for every hash in the model. So the input now maps a value to its code first, and splits are ranges of codes. That costs one binary search for each such feature and payment.
+
+## Names
+
+Renaming the export's columns would have let a feature named `label` or `score` collide with a fixed column. So the import accepts the export's names instead, which also makes the old snippet's model valid.
+A model uses one naming for all of its columns, which settles a schema that has both `x` and `feature_x`.
+
+## Merchant features of an imported model
+
+They come from tables that belong to a version. Tables that were frozen at the import would go stale: the review saw average precision fall from 0.60 to 0.29 in 11 days with one version.
+So such a model is published again with each new table. Doing that for every imported model would have put merchant features into all records, but would change `model_version` during every pin.
+
+## Explanations
+
+| Option | Result |
+|---|---|
+| The change of the mean along the record's path (Saabas) | Adds up, but does not give the libraries' values |
+| TreeSHAP on the source file | Needs that file stored beside the artifact, and a second implementation for learned models |
+| TreeSHAP on the compiled forest | Chosen. The largest difference from five models of LightGBM 4.7.0 and XGBoost 3.4.2, on 300 rows each, is 8.6e-8 |
+
+A compiled split reaches its two subtrees from many ranges. Only one copy of each has the weight, and successive splits on one feature count as one split, so each subtree is visited once.
+A learned pattern adds odds and not log-odds, so its term depends on the earlier trees. Its mean is taken at the base, and the remainder is shared among the earlier contributions in proportion; otherwise the base would differ by payment.
