@@ -55,7 +55,8 @@ Still open:
 
 After the fixes, 199 of the seeds 910000 to 910199 passed. Seed 910196 failed at 18a5e288: with a hung disk on n3, no flush completed (`PROGRESS_UNDER_FAULT`). The first guess was a fault in the log or the controller.
 A trace showed that cuts went on, and that both tries of the flush went to n5, which had been removed. A real node exits then. The simulator discards it only once `nodes remove` has replied, and with n3's disk hung
-no try of that command replied within the simulator's 2 s. Whether it would have replied later was not checked, and the simulator is unchanged.
+no try of that command replied within the simulator's 2 s. It replies after 4 s, by design: a reply waits until every scorer has stored the change or has lost its lease
+(`MembershipTest.aRemovalRepliesWithinFiveSecondsBesideAHungDisk`). The simulator now discards the machine once a scorer knows of the removal.
 
 ## Seed 700100
 
