@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.cli.UsageException;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.DefaultLayout;
 import labeljoin.core.config.NodeSpec;
@@ -242,6 +243,9 @@ public final class LocalCluster {
       }
       Thread.sleep(POLL_MILLIS);
     }
+    probe
+        .listWaitReasons(WaitReason.Code.CLOCK_STEP_UNCONFIRMED)
+        .forEach(reason -> System.err.println("labeljoin: " + reason));
   }
 
   /** Starts the node unless it is running, without waiting for it. */

@@ -11,7 +11,10 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.server.security.Authorizer;
 
 /** Asks one node whether it, or its cluster, has started. */
@@ -38,6 +41,16 @@ record ReadinessProbe(String httpUrl, ClusterDirectory directory) {
     JsonNode status = new ObjectMapper().readTree(response.body);
     return !status.path("stale").asBoolean(true)
         && (!requiresAllCopies || status.path("under_replicated_count").asLong() == 0);
+  }
+
+  /** Returns the wait reasons with {@code code} in this scorer's status. */
+  List<String> listWaitReasons(WaitReason.Code code) throws IOException {
+    JsonNode status = new ObjectMapper().readTree(get("/v1/status").body);
+    JsonNode codes = status.path("wait_reason_codes");
+    return IntStream.range(0, codes.size())
+        .filter(index -> codes.get(index).asText().equals(code.getPublicName()))
+        .mapToObj(index -> status.path("wait_reasons").path(index).asText())
+        .toList();
   }
 
   private Response get(String path) {
