@@ -44,3 +44,6 @@ It now hides those before the settled frontier, and answers 503 only between tha
 |---|---|---|
 | No trainer runs, so the join keeps what it has not read (K37, K43) | A command that resets training, with the manifests' counts moved into the join; skipping the unread cuts, which makes those counts wrong | A joiner trains. A trainer has no local state, and a joiner is up whenever there is something to erase. It begins once the checkpoint is 1/32 of `retention` old, so that a restart of the only trainer puts no load on the join |
 | With a `retention` below 1.5 times the longest window, the sample kept a record for that long (erasure-2) | Refuse or raise such a `retention`, against the contract; drop rows at their expiry, which leaves none with the longest window's label ([training-5](bug-training-5-no-examples-at-minimum-retention.md)); strip the ids, which leaves the features | The sample gets 3/64 of the 1/8 that erasure may take. Base checkpoints get the other 3/64 instead of 6/64, which is what the join keeps for reproductions anyway |
+
+The shorter sample costs some calibration. With `retention` equal to a 7-day window and 2,000 payments a day, two segments were scored at 1.04 and 0.96 of their fraud rate, in one run. The grace period
+is 1.75 days at that clock's speed. With it removed, as on the wall clock, they were at 1.10 and 0.92. The sample of 1.5 windows had given 1.02 and 1.00.

@@ -7,6 +7,7 @@ The checks of [inputs](check-0.4-inputs.md) and [disks](check-0.4-disks.md) cove
 |---|---|---|---|
 | K17, K31 | Show their bug | Both are [open](../docs/known-issues.md) | Their expected failures |
 | api-12, training-9 | Set-up error | They read `logged_answers_available`, which went with the look-up | `RetryScenarioTest.acrossTheHorizonBeforeItsRecordIsJoined` |
+| K19, join-2 | Fail | They emulate an outage by a step of the wall clocks, which the cluster clock [no longer follows](verified-clock-steps.md) | Their option `--real-outage`; `ClockScenarioTest` |
 | history-8 | Set-up error | It waits for an expiry that rule 13 now postpones, since it sends no current watermark | `PostponedExpiryTest`, for the new rule; its own case has no checked replacement |
 | training-8 | Set-up error | Its backfill expects the newest version, against rule 2. A copy that names `model_version` found gate-2 | `ExposureLinkTest`, expected to fail |
-| K19, K25, K40, K3b | Set-up error, as on 0.3.1 | K19 gets a 503. The others delete `metadata-position`, where `recover-copy` is now needed | `CopyRecoveryTest`, `RecoveredCopyTest` |
+| K25, K40, K3b | Set-up error, as on 0.3.1 | They delete `metadata-position`, where `recover-copy` is now needed | `CopyRecoveryTest`, `RecoveredCopyTest` |

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.cluster.WaitReason;
-import labeljoin.core.join.JoinReader;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
 import labeljoin.workload.api.Label;
@@ -128,7 +127,7 @@ class ColdRetryTest {
 
   private boolean isJoinWaitingForBucket() {
     return cluster.readStatus().health().formatReasons().stream()
-        .anyMatch(reason -> reason.contains(JoinReader.COLD_WAIT_PROBLEM));
+        .anyMatch(reason -> reason.contains("the join waits: "));
   }
 
   private void waitUntilFailureIsReported() {

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -234,8 +233,7 @@ final class ColdCollector {
         findingsByRange.remove(range);
         problemsByRange.put(
             range,
-            JoinReader.COLD_DELETION_PROBLEM
-                + "another copy of this cluster has made "
+            "expired objects are not deleted: another copy of this cluster has made "
                 + foreignIds.size()
                 + " uploads, such as "
                 + foreignIds.getFirst().getKeyPrefix());
@@ -338,7 +336,7 @@ final class ColdCollector {
       if (++failureCount < MAX_ATTEMPT_COUNT) {
         loop.scheduleMillis(RETRY_DELAY_MILLIS, retry);
       } else {
-        problemsByRange.put(range, JoinReader.COLD_DELETION_PROBLEM + failure.getMessage());
+        problemsByRange.put(range, "expired objects are not deleted: " + failure.getMessage());
         onEnd.run();
       }
     }

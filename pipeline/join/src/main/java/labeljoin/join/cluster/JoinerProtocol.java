@@ -77,7 +77,7 @@ final class JoinerProtocol {
   /**
    * All that a joiner must hold and run. It may delete any other file.
    *
-   * @param uploadOrigin null without cold storage, and from a controller before release 0.3.1
+   * @param uploadOrigin null without cold storage
    */
   record Instructions(
       long controllerEpoch,

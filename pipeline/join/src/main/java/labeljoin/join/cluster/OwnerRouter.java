@@ -11,7 +11,6 @@ import labeljoin.core.cluster.Membership;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -112,7 +111,7 @@ final class OwnerRouter {
 
   private CompletableFuture<?> sendProbe(@Nullable String relayId, String ownerId) {
     return sendRequest(
-        relayId, ownerId, JoinReader.PROBE, Endpoint.Empty.INSTANCE, PROBE_TIMEOUT_MILLIS);
+        relayId, ownerId, QueryProtocol.PROBE, Endpoint.Empty.INSTANCE, PROBE_TIMEOUT_MILLIS);
   }
 
   private <Q, R> CompletableFuture<R> sendRequest(

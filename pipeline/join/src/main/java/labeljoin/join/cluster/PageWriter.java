@@ -36,10 +36,6 @@ final class PageWriter {
 
   QueryProtocol.Page createPage(long storeId, long cursorId, boolean last) {
     return new QueryProtocol.Page(
-        storeId,
-        cursorId,
-        items == null ? new byte[0] : items.toByteArray(),
-        batches.isEmpty() ? null : batches,
-        last);
+        storeId, cursorId, items == null ? new byte[0] : items.toByteArray(), batches, last);
   }
 }

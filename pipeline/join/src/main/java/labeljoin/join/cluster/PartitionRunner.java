@@ -20,7 +20,6 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.JoinProgress;
-import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.Schema;
@@ -270,7 +269,7 @@ final class PartitionRunner implements CutFeed.Sink {
           updates.resume();
         },
         failure -> {
-          readProblem = JoinReader.COLD_WAIT_PROBLEM + failure.getMessage();
+          readProblem = "the join waits: " + failure.getMessage();
           loop.scheduleMillis(BUCKET_RETRY_DELAY_MILLIS, updates::resume);
         });
   }

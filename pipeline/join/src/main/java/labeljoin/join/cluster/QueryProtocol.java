@@ -19,6 +19,15 @@ import org.jspecify.annotations.Nullable;
  * or has not applied the cut, answers {@code UNAVAILABLE}, and the client routes again.
  */
 final class QueryProtocol {
+  /** A joiner answers it without touching its disk. */
+  static final Endpoint<Endpoint.Empty, Endpoint.Empty> PROBE =
+      new Endpoint<>(
+          "join.probe",
+          1,
+          Endpoint.Empty.class,
+          Endpoint.Empty.class,
+          Endpoint.TrafficClass.CONTROL);
+
   static final Endpoint<LookUpRequest, JoinReader.History> LOOK_UP =
       new Endpoint<>(
           "join.look-up",
@@ -41,7 +50,7 @@ final class QueryProtocol {
 
   /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
   static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
-      List.of(JoinReader.PROBE, LOOK_UP, SCAN, RENEW_SCAN, CLOSE_SCAN);
+      List.of(PROBE, LOOK_UP, SCAN, RENEW_SCAN, CLOSE_SCAN);
 
   record RelayRequest(String ownerId, byte[] encodedRequest, long timeoutMillis) {}
 
@@ -116,18 +125,17 @@ final class QueryProtocol {
   /**
    * Items in the encoding of their {@link ScanType}, possibly none.
    *
-   * @param batches large items, which are not copied into {@code items}; null if there are none
+   * @param batches large items, which are not copied into {@code items}
    */
-  record Page(
-      long storeId, long cursorId, byte[] items, @Nullable List<byte[]> batches, boolean last)
+  record Page(long storeId, long cursorId, byte[] items, List<byte[]> batches, boolean last)
       implements PackedMessage {
     public static Page readFrom(DataInput input) throws IOException {
-      long storeId = input.readLong();
-      long cursorId = input.readLong();
-      byte[] items = PackedMessage.readArray(input);
-      List<byte[]> batches = PackedMessage.readArrays(input);
       return new Page(
-          storeId, cursorId, items, batches.isEmpty() ? null : batches, input.readBoolean());
+          input.readLong(),
+          input.readLong(),
+          PackedMessage.readArray(input),
+          PackedMessage.readArrays(input),
+          input.readBoolean());
     }
 
     @Override
@@ -135,7 +143,7 @@ final class QueryProtocol {
       output.writeLong(storeId);
       output.writeLong(cursorId);
       PackedMessage.writeArray(items, output);
-      PackedMessage.writeArrays(batches == null ? List.of() : batches, output);
+      PackedMessage.writeArrays(batches, output);
       output.writeBoolean(last);
     }
 
@@ -144,7 +152,7 @@ final class QueryProtocol {
       return 2 * Long.BYTES
           + Integer.BYTES
           + items.length
-          + PackedMessage.getArraysSize(batches == null ? List.of() : batches)
+          + PackedMessage.getArraysSize(batches)
           + 1;
     }
   }

@@ -24,7 +24,8 @@ final class QueryServer {
 
   /** Serves on {@code loop}, which must be that of {@code partitions}. */
   void start(Network network, EventLoop loop) {
-    network.serve(JoinReader.PROBE, loop, (_, empty) -> CompletableFuture.completedFuture(empty));
+    network.serve(
+        QueryProtocol.PROBE, loop, (_, empty) -> CompletableFuture.completedFuture(empty));
     QueryProtocol.RELAYED_ENDPOINTS.forEach(endpoint -> serveRelay(network, loop, endpoint));
     network.serve(QueryProtocol.LOOK_UP, loop, (_, request) -> lookUp(request));
     network.serve(QueryProtocol.SCAN, loop, (_, request) -> readPages(request));

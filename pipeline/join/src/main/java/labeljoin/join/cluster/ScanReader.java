@@ -300,7 +300,7 @@ final class ScanReader<T> implements Pages<T> {
     if (!page.last()) {
       nodesWithCursors.add(ownerId);
     }
-    if (page.items().length > 0 || page.batches() != null) {
+    if (page.items().length > 0 || !page.batches().isEmpty()) {
       reader.pages.add(page);
     }
     reader.busy = false;

@@ -63,8 +63,7 @@ record ScanType<T>(
 
     @Override
     public void readItems(QueryProtocol.Page page, Collection<ExampleColumns> output) {
-      Objects.requireNonNull(page.batches())
-          .forEach(batch -> output.add(new ExampleColumns(batch, layout)));
+      page.batches().forEach(batch -> output.add(new ExampleColumns(batch, layout)));
     }
 
     @Override

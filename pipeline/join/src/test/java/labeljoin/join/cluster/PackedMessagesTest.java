@@ -28,7 +28,7 @@ class PackedMessagesTest {
     checkRoundTrip(
         new QueryProtocol.ScanReply(
             List.of(
-                new QueryProtocol.Page(-1, 2, new byte[] {4}, null, false),
+                new QueryProtocol.Page(-1, 2, new byte[] {4}, List.of(), false),
                 new QueryProtocol.Page(5, -6, new byte[0], ARRAYS, true))));
   }
 

@@ -144,7 +144,7 @@ class WireFormatFuzzTest {
 
   private static <T> List<T> decodePage(ScanType<T> type, byte[] items) {
     List<T> output = new ArrayList<>();
-    type.encoding().readItems(new QueryProtocol.Page(0, 0, items, null, true), output);
+    type.encoding().readItems(new QueryProtocol.Page(0, 0, items, List.of(), true), output);
     return output;
   }
 

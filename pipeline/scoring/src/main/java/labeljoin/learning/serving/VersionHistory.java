@@ -139,7 +139,7 @@ final class VersionHistory {
 
   /** Returns whether versions within the retention are absent. Thread-safe. */
   boolean hasGap() {
-    return chain.selectNumber(getDeletionTime()).isEmpty();
+    return chain.selectNumber(getRetainedTime()).isEmpty();
   }
 
   /** Completes when the history has no gap, or no source fills it. Thread-safe. */
@@ -147,7 +147,7 @@ final class VersionHistory {
     return loop.submit(this::fetchMissingVersions).thenCompose(fetch -> fetch);
   }
 
-  private long getDeletionTime() {
+  private long getRetainedTime() {
     CutSummary cut = state.get(StateKeys.NEWEST_CUT);
     return cut == null || cut.number() == 0
         ? Times.NONE
@@ -162,7 +162,7 @@ final class VersionHistory {
 
   private boolean dropExpiredVersions() {
     Map<Integer, PublishedVersion> expired =
-        versions.headMap(chain.selectNumber(getDeletionTime()).orElse(0));
+        versions.headMap(chain.selectNumber(getRetainedTime()).orElse(0));
     if (expired.isEmpty()) {
       return false;
     }

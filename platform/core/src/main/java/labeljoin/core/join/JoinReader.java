@@ -9,9 +9,6 @@ import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.core.runtime.Endpoint;
-import labeljoin.core.runtime.Endpoint.Empty;
-import labeljoin.core.runtime.Endpoint.TrafficClass;
 
 /**
  * Reads the join, from any node. Thread-safe. Every {@code cut} must be a joined one. Futures
@@ -19,16 +16,6 @@ import labeljoin.core.runtime.Endpoint.TrafficClass;
  * (afterCut, cut]}, and of times {@code [from, to)}.
  */
 public interface JoinReader {
-  /** On a joiner, which answers without touching its disk. */
-  Endpoint<Empty, Empty> PROBE =
-      new Endpoint<>("join.probe", 1, Empty.class, Empty.class, TrafficClass.CONTROL);
-
-  /** Starts the description of a cold storage problem that affects no read. */
-  String COLD_DELETION_PROBLEM = "expired objects are not deleted: ";
-
-  /** Starts that of one because of which no cut is joined. */
-  String COLD_WAIT_PROBLEM = "the join waits: ";
-
   /** Holds one record of the largest size with its examples, and fits in a peer message. */
   int MAX_HISTORY_BYTES = 40 << 20;
 

@@ -180,10 +180,6 @@ public final class StoreState {
     return appliedCut;
   }
 
-  public long getAppliedTime() {
-    return appliedTime;
-  }
-
   /** Returns the windows that {@code cut} has. */
   public List<PipelineConfig.Window> getWindows(long cut) {
     return configs.getConfigAt(cut).windows();
