@@ -32,10 +32,12 @@ def run_training_loop(session: Session) -> None:
     run_command(session, "models", "import", str(model_path), "--stage=own")
     session.expect("a staged model is not pinned", session.client.get_status().get("pinned_version") is None)
     session.report.log(run_command(session, "quality", "--model=served", "--model=own"))
-    level = session.client.fetch("/v1/quality?model=own").parse_json()["models"][0]["observed_over_expected"]
-    session.expect("the weights correct for late labels", 0.85 < level["estimate"] < 1.15, level)
+    booster = lightgbm.Booster(model_file=model_path)
+    level = np.mean(booster.predict(select_inputs(booster, examples))) / history["probability"].mean()
+    session.report.log(f"the mean score is {level:.3f} of the true fraud rate")
+    session.expect("the weights correct for late labels", 0.88 < level < 1.12, level)
     run_command(session, "models", "promote", "own")
-    check_served_model(session, lightgbm.Booster(model_file=model_path))
+    check_served_model(session, booster)
 
     check_inverted_model(session, examples)
     wait_until("the learner has a candidate", TIMEOUT_SECONDS, lambda: "learner" in list_candidates(session))
@@ -59,7 +61,8 @@ def import_history(session: Session) -> pd.DataFrame:
     log_amounts = random.normal(size=PAYMENT_COUNT)
     log_odds = -4.5 + log_amounts + 1.5 * (countries == 0) + 2 * (merchants % 10 == 0)
     label_times = times + (random.exponential(MEAN_DELAY_DAYS, PAYMENT_COUNT).clip(max=29) * DAY).astype(int)
-    is_reported = (random.random(PAYMENT_COUNT) < 1 / (1 + np.exp(-log_odds))) & (label_times <= now)
+    probabilities = 1 / (1 + np.exp(-log_odds))
+    is_reported = (random.random(PAYMENT_COUNT) < probabilities) & (label_times <= now)
     history = pd.DataFrame(
         {
             "request_id": [f"history-{index}" for index in range(PAYMENT_COUNT)],
@@ -78,7 +81,7 @@ def import_history(session: Session) -> pd.DataFrame:
     run_command(session, "features", "add", "card_id", "string", "--log-only")
     run_command(session, "payments", "import", str(path), "--source=issuer", f"--watermark={format_time(now)}")
     session.client.flush()
-    return history
+    return history.assign(probability=probabilities)
 
 
 def check_export(session: Session, examples: pd.DataFrame, history: pd.DataFrame) -> None:
@@ -126,8 +129,14 @@ def check_served_model(session: Session, booster: lightgbm.Booster) -> None:
 def create_row(booster: lightgbm.Booster, record: Json) -> pd.DataFrame:
     values = {f"feature_{name}": value for name, value in record["features"].items()}
     values |= {f"derived_{name}": value for name, value in record["derived_features"].items()}
-    row = pd.DataFrame([values | {"merchant_id": record["merchant_id"]}]).reindex(columns=booster.feature_name())
-    return row.astype({name: "category" if name in ("merchant_id", "feature_country") else "float64" for name in row})
+    return select_inputs(booster, pd.DataFrame([values | {"merchant_id": record["merchant_id"]}]))
+
+
+def select_inputs(booster: lightgbm.Booster, rows: pd.DataFrame) -> pd.DataFrame:
+    names, string_names = booster.feature_name(), ("merchant_id", "feature_country")
+    return rows.reindex(columns=names).astype(
+        {name: "category" if name in string_names else "float64" for name in names}
+    )
 
 
 def check_inverted_model(session: Session, examples: pd.DataFrame) -> None:
