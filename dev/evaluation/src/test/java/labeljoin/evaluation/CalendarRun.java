@@ -36,6 +36,7 @@ final class CalendarRun {
    *     pilot included
    * @param ungatedRatio the same for the learner's own candidates
    * @param overallRatio the served ratio of all payments, declined ones included
+   * @param ungatedOverallRatio the same for the learner's own candidates
    * @param interval the gate's estimate at the start of the day, over the approved payments' true
    *     rate
    * @param refusals the reasons of the rounds that published nothing
@@ -45,6 +46,7 @@ final class CalendarRun {
       double ratio,
       double ungatedRatio,
       double overallRatio,
+      double ungatedOverallRatio,
       RateInterval interval,
       List<String> refusals,
       List<String> warnings) {}
@@ -58,6 +60,7 @@ final class CalendarRun {
   private final PriorityQueue<PaymentStream.Delivery> unmatched = createQueue();
   private Model model = Artifacts.load(Artifacts.createPrior(), List.of());
   private Model ungatedModel = model;
+  private boolean isUngated;
   private RateInterval interval = new RateInterval(Double.NaN, 0, 1, 1);
   private long roundTime = CalendarStream.START_TIME;
   private int approvedCount;
@@ -66,6 +69,7 @@ final class CalendarRun {
   private double ungatedScoreSum;
   private double declinedProbabilitySum;
   private double declinedScoreSum;
+  private double ungatedDeclinedScoreSum;
 
   private CalendarRun(CalendarStream stream) {
     this.stream = stream;
@@ -101,6 +105,7 @@ final class CalendarRun {
     ungatedScoreSum = 0;
     declinedProbabilitySum = 0;
     declinedScoreSum = 0;
+    ungatedDeclinedScoreSum = 0;
     List<String> refusals = new ArrayList<>();
     List<String> warnings = new ArrayList<>();
     for (int round = 1; round <= roundsPerDay; round++) {
@@ -116,6 +121,7 @@ final class CalendarRun {
         scoreSum / probabilitySum,
         ungatedScoreSum / probabilitySum,
         (scoreSum + declinedScoreSum) / (probabilitySum + declinedProbabilitySum),
+        (ungatedScoreSum + ungatedDeclinedScoreSum) / (probabilitySum + declinedProbabilitySum),
         new RateInterval(
             estimate.estimate() / trueRate,
             estimate.low() / trueRate,
@@ -145,6 +151,7 @@ final class CalendarRun {
     if (result.learned().candidate() != null) {
       ungatedModel = GatedRun.loadModel(result.learned().candidate());
     }
+    isUngated = result.refusalReason() == null && result.verdict().notes().isEmpty();
     if (result.refusalReason() == null) {
       model = GatedRun.loadModel(Objects.requireNonNull(result.verdict().candidate()));
     }
@@ -168,14 +175,16 @@ final class CalendarRun {
     record.score = model.score(record);
     record.decision = stream.decidePayment(sequence, record.score);
     PaymentStream.Truth truth = stream.getTruth(sequence, record.score);
+    float ungatedScore = isUngated ? record.score : ungatedModel.score(record);
     if (!stream.isDeclined(sequence, record.score)) {
       approvedCount++;
       probabilitySum += truth.probability();
       scoreSum += record.score;
-      ungatedScoreSum += ungatedModel.score(record);
+      ungatedScoreSum += ungatedScore;
     } else {
       declinedProbabilitySum += truth.probability();
       declinedScoreSum += record.score;
+      ungatedDeclinedScoreSum += ungatedScore;
     }
     return truth;
   }

@@ -104,7 +104,9 @@ final class CalendarStream implements PaymentStream {
      */
     COMPROMISED_DEVICES,
     /** On days 24 to 30, 60% of a segment with 3% of the payments is fraud. */
-    ATTACK
+    ATTACK,
+    /** Every source reports the large merchant, as it does the others. */
+    FULL_COVERAGE
   }
 
   static final Set<Effect> FAULTS = EnumSet.range(Effect.ISSUER_LOSES_HALF, Effect.ISSUER_FLOODS);
@@ -202,9 +204,10 @@ final class CalendarStream implements PaymentStream {
           declarations.withCalendar(
               source,
               new ReportCalendar(List.of(DayOfWeek.values()).subList(0, weekdayCount), holidays));
-      if (hasEffect(Effect.MERCHANT_JOINS) || hasEffect(Effect.MERCHANT_LEAVES)) {
-        declarations =
-            declarations.withCoverage(source, new Coverage(false, List.of(LARGE_MERCHANT_ID)));
+      if (hasEffect(Effect.FULL_COVERAGE)) {
+        declarations = declarations.withCoverage(source, new Coverage(false, List.of()));
+      } else if (hasEffect(Effect.MERCHANT_JOINS) || hasEffect(Effect.MERCHANT_LEAVES)) {
+        declarations = declarations.withOmission(source, LARGE_MERCHANT_ID);
       }
     }
     return declarations;
@@ -396,7 +399,7 @@ final class CalendarStream implements PaymentStream {
     int source = uniform < 0.3 ? CUSTOMER : uniform < 0.75 ? ISSUER : CHARGEBACK;
     if (hasEffect(Effect.FAST_ISSUER) || hasEffect(Effect.ONE_SOURCE)) {
       source = ISSUER;
-    } else if (isLargeMerchant(sequence)
+    } else if ((isLargeMerchant(sequence) && !hasEffect(Effect.FULL_COVERAGE))
         || (hasEffect(Effect.DECLINES) && getCountry(sequence) == COUNTRY_RISKS.length - 1)) {
       source = CUSTOMER;
     }

@@ -115,9 +115,6 @@ class CalendarTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "calendar-10: the gate raises a calibrated model after the mix has changed",
-      withExceptions = AssertionError.class)
   void isCalibratedAfterTheMixHasChangedDuringAPilot() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
@@ -167,10 +164,10 @@ class CalendarTrafficTest {
   }
 
   @Test
-  void isCalibratedOnceASlowerSourceShowsThatItOmitsANewMerchant() {
+  void isCalibratedAfterAMerchantWithOtherDelaysJoins() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
-        new Case("HISTORY MERCHANT_JOINS", 1, 18, 24));
+        new Case("HISTORY MERCHANT_JOINS", 1, 15, 24));
   }
 
   @Test
@@ -196,18 +193,15 @@ class CalendarTrafficTest {
 
   @Test
   @ExpectedToFail(
-      value = "K20: a new merchant with fast labels is scored too high at first",
+      value = "K20: a new merchant is scored by its only source's labels until another reports it",
       withExceptions = AssertionError.class)
-  void isCalibratedAfterAMerchantWithOtherDelaysJoins() {
+  void isCalibratedBeforeAWeeklyFileReportsARiskyNewMerchant() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
-        new Case("HISTORY MERCHANT_JOINS", 1, 15, 17));
+        new Case("WEEKLY_FILE MERCHANT_JOINS FULL_COVERAGE", 2, 17, 18, 18, false));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-14: a gradual fall is taken for a fault of the quickest source",
-      withExceptions = AssertionError.class)
   void theGateDoesNotWorsenAModelDuringAGradualFall() {
     assertDays(
         day ->

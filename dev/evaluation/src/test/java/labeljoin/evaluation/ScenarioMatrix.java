@@ -61,7 +61,7 @@ final class ScenarioMatrix {
 
     long countUngatedDaysOff() {
       return listJudgedDays().stream()
-          .filter(day -> isOffBy(day.ungatedRatio(), DAY_FACTOR))
+          .filter(day -> isOffBy(day.ungatedOverallRatio(), DAY_FACTOR))
           .count();
     }
 
@@ -167,6 +167,9 @@ final class ScenarioMatrix {
     }
     drawEffect(random, effects, 0.15, Effect.NULL_FEATURE);
     drawEffect(random, effects, 0.2, Effect.COMPROMISED_DEVICES);
+    if (scenario.hasAny(Effect.MERCHANT_JOINS)) {
+      drawEffect(random, effects, 0.3, Effect.FULL_COVERAGE);
+    }
     return scenario;
   }
 
@@ -230,7 +233,7 @@ final class ScenarioMatrix {
               day.index(),
               day.overallRatio(),
               day.ratio(),
-              day.ungatedRatio(),
+              day.ungatedOverallRatio(),
               day.interval().estimate(),
               day.refusals(),
               day.warnings()));

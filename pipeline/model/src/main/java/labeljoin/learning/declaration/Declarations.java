@@ -1,8 +1,10 @@
 package labeljoin.learning.declaration;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,15 @@ public record Declarations(Map<String, ReportCalendar> calendars, Map<String, Co
   /** Replaces the coverage of {@code source}; null removes it. */
   public Declarations withCoverage(String source, @Nullable Coverage coverage) {
     return new Declarations(calendars, replaceEntry(coverages, source, coverage));
+  }
+
+  /** Adds {@code merchantId} to the merchants that {@code source} is declared to omit. */
+  public Declarations withOmission(String source, String merchantId) {
+    Coverage coverage = coverages.getOrDefault(source, new Coverage(false, List.of()));
+    return withCoverage(
+        source,
+        new Coverage(
+            false, Stream.concat(coverage.merchantIds().stream(), Stream.of(merchantId)).toList()));
   }
 
   /** Returns false if {@code source} is declared not to report the fraud of {@code merchantId}. */

@@ -108,6 +108,12 @@ final class DelayCurve {
     return rates;
   }
 
+  int findMedianDelay() {
+    double[] sums = accumulateRates(getUsualRates());
+    return (int)
+        Arrays.stream(sums, 1, sums.length).filter(sum -> 2 * sum < sums[rates.length]).count();
+  }
+
   double getExposure(int delay) {
     return Math.max(exposures[delay], delay < formerRates.length ? formerExposure : 0);
   }

@@ -95,6 +95,16 @@ record Development(double[] lowRates, double[] highRates, double priorShare, dou
         Math.sqrt(variance) / rate);
   }
 
+  /** Returns the low and the high fraud rate at level 1; {@code exposures} are by source. */
+  double[] computeRates(double[] exposures) {
+    double[] rates = new double[2];
+    for (int source = 0; source < exposures.length; source++) {
+      rates[0] += exposures[source] * lowRates[source];
+      rates[1] += exposures[source] * highRates[source];
+    }
+    return rates;
+  }
+
   /** Returns the prior's share within {@code delay} days of a payment at noon. */
   private static double computePriorShare(PipelineConfig config, int delay) {
     double windowMillis = (double) config.windows().getLast().lengthMillis();

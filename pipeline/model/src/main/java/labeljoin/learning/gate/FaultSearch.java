@@ -38,7 +38,7 @@ final class FaultSearch {
   static final double MIN_PLAUSIBLE_PROBABILITY = 0.1;
 
   /** For each day and kind of onset. */
-  private static final double FAULT_PROBABILITY = 0.01;
+  private static final double FAULT_PROBABILITY = 0.003;
 
   private static final double COMMON_FAULT_PROBABILITY = 1e-3;
 
@@ -112,14 +112,6 @@ final class FaultSearch {
   /** Returns the standard error of today's log level without a fault. */
   double getFaultlessLogError() {
     return hypotheses.getFirst().level.logError();
-  }
-
-  /** Returns the least error of any hypothesis, which a change of unknown cause does not widen. */
-  double findMinLogError() {
-    return hypotheses.stream()
-        .mapToDouble(hypothesis -> hypothesis.level.robustLogError())
-        .min()
-        .orElseThrow();
   }
 
   /** Returns the most probable fault if one of its sources is plausible, or null. */

@@ -13,16 +13,14 @@ final class LevelFilter {
   /**
    * The last day's posterior.
    *
-   * @param robustLogError from the mean absolute deviation, which a possible jump hardly widens
    * @param logEvidence of all counts, without the terms that do not depend on the level
    */
-  record Posterior(double logMean, double logError, double robustLogError, double logEvidence) {}
+  record Posterior(double logMean, double logError, double logEvidence) {}
 
   /** The daily steps that are weighed against each other. */
   private static final double[] DRIFT_SIGMAS = {0.007, 0.015, 0.03, 0.05};
 
-  private static final double JUMP_SIGMA = 0.8;
-  private static final double JUMP_PROBABILITY = 1.0 / 200;
+  private static final double JUMP_PROBABILITY = 1.0 / 40;
   private static final double GRID_STEP = 0.06;
   private static final int GRID_SIZE = 101;
 
@@ -40,11 +38,15 @@ final class LevelFilter {
           .toArray();
   private static final double[] LEVELS = Arrays.stream(LOG_LEVELS).map(StrictMath::exp).toArray();
 
-  /** By the distance in grid steps. */
+  /**
+   * By the distance in grid steps. Most jumps are small, so that a trend needs no fault to explain
+   * it.
+   */
   private static final double[] JUMP_SHARES =
       IntStream.range(0, GRID_SIZE)
-          .mapToDouble(distance -> distance * GRID_STEP / JUMP_SIGMA)
-          .map(z -> StrictMath.exp(-z * z / 2) * GRID_STEP / JUMP_SIGMA / Math.sqrt(2 * Math.PI))
+          .mapToDouble(
+              distance ->
+                  0.8 * computeNormalShare(distance, 0.2) + 0.2 * computeNormalShare(distance, 0.8))
           .toArray();
 
   private double[] probabilities = new double[GRID_SIZE];
@@ -87,8 +89,6 @@ final class LevelFilter {
         mean,
         Math.sqrt(
             computeMean(filter.probabilities, logLevel -> (logLevel - mean) * (logLevel - mean))),
-        Math.sqrt(Math.PI / 2)
-            * computeMean(filter.probabilities, logLevel -> Math.abs(logLevel - mean)),
         filter.logEvidence);
   }
 
@@ -119,7 +119,7 @@ final class LevelFilter {
       mode = probabilities[point] > probabilities[mode] ? point : mode;
     }
     double[] next = probabilities.clone();
-    // One pass over the neighbors adds at most the variance of a grid step.
+    // A pass over the neighbors is stable for 0.75 of the variance of a grid step.
     double stepCount = Math.min(GRID_SIZE, variance / (GRID_STEP * GRID_STEP));
     for (; stepCount > 0; stepCount -= 0.75) {
       double share = Math.min(0.75, stepCount) / 2;
@@ -153,6 +153,11 @@ final class LevelFilter {
     }
     probabilities = next;
     logEvidence += maximum + StrictMath.log(total);
+  }
+
+  private static double computeNormalShare(int distance, double sigma) {
+    double z = distance * GRID_STEP / sigma;
+    return StrictMath.exp(-z * z / 2) * GRID_STEP / sigma / Math.sqrt(2 * Math.PI);
   }
 
   /** Interpolates e^-x in a table, which is as reproducible as StrictMath and ten times as fast. */

@@ -45,9 +45,11 @@ final class LevelGuard {
    *
    * @param factor by which the candidate's odds must be multiplied
    * @param holdReason a code, a colon and details if no factor makes the candidate right
+   * @param fallback a model from before a declared fault, if the one that serves may have learned
+   *     it too
    */
-  record Correction(double factor, @Nullable String holdReason) {
-    static final Correction NONE = new Correction(1, null);
+  record Correction(double factor, @Nullable String holdReason, @Nullable Anchor fallback) {
+    static final Correction NONE = new Correction(1, null, null);
   }
 
   static final int ANCHOR_SPACING_DAY_COUNT = 7;
@@ -103,16 +105,27 @@ final class LevelGuard {
         Math.min(
             level.findMeanFactor(minRate),
             Math.min(level.findEvenFactor(minRate), recentLevel.findEvenFactor(minRate)));
+    if (minFactor > 1 && findings.isEmpty()) {
+      minFactor =
+          Math.clamp(
+              level.findOrdinaryFactor(
+                  minRate, samples.frauds().stream().filter(row -> !row.declined()).toList()),
+              1,
+              minFactor);
+    }
     double maxFactor =
         Math.max(
             level.findMeanFactor(maxRate),
             Math.max(level.findEvenFactor(maxRate), recentLevel.findEvenFactor(maxRate)));
     // During a finding the changed labels mislead the learner, about as far as in the last round.
     double evenFactor = Math.clamp(findings.isEmpty() ? 1 : lastFactor, minFactor, maxFactor);
-    if (!findings.isEmpty() && Math.max(evenFactor, 1 / evenFactor) < MIN_CORRECTION_FACTOR) {
+    if (Math.max(evenFactor, 1 / evenFactor) < MIN_CORRECTION_FACTOR) {
       evenFactor = 1;
     }
-    LevelMove move = new LevelMove(anchor, candidate, samples.payments(), samples.schema());
+    LevelMove move =
+        samples.payments().equals(samples.measured())
+            ? level
+            : new LevelMove(anchor, candidate, samples.payments(), samples.schema());
     double factor = Math.min(evenFactor, level.findUnfallenFactor(maxRate * FREE_MOVE_FACTOR));
     if (factor < evenFactor
         && listOrders(selectFrauds(samples.frauds(), findings, SourceFinding::isDeclared, false))
@@ -125,11 +138,14 @@ final class LevelGuard {
           "the candidate's fraud rate is over 20 times too "
               + (factor < 1 ? "high" : "low")
               + " for the label counts";
+    } else if (factor < evenFactor && findings.stream().anyMatch(SourceFinding::isDeclared)) {
+      return new Correction(
+          factor,
+          "unsupported_move: the candidate raises the scores of a segment that only a faulty source reports",
+          anchor);
     } else if (factor < evenFactor / FREE_MOVE_FACTOR && move.isRiseWidespread()) {
       reason =
           "the candidate raises the scores of over a third of the payments, which no second source confirms";
-    } else if (factor < evenFactor && findings.stream().anyMatch(SourceFinding::isDeclared)) {
-      reason = "the candidate raises the scores of a segment that only a faulty source reports";
     } else if (anchor != null) {
       boolean fallsShort = level.computeMeanScore(factor) < minRate / FREE_MOVE_FACTOR;
       reason = checkSegments(anchor, factor, fallsShort, move, findings, samples);
@@ -142,7 +158,7 @@ final class LevelGuard {
             "while a source loses labels, the candidate lowers the scores of a segment that it still reports";
       }
     }
-    return new Correction(factor, reason == null ? null : "unsupported_move: " + reason);
+    return new Correction(factor, reason == null ? null : "unsupported_move: " + reason, null);
   }
 
   /** Makes {@code passed} an anchor if one is due. */
@@ -184,12 +200,18 @@ final class LevelGuard {
         (corrected || findings.stream().anyMatch(SourceFinding::losesLabels))
             ? move.computeShareLostToFall(factor) > maxFallenShare
             : fallsShort;
+    List<RecordSample.Row> frauds =
+        samples.frauds().stream().filter(row -> !row.declined()).toList();
     List<RecordSample.Row> trustedFrauds =
-        selectFrauds(
-            samples.frauds().stream().filter(row -> !row.declined()).toList(),
-            findings,
-            finding -> finding.losesLabels() && finding.kind() != SourceFinding.Kind.AMBIGUOUS,
-            false);
+        selectFrauds(frauds, findings, SourceFinding::losesLabels, false);
+    if (trustedFrauds.size() < LevelMove.MIN_FRAUD_COUNT) {
+      trustedFrauds =
+          selectFrauds(
+              frauds,
+              findings,
+              finding -> finding.losesLabels() && finding.kind() != SourceFinding.Kind.AMBIGUOUS,
+              false);
+    }
     if (lowersSegment && listOrders(trustedFrauds).noneMatch(move::confirmsFallenSegments)) {
       return "the candidate lowers the scores of a large segment, whose fraud labels continue";
     }

@@ -39,7 +39,7 @@ final class LevelMove {
   private static final double MIN_OWN_MOVE_FACTOR = 1.5;
 
   private static final double MIN_SEGMENT_Z_SCORE = 4;
-  private static final int MIN_FRAUD_COUNT = 16;
+  static final int MIN_FRAUD_COUNT = 16;
   static final int RECENT_FRAUD_COUNT = 96;
   private static final double MIN_CONTRADICTION_Z_SCORE = 3;
 
@@ -71,14 +71,20 @@ final class LevelMove {
             features.size())
         .replaceAll(feature -> new Schema.Feature(feature.name(), feature.type(), true));
     Schema masked = new Schema(features);
-    double scale =
-        Arrays.stream(RecordSample.computeScores(rows, schema, candidate)).sum()
-            / Arrays.stream(RecordSample.computeScores(rows, masked, candidate)).sum();
+    double[] scores = RecordSample.computeScores(rows, schema, candidate);
+    double[] maskedScores =
+        features.equals(schema.features())
+            ? scores
+            : RecordSample.computeScores(rows, masked, candidate);
+    double scale = Arrays.stream(scores).sum() / Arrays.stream(maskedScores).sum();
     computeScores =
         scored ->
             new Scores(
                 RecordSample.computeScores(scored, schema, anchorModel),
-                Arrays.stream(RecordSample.computeScores(scored, masked, candidate))
+                Arrays.stream(
+                        scored.equals(rows)
+                            ? maskedScores
+                            : RecordSample.computeScores(scored, masked, candidate))
                     .map(score -> Math.min(1, scale * score))
                     .toArray());
     payments = computeScores.apply(rows);
@@ -126,6 +132,22 @@ final class LevelMove {
     return findFactor(this::isEven, rate);
   }
 
+  /**
+   * Returns the factor that gives the payments with ordinary scores their share of {@code rate}, as
+   * {@code frauds} show it. A shortfall on the highest scores is no reason to raise the others.
+   */
+  double findOrdinaryFactor(double rate, List<RecordSample.Row> frauds) {
+    double maxScore = SEGMENT_FACTOR * computeMeanScore(1);
+    int[] rows = listRows().filter(row -> payments.candidate()[row] <= maxScore).toArray();
+    double count =
+        Arrays.stream(computeScores.apply(frauds).candidate())
+            .filter(score -> score <= maxScore)
+            .count();
+    return findFactor(
+        row -> payments.candidate()[row] <= maxScore,
+        rate * (count + 1) / (frauds.size() + 1) / computeShare(payments.anchor(), rows));
+  }
+
   /** Returns the same if only the fallen segments had. */
   double findUnfallenFactor(double rate) {
     return findFactor(row -> !hasFallen(payments, row), rate);
@@ -153,7 +175,7 @@ final class LevelMove {
    * @param frauds the latest first
    */
   boolean confirmsRisenSegments(List<RecordSample.Row> frauds) {
-    return !isRiseWidespread() && isConcentrated(frauds, this::hasRisen);
+    return !isRiseWidespread() && isConcentrated(frauds, this::hasRisen, MIN_SEGMENT_Z_SCORE);
   }
 
   /** Returns whether the segments that have risen are too large for an attack. */
@@ -208,7 +230,8 @@ final class LevelMove {
    */
   boolean confirmsFallenSegments(List<RecordSample.Row> frauds) {
     return lowersFallenSegments()
-        && isConcentrated(frauds, (scores, row) -> !hasFallen(scores, row));
+        && isConcentrated(
+            frauds, (scores, row) -> !hasFallen(scores, row), MIN_CONTRADICTION_Z_SCORE);
   }
 
   /**
@@ -260,7 +283,7 @@ final class LevelMove {
   }
 
   private boolean isConcentrated(
-      List<RecordSample.Row> fraudRows, BiPredicate<Scores, Integer> isInside) {
+      List<RecordSample.Row> fraudRows, BiPredicate<Scores, Integer> isInside, double minZScore) {
     Scores frauds = computeScores.apply(fraudRows);
     double share =
         computeShare(
@@ -271,7 +294,7 @@ final class LevelMove {
       if (count >= MIN_FRAUD_COUNT
           && insideCount * (1 - share) >= SEGMENT_FACTOR * share * (count - insideCount)
           && insideCount - count * share
-              >= MIN_SEGMENT_Z_SCORE * Math.sqrt(1 + count * share * (1 - share))) {
+              >= minZScore * Math.sqrt(1 + count * share * (1 - share))) {
         return true;
       }
     }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,10 +63,8 @@ final class Nowcast {
    *
    * @param lowLevel with {@code highLevel}: the range of the plausible hypotheses
    * @param logError the standard error of the level's logarithm
-   * @param minLogError the same if it has neither jumped nor a fault
    */
-  record Estimate(
-      double level, double lowLevel, double highLevel, double logError, double minLogError) {}
+  record Estimate(double level, double lowLevel, double highLevel, double logError) {}
 
   /** Fewer labels show nothing. */
   static final int MIN_FRAUD_COUNT = 30;
@@ -78,6 +77,7 @@ final class Nowcast {
 
   private final PipelineConfig config;
   private final LabelHistory history;
+  private final TrafficMix mix;
   private final List<DelayCurve> curves;
   private final List<SourceFinding> findings = new ArrayList<>();
   private NavigableMap<Integer, Double> levels;
@@ -89,7 +89,8 @@ final class Nowcast {
   private int realDay;
   private List<Triangle> triangles = List.of();
 
-  Nowcast(PipelineConfig config, LabelHistory history, State state) {
+  Nowcast(PipelineConfig config, LabelHistory history, TrafficMix mix, State state) {
+    this.mix = mix;
     this.config = config;
     this.history = history;
     curves =
@@ -148,7 +149,7 @@ final class Nowcast {
    * @param resolutions the operator's statements since the last call
    */
   @Nullable Estimate estimateLevel(
-      int[] completeDays, TrafficMix mix, Declarations declarations, List<Resolution> resolutions) {
+      int[] completeDays, Declarations declarations, List<Resolution> resolutions) {
     int today = Arrays.stream(completeDays).max().orElseThrow();
     int firstDay = getFirstDay(today);
     findings.clear();
@@ -209,8 +210,7 @@ final class Nowcast {
         Math.max(supportedLevel, provenLevel) / unit,
         Math.min(supportedLevel, lowLevel) / unit,
         Math.max(supportedLevel, highLevel) / unit,
-        search.getFaultlessLogError(),
-        search.findMinLogError());
+        search.getFaultlessLogError());
   }
 
   /** {@code fraudShares} are by source: the share of its labels that add a fraud. */
@@ -279,7 +279,10 @@ final class Nowcast {
       fit.fitWithout(fault);
     }
     suspect =
-        fault != null && isSignificant(fault.sourceIndexes(), fault.onset()::containsCell, fit)
+        fault != null
+                && isSignificant(fault.sourceIndexes(), fault.onset()::containsCell, fit)
+                && !fault.sourceIndexes().stream()
+                    .allMatch(source -> ignoresExposureStep(source, fault.onset(), fit, today))
             ? fault
             : null;
     if (suspect != null
@@ -320,6 +323,14 @@ final class Nowcast {
                     .anyMatch(resolution::concernsSource)
             ? resolution
             : null;
+    int age = today - fault.onset().day();
+    if (applicable != null
+        && applicable.cause() == Resolution.Cause.UNSTATED
+        && listExpectedSources().size() == 1
+        && age <= 2 * curves.get(fault.sourceIndexes().getFirst()).findMedianDelay()) {
+      // Slower labels still look like fewer ones, and neither a source nor the operator says which.
+      return false;
+    }
     if (applicable != null
         && !fault.onset().byReportDay()
         && (applicable.cause() == Resolution.Cause.REAL
@@ -327,7 +338,6 @@ final class Nowcast {
       realDay = resolvedDay;
       return true;
     }
-    int age = today - fault.onset().day();
     // The next files of a weekly source may still make up for one that was short.
     long reportDayCount =
         fault.sourceIndexes().stream()
@@ -360,24 +370,29 @@ final class Nowcast {
       return;
     }
     List<Cell> cells = selectCells(source, change::containsCell);
+    List<Integer> others =
+        listExpectedSources().stream()
+            .filter(other -> curves.get(other).getChange() == null)
+            .toList();
     Onset end = null;
     double highestLogRatio = Discrepancy.MIN_LOG_RATIO;
     for (int day = Math.max(change.day() + 1, today - MAX_ONSET_AGE); day < today; day++) {
+      // Without an unchanged source, the fit takes returning labels for a change of the level.
+      int lastDay = others.isEmpty() ? day - 1 : today;
+      IntToDoubleFunction getLevel = eventDay -> fit.getDailyLevel(Math.min(eventDay, lastDay));
       for (Onset onset : List.of(new Onset(true, day), new Onset(false, day))) {
         List<Cell> later = cells.stream().filter(onset::containsCell).toList();
-        Discrepancy usual = compareCells(later, curve, curve.getUsualRates(), fit);
+        Discrepancy usual = compareCells(later, curve, curve.getUsualRates(), getLevel);
         double logRatio =
-            compareCells(later, curve, curve.getRates(), fit).computeLogRatio()
+            compareCells(later, curve, curve.getRates(), getLevel).computeLogRatio()
                 - usual.computeLogRatio();
-        if (logRatio > highestLogRatio
-            && !usual.isMaterial()
-            && isLevelShownByOthers(source, later)) {
+        if (logRatio > highestLogRatio && !usual.isMaterial() && isLevelShown(others, later)) {
           highestLogRatio = logRatio;
           end = onset;
         }
       }
     }
-    Discrepancy whole = compareCells(cells, curve, curve.getUsualRates(), fit);
+    Discrepancy whole = compareCells(cells, curve, curve.getUsualRates(), fit::getDailyLevel);
     end =
         !whole.isMaterial()
                 && whole.getExpectedCount() >= MIN_FRAUD_COUNT
@@ -391,19 +406,14 @@ final class Nowcast {
   }
 
   /** A source whose labels return looks like a broken one during a surge, until another reports. */
-  private boolean isLevelShownByOthers(int source, List<Cell> cells) {
-    int firstDay =
+  private boolean isLevelShown(List<Integer> others, List<Cell> cells) {
+    int[] days =
         cells.stream()
             .filter(cell -> cell.count > 0)
             .mapToInt(cell -> cell.eventDay)
             .sorted()
-            .skip(cells.stream().filter(cell -> cell.count > 0).count() / 2)
-            .findFirst()
-            .orElse(0);
-    List<Integer> others =
-        listExpectedSources().stream()
-            .filter(other -> other != source && curves.get(other).getChange() == null)
-            .toList();
+            .toArray();
+    int firstDay = days.length == 0 ? 0 : days[days.length / 2];
     return others.isEmpty()
         || others.stream()
                 .flatMap(other -> selectCells(other, cell -> cell.eventDay >= firstDay).stream())
@@ -425,7 +435,11 @@ final class Nowcast {
       return;
     }
     double ratio =
-        compareCells(selectCells(source, onset::containsCell), curve, curve.getUsualRates(), fit)
+        compareCells(
+                selectCells(source, onset::containsCell),
+                curve,
+                curve.getUsualRates(),
+                fit::getDailyLevel)
             .getRatio();
     String advice =
         switch (kind) {
@@ -490,13 +504,32 @@ final class Nowcast {
                     .isSignificant());
   }
 
+  /**
+   * Returns whether only the exposure has changed since the onset, and not the source's labels per
+   * payment, as when a segment is declined that it never reported.
+   */
+  private boolean ignoresExposureStep(int source, Onset onset, TriangleFit fit, int today) {
+    int day = onset.day() - DelayCurve.RECENT_DAY_COUNT;
+    IntToDoubleFunction getStep =
+        eventDay ->
+            mix.computeMeanExposure(source, eventDay) / mix.computeMeanExposure(source, day);
+    return Math.abs(StrictMath.log(getStep.applyAsDouble(today)))
+            > StrictMath.log(Discrepancy.MIN_FACTOR)
+        && !Discrepancy.compute(
+                selectCells(source, onset::containsCell),
+                curves.get(source).getRates(),
+                eventDay -> fit.getLevel(day) / getStep.applyAsDouble(eventDay),
+                cell -> cell.weight)
+            .isSignificant();
+  }
+
   private static Discrepancy compareCells(
-      List<Cell> cells, DelayCurve curve, double[] rates, TriangleFit fit) {
+      List<Cell> cells, DelayCurve curve, double[] rates, IntToDoubleFunction getLevel) {
     double[] usualRates = curve.getUsualRates();
     return Discrepancy.compute(
         cells,
         rates,
-        fit::getDailyLevel,
+        getLevel,
         cell -> usualRates[cell.getLastDelay()] > 0 ? 1 / curve.getDispersion() : 0);
   }
 

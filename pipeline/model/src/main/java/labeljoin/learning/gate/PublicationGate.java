@@ -166,6 +166,13 @@ public final class PublicationGate {
     declarations = newDeclarations;
   }
 
+  /**
+   * Returns the declarations for the learner, with the coverage that is assumed of new merchants.
+   */
+  public Declarations completeDeclarations() {
+    return estimator.assumeCoverage(declarations);
+  }
+
   /** Adds a round's counts. */
   public void addActivity(JoinActivity activity) {
     estimator.addActivity(activity);
@@ -256,6 +263,27 @@ public final class PublicationGate {
     List<String> warnings =
         new ArrayList<>(findings.stream().map(SourceFinding::description).toList());
     Map<String, String> notes = new TreeMap<>();
+    Anchor fallback = correction.fallback();
+    if (fallback != null
+        && candidate != null
+        && labels.support() != null
+        && !fallback.readsRetiredFeature(schema)) {
+      String note =
+          "the model of "
+              + LocalDate.ofEpochDay(fallback.day())
+              + " serves, because of "
+              + correction.holdReason();
+      notes.put("model_held", note);
+      warnings.add("model_held: " + note);
+      candidate =
+          new RoundResult.Candidate(
+              Artifacts.encode(
+                  Artifacts.readForest(fallback.artifact()),
+                  candidate.tables().stream().map(RoundResult.Table::sha256).toList()),
+              candidate.tables());
+      correction =
+          level.reviewCandidate(fallback.loadModel(), labels.support(), findings, samples, 1);
+    }
     float shift = Math.round(100 * StrictMath.log(correction.factor())) / 100f;
     if (candidate != null && correction.holdReason() == null && shift != 0) {
       candidate =
@@ -292,7 +320,7 @@ public final class PublicationGate {
     }
     estimator.linkModels(passed, resolutions);
     List<Double> matchRates = checkMatches(cut, findings, warnings);
-    warnings.addAll(estimator.listNewMerchants(sample.getRows(), schema, declarations));
+    warnings.addAll(estimator.describeNewMerchants(declarations));
     return new Verdict(
         holdReason == null ? candidate : null,
         holdReason,

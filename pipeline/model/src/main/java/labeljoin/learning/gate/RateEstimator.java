@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.Outcome;
 import labeljoin.core.model.RateInterval;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -69,9 +70,7 @@ final class RateEstimator {
   private static final double INTERVAL_Z_SCORE = 1.96;
   private static final double MAX_MATURE_PRIOR_SHARE = 0.05;
 
-  /** A merchant with this share of the payments has a warning for its first days. */
-  private static final double MIN_WARNED_SHARE = 0.05;
-
+  /** A large merchant is new for this many days. */
   private static final int WARNED_DAY_COUNT = 14;
 
   /** Without a finding the learner, which reads more than counts, decides within this factor. */
@@ -94,8 +93,8 @@ final class RateEstimator {
   RateEstimator(PipelineConfig config, LabelHistory history, State state) {
     this.config = config;
     this.history = history;
-    nowcast = new Nowcast(config, history, state.nowcast());
     mix = new TrafficMix(state.mix());
+    nowcast = new Nowcast(config, history, mix, state.nowcast());
     keptShares =
         IntStream.range(0, config.labelSources().size())
             .mapToDouble(
@@ -163,7 +162,7 @@ final class RateEstimator {
         firstDay,
         keptShares.length,
         (source, id) -> declarations.coversMerchant(getName(source), id));
-    Nowcast.Estimate estimate = nowcast.estimateLevel(completeDays, mix, declarations, resolutions);
+    Nowcast.Estimate estimate = nowcast.estimateLevel(completeDays, declarations, resolutions);
     List<SourceFinding> findings = listFindings(completeDays, anchor, firstDay);
     if (findings.stream().noneMatch(SourceFinding::isBroken)
         || redundancy.countLabels() < Nowcast.MIN_FRAUD_COUNT) {
@@ -181,7 +180,7 @@ final class RateEstimator {
     }
     roundRedundantCount = 0;
     Arrays.fill(roundLabelCounts, 0);
-    List<RecordSample.Row> approved = payments.stream().filter(row -> !row.declined()).toList();
+
     List<RecordSample.Row> measured =
         selectEstablished(mix.selectComparableRows(payments, schema), schema);
     if (estimate == null || measured.size() < LevelGuard.MIN_ROW_COUNT) {
@@ -190,12 +189,9 @@ final class RateEstimator {
     double[] fraudShares = redundancy.estimateShares(keptShares.length);
     Arrays.setAll(fraudShares, source -> Math.max(0, keptShares[source] - fraudShares[source]));
     Development development = nowcast.computeDevelopment(fraudShares);
-    double[] rates = computeRates(development, measured, schema);
-    // The level's own error grows while a source is set aside, and must not loosen the hold.
-    double logError =
-        StrictMath.hypot(
-            findings.isEmpty() ? estimate.minLogError() : 0,
-            development.logError() + 1 / (2 + redundancy.countLabels()));
+    double[] rates = development.computeRates(mix.computeMeanExposures(measured, schema));
+    // The level's own error is left out: it grows on the days on which the learner errs most.
+    double logError = development.logError() + 1 / (2 + redundancy.countLabels());
     double tolerance =
         Math.clamp(
             StrictMath.exp(logError), findings.isEmpty() ? MIN_FREE_TOLERANCE : 1, MAX_TOLERANCE);
@@ -210,7 +206,8 @@ final class RateEstimator {
             estimate.level() * rates[1] * recent.getMax() * tolerance,
             mix.getModel()),
         measured,
-        createInterval(estimate, development, computeRates(development, approved, schema)));
+        createInterval(
+            estimate, development, development.computeRates(mix.computeLatestExposures())));
   }
 
   private List<SourceFinding> listFindings(
@@ -241,18 +238,6 @@ final class RateEstimator {
         .toList();
   }
 
-  /** Returns the low and the high mean fraud rate of {@code rows} at level 1. */
-  private double[] computeRates(
-      Development development, List<RecordSample.Row> rows, Schema schema) {
-    double[] exposures = mix.computeMeanExposures(rows, schema);
-    double[] rates = new double[2];
-    for (int source = 0; source < exposures.length; source++) {
-      rates[0] += exposures[source] * development.lowRates()[source];
-      rates[1] += exposures[source] * development.highRates()[source];
-    }
-    return rates;
-  }
-
   private static RateInterval createInterval(
       Nowcast.Estimate estimate, Development development, double[] rates) {
     double priorShare = development.priorShare();
@@ -270,10 +255,7 @@ final class RateEstimator {
 
   /** Leaves out the new large merchants, whose slow sources have not reported yet. */
   private List<RecordSample.Row> selectEstablished(List<RecordSample.Row> rows, Schema schema) {
-    List<String> newIds =
-        mix.listMerchantsSince(
-            Math.max(
-                today - history.getMaxDelay(), mix.getFirstDay() + DelayCurve.RECENT_DAY_COUNT));
+    List<String> newIds = mix.listMerchantsSince(today - history.getMaxDelay());
     PredictionRecord record = new PredictionRecord(schema);
     List<RecordSample.Row> established =
         rows.stream()
@@ -285,31 +267,41 @@ final class RateEstimator {
   }
 
   /** Returns a warning for each new large merchant that no declared coverage names. */
-  List<String> listNewMerchants(
-      List<RecordSample.Row> payments, Schema schema, Declarations declarations) {
-    PredictionRecord record = new PredictionRecord(schema);
-    return mix
-        .listMerchantsSince(
-            Math.max(today - WARNED_DAY_COUNT, mix.getFirstDay() + DelayCurve.RECENT_DAY_COUNT))
-        .stream()
-        .filter(
-            id ->
-                declarations.coverages().values().stream()
-                    .noneMatch(coverage -> coverage.only() || !coverage.coversMerchant(id)))
-        .filter(
-            id ->
-                payments.stream()
-                        .filter(
-                            row ->
-                                TrafficMix.getMerchantId(record.decodeHeader(row.record()))
-                                    .equals(id))
-                        .count()
-                    >= MIN_WARNED_SHARE * payments.size())
+  List<String> describeNewMerchants(Declarations declarations) {
+    return listNewMerchants(declarations).stream()
         .map(
             id ->
                 "new_merchant: the scores of merchant "
                     + id
-                    + " assume that every source will report its fraud; if one does not, they are too high until `labeljoin sources coverage` declares that")
+                    + " rest on an assumption about the sources that will report its fraud, and can be several times off until `labeljoin sources coverage` declares them")
+        .toList();
+  }
+
+  /**
+   * Adds the assumption that no other source covers a new merchant whose only source so far reports
+   * more than the usual fraud rate by itself. That is the cause nearest to the supported level.
+   */
+  Declarations assumeCoverage(Declarations declarations) {
+    Declarations assumed = declarations;
+    for (String id : listNewMerchants(declarations)) {
+      int onlySource = mix.findSufficientSource(id);
+      for (int source = 0; source < keptShares.length; source++) {
+        if (onlySource != Outcome.NO_SOURCE
+            && source != onlySource
+            && !declarations.coverages().containsKey(getName(source))) {
+          assumed = assumed.withOmission(getName(source), id);
+        }
+      }
+    }
+    return assumed;
+  }
+
+  private List<String> listNewMerchants(Declarations declarations) {
+    return mix.listMerchantsSince(today - WARNED_DAY_COUNT).stream()
+        .filter(
+            id ->
+                declarations.coverages().values().stream()
+                    .noneMatch(coverage -> coverage.only() || !coverage.coversMerchant(id)))
         .toList();
   }
 

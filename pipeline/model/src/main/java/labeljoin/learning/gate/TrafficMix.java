@@ -3,6 +3,8 @@ package labeljoin.learning.gate;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
@@ -36,6 +39,7 @@ final class TrafficMix {
   /** One stratum's sums on one event day. The fields are the saved state. */
   static final class Day {
     private double paymentCount;
+    private double approvedCount;
     private double exposure;
 
     /** By the first source that reported them. */
@@ -165,6 +169,7 @@ final class TrafficMix {
       if (approvalChange != 0) {
         double weight = approvalChange << sampleShift;
         double score = model.score(record);
+        day.approvedCount += weight;
         day.exposure = Math.max(0, day.exposure + stratum.exposurePerScore * weight * score);
         if (isNew) {
           stratum.link.scoreSum += weight * score;
@@ -274,13 +279,9 @@ final class TrafficMix {
         strata.values().stream()
             .flatMap(
                 stratum ->
-                    Arrays.asList(
-                        stratum.days.floorKey(eventDay), stratum.days.ceilingKey(eventDay))
-                        .stream())
+                    Stream.of(stratum.days.floorKey(eventDay), stratum.days.ceilingKey(eventDay)))
             .filter(Objects::nonNull)
-            .min(
-                (first, second) ->
-                    Integer.compare(Math.abs(first - eventDay), Math.abs(second - eventDay)))
+            .min(Comparator.comparingInt(day -> Math.abs(day - eventDay)))
             .orElse(eventDay);
     double exposure = 0;
     double paymentCount = 0;
@@ -337,19 +338,65 @@ final class TrafficMix {
     return means;
   }
 
-  /** Returns the large merchants whose first payments came on {@code firstDay} or later. */
+  /** Returns the mean exposure of the last two days' approved payments, by source. */
+  double[] computeLatestExposures() {
+    int lastDay = streamDays().max().orElse(0);
+    double[] sums = new double[getRisks(OTHERS).length];
+    double count = 0;
+    for (String id : strata.keySet()) {
+      for (Day day : getStratum(id).days.tailMap(lastDay - 1).values()) {
+        Arrays.setAll(sums, source -> sums[source] + day.exposure * getRisks(id)[source]);
+        count += day.approvedCount;
+      }
+    }
+    double divisor = Math.max(1, count);
+    return Arrays.stream(sums).map(sum -> sum / divisor).toArray();
+  }
+
+  /** Returns the large merchants that joined on {@code firstDay} or later, after the first week. */
   List<String> listMerchantsSince(int firstDay) {
-    return strata.keySet().stream()
-        .filter(id -> !id.equals(OTHERS) && getStratum(id).days.headMap(firstDay).isEmpty())
+    int fromDay = Math.max(firstDay, streamDays().min().orElse(0) + DelayCurve.RECENT_DAY_COUNT);
+    return strata.tailMap(OTHERS, false).keySet().stream()
+        .filter(id -> getStratum(id).days.headMap(fromDay).isEmpty())
         .toList();
   }
 
-  /** Returns the first event day with a payment. */
-  int getFirstDay() {
+  /**
+   * Returns the only source that has reported the merchant, if its reports alone will exceed the
+   * small merchants' fraud rate; otherwise {@link Outcome#NO_SOURCE}.
+   */
+  int findSufficientSource(String merchantId) {
+    TreeMap<Integer, Day> days = getStratum(merchantId).days;
+    Day own = addDays(days.values());
+    if (own.fraudCounts.size() != 1) {
+      return Outcome.NO_SOURCE;
+    }
+    int source = own.fraudCounts.firstKey();
+    Day others = addDays(getStratum(OTHERS).days.tailMap(days.firstKey()).values());
+    Map<Integer, Double> usualCounts = addDays(getStratum(OTHERS).days.values()).fraudCounts;
+    double share =
+        usualCounts.getOrDefault(source, 0.0)
+            / usualCounts.values().stream().mapToDouble(count -> count).sum();
+    return share * own.fraudCounts.firstEntry().getValue() / own.approvedCount
+            > others.fraudCounts.getOrDefault(source, 0.0) / others.approvedCount
+        ? source
+        : Outcome.NO_SOURCE;
+  }
+
+  private static Day addDays(Collection<Day> days) {
+    Day sum = new Day();
+    for (Day day : days) {
+      sum.approvedCount += day.approvedCount;
+      day.fraudCounts.forEach((source, count) -> sum.fraudCounts.merge(source, count, Double::sum));
+    }
+    sum.fraudCounts.values().removeIf(count -> count <= 0);
+    return sum;
+  }
+
+  private IntStream streamDays() {
     return strata.values().stream()
-        .flatMap(stratum -> stratum.days.keySet().stream().limit(1))
-        .min(Integer::compare)
-        .orElse(0);
+        .flatMap(stratum -> stratum.days.keySet().stream())
+        .mapToInt(day -> day);
   }
 
   static String getMerchantId(PredictionRecord record) {

@@ -25,7 +25,11 @@ class DeclaredCauseTest {
     driver.playDays(2, 1, 50);
     assertThat(driver.getSegmentScore()).isGreaterThan(0.3);
     driver.resolveChange(Cause.FAULT, "issuer", CHANGE_DAY);
-    assertThat(driver.playDays(3, 1, 50)).allMatch(verdict -> verdict.candidate() == null);
+    for (int day = 0; day < 3; day++) {
+      assertThat(driver.playRound(1, 1, 50).warnings())
+          .anyMatch(warning -> warning.startsWith("model_held"));
+      assertThat(driver.getSegmentScore() / GateDriver.FRAUD_RATE).isBetween(0.9, 1.1);
+    }
   }
 
   @Test

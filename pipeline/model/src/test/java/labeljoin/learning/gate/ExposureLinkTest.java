@@ -14,6 +14,8 @@ import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests that linking a new model to the last one does not look like a change of the labels. */
 class ExposureLinkTest {
@@ -34,6 +36,22 @@ class ExposureLinkTest {
   @Test
   void modelsThatOverfitAChanceFeatureKeepTheExposure() {
     assertThat(computeExposureRatio(20)).isBetween(0.8, 1.25);
+  }
+
+  /** The model never changes, and its scores fall by 1% a day, as when its patterns age. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "0.5, 0.5"})
+  void theExposureKeepsAStepOfTheScoresAndNotTheirDrift(double step, double expectedRatio) {
+    TrafficMix mix = new TrafficMix(null);
+    Anchor model = new Anchor(0, createArtifact(0, 5), List.of(), DAY_COUNT, 0);
+    for (int day = 0; day < 40; day++) {
+      double meanScore = 4.8 * Math.pow(0.99, day) * (day < 20 ? 1 : step);
+      mix.addChanges(createChanges(day, 0, 20_000, (meanScore - 1) / 4), SCHEMA, 0);
+      mix.linkModels(day + 1, model, false);
+    }
+    mix.fitRisks(0, 1, (_, _) -> true);
+    assertThat(mix.computeMeanExposure(0, 39) / mix.computeMeanExposure(0, 5) / expectedRatio)
+        .isBetween(0.95, 1.05);
   }
 
   @Test
@@ -63,7 +81,7 @@ class ExposureLinkTest {
   private static double computeExposureRatio(double oddsFactor) {
     TrafficMix mix = new TrafficMix(null);
     for (int day = 0; day < DAY_COUNT; day++) {
-      List<TrainingChange> changes = createChanges(day);
+      List<TrainingChange> changes = createChanges(day, day, ROWS_PER_DAY, 0.01);
       mix.addChanges(changes, SCHEMA, 0);
       mix.linkModels(
           day + 1,
@@ -74,15 +92,17 @@ class ExposureLinkTest {
     return mix.computeMeanExposure(0, DAY_COUNT - 1) / mix.computeMeanExposure(0, 0);
   }
 
-  private static List<TrainingChange> createChanges(int day) {
+  /** Returns rows of which {@code share} have the feature. */
+  private static List<TrainingChange> createChanges(
+      int day, int featureIndex, int rowCount, double share) {
     PredictionRecord record = new PredictionRecord(SCHEMA);
     IntStream.range(0, DAY_COUNT).forEach(index -> record.setBits(index, 0));
-    return IntStream.range(0, ROWS_PER_DAY)
+    return IntStream.range(0, rowCount)
         .mapToObj(
             row -> {
-              record.setBits(day, row % 100 == 0 ? 1 : 0);
+              record.setBits(featureIndex, row < share * rowCount ? 1 : 0);
               return new TrainingChange(
-                  (long) day * ROWS_PER_DAY + row,
+                  (long) day * rowCount + row,
                   day * DailyCount.DAY_MILLIS + row,
                   1,
                   record.encode(),

@@ -7,7 +7,10 @@ import labeljoin.learning.declaration.Resolution;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of the gate. {@link DeclaredCauseTest} has the statements that avoid most of them. */
+/**
+ * Causes that labels hardly tell apart. {@link DeclaredCauseTest} has the statements that resolve
+ * them.
+ */
 class GateLimitsTest {
   private static final int CHANGE_DAY = 100;
 
@@ -60,9 +63,6 @@ class GateLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "admin-26: `models resume` takes the only source's slower labels for less fraud",
-      withExceptions = AssertionError.class)
   void acceptingSlowerLabelsOfTheOnlySourceKeepsTheLevel() {
     GateDriver driver = createWithOneSource(1);
     driver.labelFactor =
@@ -76,12 +76,22 @@ class GateLimitsTest {
     driver.playRound(1, 0.125, 1);
 
     assertThat(driver.getServedLevel()).isGreaterThan(1.0 / 3);
+    assertThat(driver.playDays(20, 1, 1).getLast().warnings()).isEmpty();
+    assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K9: a declared fault stops publishing, but the skewed model still serves",
-      withExceptions = AssertionError.class)
+  void acceptingAFallOfTheOnlySourceTakesEffectOnceItsLabelsAreDue() {
+    GateDriver driver = createWithOneSource(0.4);
+    driver.playDays(5, 0.4, 1);
+    driver.acceptedCut = driver.day;
+    assertThat(driver.playRound(1, 0.4, 1).warnings().getFirst()).contains("--real");
+
+    assertThat(driver.playDays(6, 0.4, 1).getLast().warnings()).isEmpty();
+    assertThat(driver.getServedLevel() / 0.4).isBetween(0.85, 1.15);
+  }
+
+  @Test
   void declaringAFaultUndoesTheRiseOfASegment() {
     GateDriver driver = createWithOneSource(3);
     driver.attackRate = 0.4;
@@ -104,9 +114,6 @@ class GateLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-12: the calibration raises all payments for a segment that is scored too low",
-      withExceptions = AssertionError.class)
   void anUnderestimatedAttackDoesNotRaiseTheOtherPayments() {
     GateDriver driver = createWithThreeSources();
     driver.attackRate = 0.4;

@@ -64,6 +64,16 @@ class IndistinguishableCausesTest {
   }
 
   @Test
+  void aNewMerchantWithOneSourceEqualsARiskierOneUntilASlowSourceReports() {
+    assertSameLabels(
+        payment -> drawHonestOutcome(payment, payment.inSegment() ? 0.3 : RATE / 10),
+        payment ->
+            payment.inSegment() && payment.fraudDraw() >= 0.3
+                ? new PaymentOutcome(true, 7)
+                : drawHonestOutcome(payment, payment.inSegment() ? 0.3 : RATE / 10));
+  }
+
+  @Test
   void aHolidayEqualsAnOutageUntilItsLabelsArrive() {
     Function<Double, Function<Payment, PaymentOutcome>> postponeLabels =
         addedDelay ->

@@ -269,7 +269,12 @@ final class FeedMonitor {
           countPredictionsFrom(activity, feed.silence.getWatermark()),
           countsByFeed.get(index),
           feed.flood.hasFraudLabels() || !additiveSourceIndexes.contains(sourceIndex));
-      feed.silence.detectOutage(source.minDelayMillis());
+      // Until their window closes, it is unknown whether the payments had scores to decline.
+      feed.silence.detectOutage(
+          source.minDelayMillis(),
+          feed.flood.hasFraudLabels() || additiveSourceIndexes.contains(sourceIndex)
+              ? 0
+              : config.windows().get(config.listWindowsByLength().getFirst()).lengthMillis());
       shares[index] = Math.max(feed.share, 1.0 / source.partitionCount());
       if (sourceEventCount > 0) {
         feed.share +=

@@ -133,9 +133,9 @@ final class SilenceDetector {
 
   /**
    * Judges the current gap; {@code minDelayMillis} explains that much of the wait for the first
-   * label.
+   * label. Its last {@code graceMillis} do not count.
    */
-  void detectOutage(long minDelayMillis) {
+  void detectOutage(long minDelayMillis, long graceMillis) {
     if (isBroken() || inactive) {
       return;
     }
@@ -150,7 +150,7 @@ final class SilenceDetector {
                     Math.min(startupMillis - minDelayMillis, BASELINE_MILLIS / 6.0))
         && gap.observationCount() >= MIN_SILENT_OBSERVATION_COUNT
         && gap.millis() > 2 * longestGapMillis
-        && getExpectedCount() >= MIN_MISSING_EVENT_COUNT) {
+        && getExpectedCount() * (1 - graceMillis / gap.millis()) >= MIN_MISSING_EVENT_COUNT) {
       outageMillis = gap.millis();
     }
   }

@@ -163,7 +163,7 @@ final class TrainingState {
     Declarations declarations =
         round.declarations() == null ? gate.getDeclarations() : round.declarations();
     gate.setDeclarations(declarations);
-    learner.setDeclarations(declarations);
+    learner.setDeclarations(gate.completeDeclarations());
     RoundResult result = learner.finishRound();
     Verdict verdict =
         gate.reviewRound(

@@ -392,6 +392,15 @@ class FeedMonitorTest {
   }
 
   @Test
+  void aFeedOfDeclinesIsNotSilentBeforeTheExamplesCanShowThatItIsIdle() {
+    run(5 * BUCKETS_PER_DAY, new Rates(5000, 100, 0, 10));
+    Rates withoutDeclines = new Rates(5000, 0, 0, 10);
+    assertNeverHeld(BUCKETS_PER_DAY, withoutDeclines);
+    run(2, withoutDeclines);
+    assertThat(monitor.findHoldReason()).startsWith("feed_silent: source customer");
+  }
+
+  @Test
   void acceptsTheSilenceOfAnIdleSourceOnly() {
     run(BUCKETS_PER_DAY, NORMAL);
     Rates withoutCustomer = new Rates(5000, 0, 0, 10);
