@@ -301,12 +301,15 @@ final class LevelMove {
     return false;
   }
 
-  /** High scores move less than their odds, so one step falls short. */
+  /**
+   * High scores move less than their odds, so one step falls short. No factor reaches a rate of 1
+   * or more.
+   */
   private double findFactor(IntPredicate isIncluded, double rate) {
     int[] rows = listRows().filter(isIncluded).toArray();
     double factor = 1;
     for (int count = 0; count < 8; count++) {
-      factor *= rate / meanAnchorScore / computeMove(rows, factor);
+      factor = Math.clamp(factor * rate / meanAnchorScore / computeMove(rows, factor), 1e-12, 1e12);
     }
     return factor;
   }
