@@ -51,7 +51,4 @@ Each line was changed in turn, and the simulated tests were run.
 
 ## Open
 
-- Slots stay on the initial scorers. An added scorer has no copy, and a removed one's copies are not replaced.
 - The three copies of the hottest key do all of its work.
-- On a large key, a retry with another `event_time` counts twice until its cut is applied, and counts its own first record.
-- Beyond a prediction's 64th annotation, further records get no tombstone, and its fraud spans follow only the events that decide its label.

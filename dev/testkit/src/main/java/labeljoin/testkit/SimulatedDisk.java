@@ -297,7 +297,7 @@ public final class SimulatedDisk {
     }
 
     @Override
-    public KeyValueStore openStore(String directory, long memoryBytes) {
+    public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
       return new SimulatedStore(this, directory);
     }
 

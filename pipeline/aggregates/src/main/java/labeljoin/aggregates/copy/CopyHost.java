@@ -97,7 +97,7 @@ public final class CopyHost {
     this.readCounts = readCounts;
     this.onReady = onReady;
     loop = context.createLoop(Loop.AGGREGATES);
-    stores = new CopyStores(context);
+    stores = new CopyStores(context, state);
   }
 
   public void start() {
@@ -124,7 +124,8 @@ public final class CopyHost {
     Network network = context.getNetwork();
     network.serve(
         AggregateProtocol.COUNT,
-        loop,
+        new SheddingLoop(
+            loop, context.getClock(), context.getLimits().aggregates().deadlineMillis()),
         (_, batch) -> CompletableFuture.completedFuture(answerBatch(batch)));
     network.serve(
         AggregateProtocol.SYNC,

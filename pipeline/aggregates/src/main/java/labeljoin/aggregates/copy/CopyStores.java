@@ -1,5 +1,6 @@
 package labeljoin.aggregates.copy;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -8,6 +9,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
@@ -22,11 +25,18 @@ final class CopyStores {
   private static final String DIRECTORY = "aggregates";
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})-.*");
 
+  private static final int FILE_AGES_PER_RETENTION = 64;
+  private static final Duration MIN_FILE_AGE = Duration.ofSeconds(30);
+
+  private final NodeContext context;
+  private final ClusterState state;
   private final Disk disk;
   private final EventLoop loop;
   private final Map<String, KeyValueStore> openStoresByName = new TreeMap<>();
 
-  CopyStores(NodeContext context) {
+  CopyStores(NodeContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
     disk = context.getDisk();
     loop = context.createLoop(Loop.AGGREGATE_FILES);
   }
@@ -41,7 +51,21 @@ final class CopyStores {
     return loop.submit(
         () ->
             openStoresByName.computeIfAbsent(
-                name, _ -> disk.openStore(DIRECTORY + "/" + name, memoryBytes)));
+                name,
+                _ ->
+                    disk.openStore(
+                        DIRECTORY + "/" + name,
+                        new KeyValueStore.Settings(memoryBytes, getMaxFileAge()))));
+  }
+
+  /** A record must leave every file within an eighth of the retention after it expires. */
+  private Duration getMaxFileAge() {
+    PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    long ageMillis =
+        (long) (config.retentionMillis() / config.clockSpeed() / FILE_AGES_PER_RETENTION);
+    return Duration.ofMillis(
+        Math.clamp(
+            ageMillis, MIN_FILE_AGE.toMillis(), KeyValueStore.Settings.MAX_FILE_AGE.toMillis()));
   }
 
   /** Keeps the stores of later epochs, which this node may have known before a restart. */

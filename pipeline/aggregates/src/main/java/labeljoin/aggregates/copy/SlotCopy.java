@@ -10,7 +10,6 @@ import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
-import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.EventLoop;
@@ -29,22 +28,16 @@ final class SlotCopy {
   /** Half of the wall time by which a large key's rows may be later than a request. */
   private static final long SLACK_WALL_MILLIS = 500;
 
-  private static final long SWEEP_STEP_MILLIS = 20;
-  private static final int PAGES_PER_SWEEP_STEP = 64;
-
   /** Expired rows are deleted this often in the shortest of the series' longest windows. */
   private static final int SWEEPS_PER_WINDOW = 16;
 
-  private static final long MIN_SWEEP_PERIOD_MILLIS = 5000;
-
   private final NodeContext context;
-  private final EventLoop loop;
   private final Slot slot;
   private final SeriesIndex index;
   private final BatchHistory history;
   private final CutFollower follower;
   private final List<PeerLink> links;
-  private final long sweepPeriodMillis;
+  private final ExpirySweep sweep;
 
   private long minCut;
 
@@ -58,7 +51,6 @@ final class SlotCopy {
     context = copyContext.node();
     List<Series> allSeries =
         Series.listSeries(layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
-    this.loop = loop;
     this.slot = slot;
     index =
         new SeriesIndex(
@@ -77,17 +69,18 @@ final class SlotCopy {
             .toList();
     long windowMillis =
         allSeries.stream().mapToLong(Series::getLongestWindowMillis).min().orElseThrow();
-    sweepPeriodMillis =
+    long sweepPeriodMillis =
         Math.max(
-            MIN_SWEEP_PERIOD_MILLIS,
+            ExpirySweep.MIN_PERIOD_MILLIS,
             (long) (windowMillis / context.getCluster().config().clockSpeed() / SWEEPS_PER_WINDOW));
+    sweep = new ExpirySweep(index, loop, sweepPeriodMillis);
     loop.repeatMillis(SYNC_PERIOD_MILLIS, store::startSync);
   }
 
   void start() {
     follower.start();
     links.forEach(PeerLink::sendRequest);
-    loop.scheduleMillis(MIN_SWEEP_PERIOD_MILLIS, () -> deleteExpiredRows(SeriesIndex.FIRST_KEY));
+    sweep.start();
   }
 
   void setMemoryBytes(long memoryBytes) {
@@ -164,12 +157,5 @@ final class SlotCopy {
 
   void followCut(long joinedCut) {
     follower.followCut(joinedCut);
-  }
-
-  private void deleteExpiredRows(SeriesKey fromKey) {
-    SeriesKey nextKey = index.deleteExpiredRows(fromKey, PAGES_PER_SWEEP_STEP);
-    loop.scheduleMillis(
-        nextKey == null ? sweepPeriodMillis : SWEEP_STEP_MILLIS,
-        () -> deleteExpiredRows(nextKey == null ? SeriesIndex.FIRST_KEY : nextKey));
   }
 }

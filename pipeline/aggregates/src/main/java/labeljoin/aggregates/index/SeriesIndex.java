@@ -38,6 +38,8 @@ public final class SeriesIndex {
   /** Predictions before this time have expired, and count in no value. */
   private long minEventTime = Long.MIN_VALUE;
 
+  private long createdKeyCount;
+
   /** A large key's distinct count may include rows up to {@code slackMillis} after a request. */
   public SeriesIndex(
       KeyValueStore store,
@@ -100,6 +102,7 @@ public final class SeriesIndex {
 
   private void putRows(SeriesTree tree, Rows rows) {
     ExpiryBounds bounds = getExpiryBounds(tree.series);
+    createdKeyCount += tree.root.getSize() == 0 ? 1 : 0;
     for (int row = 0; row < rows.getCount(); row++) {
       if (bounds.isExpired(tree.series, rows, row)) {
         continue;
@@ -228,6 +231,11 @@ public final class SeriesIndex {
   public void setMaxCacheBytes(long maxBytes) {
     cache.setMaxBytes(maxBytes);
     cache.enforceLimits();
+  }
+
+  /** Returns how often a key without rows has been written. */
+  public long getCreatedKeyCount() {
+    return createdKeyCount;
   }
 
   public long getCacheBytes() {

@@ -65,10 +65,8 @@ public interface Disk {
 
   long getUsableBytes();
 
-  /**
-   * Opens or creates the store that owns {@code directory}, with buffers of {@code memoryBytes}.
-   */
-  KeyValueStore openStore(String directory, long memoryBytes);
+  /** Opens or creates the store that owns {@code directory}. */
+  KeyValueStore openStore(String directory, KeyValueStore.Settings settings);
 
   /** Deletes the closed store that owns {@code directory}. */
   default void deleteStore(String directory) {

@@ -1,5 +1,6 @@
 package labeljoin.core.storage;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,20 @@ import org.jspecify.annotations.Nullable;
  * Keys begin with a byte below 255.
  */
 public interface KeyValueStore extends AutoCloseable {
+  /**
+   * The resources of a store.
+   *
+   * @param memoryBytes for its buffers and caches, outside the heap
+   * @param maxFileAge files are rewritten at this age, so that deleted values leave the disk
+   */
+  record Settings(long memoryBytes, Duration maxFileAge) {
+    public static final Duration MAX_FILE_AGE = Duration.ofDays(1);
+
+    public Settings(long memoryBytes) {
+      this(memoryBytes, MAX_FILE_AGE);
+    }
+  }
+
   /** A null {@code value} deletes the key. */
   record Entry(byte[] key, byte @Nullable [] value) {}
 

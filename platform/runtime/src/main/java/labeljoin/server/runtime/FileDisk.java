@@ -138,8 +138,8 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public KeyValueStore openStore(String directory, long memoryBytes) {
-    return new RocksStore(resolve(directory), memoryBytes);
+  public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
+    return new RocksStore(resolve(directory), settings);
   }
 
   @Override

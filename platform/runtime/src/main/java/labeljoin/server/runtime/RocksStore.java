@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +14,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -34,9 +34,6 @@ final class RocksStore implements KeyValueStore {
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final String DAMAGE_MARKER = "damaged";
 
-  /** Files are rewritten at this age, so that deleted values leave the disk. */
-  private static final Duration MAX_FILE_AGE = Duration.ofDays(1);
-
   /** In the order of their creation. A call on a closed one would crash the process. */
   private final List<AbstractNativeReference> resources = new ArrayList<>();
 
@@ -45,8 +42,8 @@ final class RocksStore implements KeyValueStore {
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
 
-  /** {@code memoryBytes} is for the write buffers and the block cache, outside the heap. */
-  RocksStore(Path directory, long memoryBytes) {
+  RocksStore(Path directory, Settings settings) {
+    long memoryBytes = settings.memoryBytes();
     damageMarker = directory.resolve(DAMAGE_MARKER);
     try {
       Files.createDirectories(directory);
@@ -60,10 +57,15 @@ final class RocksStore implements KeyValueStore {
               .setKeepLogFileNum(2)
               .setCompressionType(CompressionType.LZ4_COMPRESSION)
               .setWriteBufferSize(memoryBytes / 4)
-              .setPeriodicCompactionSeconds(MAX_FILE_AGE.toSeconds())
+              .setPeriodicCompactionSeconds(settings.maxFileAge().toSeconds())
+              .setTtl(settings.maxFileAge().toSeconds())
               .setTableFormatConfig(
                   new BlockBasedTableConfig()
                       .setBlockCache(register(new LRUCache(memoryBytes / 2)))
+                      // Otherwise the indexes and filters would grow in memory with the keys.
+                      .setCacheIndexAndFilterBlocks(true)
+                      .setIndexType(IndexType.kTwoLevelIndexSearch)
+                      .setPartitionFilters(true)
                       .setFilterPolicy(register(new BloomFilter(FILTER_BITS_PER_KEY))));
       writeOptions = register(new WriteOptions()).setDisableWAL(true);
       flushOptions = register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);

@@ -74,6 +74,6 @@ class RocksStoreTest {
   }
 
   private KeyValueStore openStore() {
-    return new RocksStore(directory, 1 << 20);
+    return new RocksStore(directory, new KeyValueStore.Settings(1 << 20));
   }
 }

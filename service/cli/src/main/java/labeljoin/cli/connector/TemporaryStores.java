@@ -23,7 +23,9 @@ public final class TemporaryStores implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    stores.add(new FileDisk(directories.getLast(), _ -> {}).openStore(name, MEMORY_BYTES));
+    stores.add(
+        new FileDisk(directories.getLast(), _ -> {})
+            .openStore(name, new KeyValueStore.Settings(MEMORY_BYTES)));
     return stores.getLast();
   }
 

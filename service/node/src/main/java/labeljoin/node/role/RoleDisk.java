@@ -82,8 +82,8 @@ final class RoleDisk implements Disk {
   }
 
   @Override
-  public KeyValueStore openStore(String directory, long memoryBytes) {
-    KeyValueStore store = disk.openStore(directory, memoryBytes);
+  public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
+    KeyValueStore store = disk.openStore(directory, settings);
     openStores.add(store);
     return store;
   }

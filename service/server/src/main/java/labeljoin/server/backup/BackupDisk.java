@@ -82,7 +82,7 @@ final class BackupDisk implements Disk {
   }
 
   @Override
-  public KeyValueStore openStore(String directory, long memoryBytes) {
+  public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
     throw new UnsupportedOperationException("a backup has no derived state");
   }
 
