@@ -32,4 +32,4 @@ A value depends on which concurrent requests the copies had, so both checks comp
 | The learner, on bursts that only aggregates reveal, of which 80% of the later payments are fraud | A mean score of 0.76 for fraud, and 0.02 for the rest |
 
 The auditor fails if every sampled value is missing, so that it cannot pass on nothing. Two of 60 simulated seeds failed that: their faults restarted two zones every few seconds, and payments stopped as soon as the copies were in sync.
-Those seeds now send payments for 3 s more. Seeds that remove an initial scorer never regain full replication, since its copies are not replaced; seeds with aggregates omit that fault until they are.
+Those seeds now send payments for 3 s more.

@@ -41,9 +41,9 @@ The flag is in the request that peers send every 100 ms. An unreachable peer del
 Delaying the log never reached the lease, since the log's own timeout is shorter. A pause between the call of the copies and the append does.
 `aRequestFailsIfItIsLoggedAfterTheLeaseOfItsAggregates` expects a score after 3 s and a 503 after 5 s, and fails without the check in `BatchScorer.finishAppend`.
 
-## Wrong values that remain
+## Wrong values that it found
 
-Each has expected-to-fail tests in `AggregateRulesTest`, which were seen to fail on the value itself.
+Each had expected-to-fail tests in `AggregateRulesTest`, which were seen to fail on the value itself. All three were [fixed later](aggregates-storage.md#three-wrong-values).
 
 | ID | Observed | What a fix needs |
 |---|---|---|

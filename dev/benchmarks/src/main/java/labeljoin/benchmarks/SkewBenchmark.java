@@ -54,7 +54,7 @@ public final class SkewBenchmark {
     List<JsonNode> scorers = new ArrayList<>();
     Path clusterFile = Path.of(arguments[0], "cluster.json");
     for (JsonNode node : new ObjectMapper().readTree(clusterFile.toFile()).path("nodes")) {
-      if (node.path("grpc_address").isTextual()) {
+      if (node.path("roles").valueStream().anyMatch(role -> role.asText().equals("scorer"))) {
         scorers.add(node);
       }
     }
