@@ -24,8 +24,6 @@ The price is that all three copies of a changed slot are built again, and that a
 
 One test blocked only a scorer's heartbeats. The standbys could then reach more members than the controller, and deposed it every few seconds, so no move finished. A move needs a term that lasts for the 4 s of its fence.
 
-MUTATIONS
-
 ## On real processes
 
 Nine to twelve nodes shared four cores with the client.
@@ -33,4 +31,4 @@ Nine to twelve nodes shared four cores with the client.
 | Run | Result |
 |---|---|
 | `checks local aggregate-faults` | 407,693 values of 31,775 predictions, of which 282,873 had one right answer. None was wrong. None was missing, but after the full restart and on a paused or cut-off node's own calls |
-| `aggregates add` over 1.16 million predictions, with the starter set, six scorers and 1,500 payments a second | About 2.5 minutes, with the cores saturated: about 22 µs for each row and copy. 3% of the payments lacked a key's values meanwhile, in a run that began with two copies still catching up |
+| `aggregates add` over 1.16 million predictions, with the starter set, six scorers and 1,500 payments a second | 128 s, with the cores saturated: about 22 µs for each row and copy. 3% of the payments lacked a key's values meanwhile, in a run that began with two copies still catching up |
