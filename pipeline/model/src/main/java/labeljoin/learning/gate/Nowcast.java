@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.gate.FaultSearch.Fault;
@@ -181,6 +182,7 @@ final class Nowcast {
     double supportedLevel =
         levels.isEmpty() ? Double.NaN : supportedRatio * levels.lastEntry().getValue();
     resolutions.forEach(statement -> applyResolution(statement, fit, today));
+    IntStream.range(0, curves.size()).forEach(source -> acceptAdditionIfMature(source, today));
     fit.fitWithout(suspect);
     IntStream.range(0, curves.size()).forEach(source -> closeChangeIfUndone(source, fit, today));
     FaultSearch search = searchFaults(fit, today);
@@ -360,6 +362,29 @@ final class Nowcast {
     return true;
   }
 
+  /** Returns whether the change at {@code onset} is only the start of a source that was added. */
+  private boolean isAddition(int source, Onset onset) {
+    return config.labelSources().get(source).startTime() != Times.NONE
+        && !curves.get(source).isDeclaredFaulty()
+        && selectCells(source, cell -> !onset.containsCell(cell)).stream()
+                .mapToDouble(cell -> cell.count)
+                .sum()
+            < MIN_FRAUD_COUNT;
+  }
+
+  /**
+   * The operator has declared this change by adding the source. Whether the source reports further
+   * fraud, or the same fraud sooner, shows only once its payments have all of their labels.
+   */
+  private void acceptAdditionIfMature(int source, int today) {
+    Onset onset = curves.get(source).getChange();
+    if (onset != null
+        && today - onset.day() >= history.getMaxDelay() + DelayCurve.RECENT_DAY_COUNT
+        && isAddition(source, onset)) {
+      curves.get(source).acceptChange();
+    }
+  }
+
   /**
    * Closes a change if the labels from some later onset on, or from its own, are the usual ones.
    */
@@ -441,6 +466,20 @@ final class Nowcast {
                 curve.getUsualRates(),
                 fit::getDailyLevel)
             .getRatio();
+    if (isAddition(source, onset)) {
+      findings.add(
+          new SourceFinding(
+              source,
+              kind,
+              ratio,
+              "source_added: source %s has no labels before %s, so the fraud rate follows the other sources until %s; import its earlier labels to end that"
+                  .formatted(
+                      getName(source),
+                      LocalDate.ofEpochDay(onset.day()),
+                      LocalDate.ofEpochDay(
+                          onset.day() + history.getMaxDelay() + DelayCurve.RECENT_DAY_COUNT))));
+      return;
+    }
     String advice =
         switch (kind) {
           case AMBIGUOUS ->
