@@ -2,6 +2,7 @@ package labeljoin.evaluation;
 
 import static labeljoin.evaluation.FeedChangeStream.CHANGE_DAY;
 import static labeljoin.evaluation.FeedChangeStream.DAY;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
