@@ -8,6 +8,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Threshold;
@@ -80,8 +81,7 @@ final class DeclineThresholds {
     Policy policy = entry.resolvePolicy(newest.manifest().threshold());
     long ageMillis =
         term.getEventTime() - Math.max(entry.effectiveFrom(), newest.getEffectiveFrom());
-    long maxAgeMillis =
-        term.getContext().getCluster().config().retentionMillis() / RENEWALS_PER_RETENTION;
+    long maxAgeMillis = PipelineConfig.getCurrent(term).retentionMillis() / RENEWALS_PER_RETENTION;
     if (policy == null
         || !policy.hasDeclineRate()
         || (policy.threshold() != Policy.NO_THRESHOLD && ageMillis < maxAgeMillis)) {
