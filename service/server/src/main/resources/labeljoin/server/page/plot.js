@@ -7,12 +7,11 @@ import { formatPercent } from "./format.js";
 const [LEFT, RIGHT, TOP, BOTTOM] = [48, 344, 8, 200];
 const MIN_SHARE = 1e-5;
 
-/** Returns an axis from the power of ten below `values` to the one above. */
-function createLogAxis(values) {
+/** Returns an axis from the power of ten below `values` to the one above. Values within `tolerance` decades of an end are drawn at it. */
+function createLogAxis(values, tolerance) {
   const exponents = values.map((value) => Math.log10(Math.max(MIN_SHARE, value)));
-  // A decline rate is met only approximately, which must not add a decade.
-  const lowest = Math.min(-1, Math.floor(Math.min(...exponents) + 0.05));
-  const highest = Math.max(lowest + 1, Math.ceil(Math.max(...exponents) - 0.05));
+  const lowest = Math.min(-1, Math.floor(Math.min(...exponents) + tolerance));
+  const highest = Math.max(lowest + 1, Math.ceil(Math.max(...exponents) - tolerance));
   return {
     ticks: Array.from({ length: highest - lowest + 1 }, (_, index) => 10 ** (lowest + index)),
     locate: (value) => Math.min(1, Math.max(0, (Math.log10(value) - lowest) / (highest - lowest))),
@@ -33,7 +32,8 @@ export function createPlot(title, series, { hasDiagonal = false } = {}) {
   if (points.length === 0) {
     return [createElement("span.muted", "There is no estimate.")];
   }
-  const xAxis = createLogAxis(points.flatMap(({ x, estimate }) => (hasDiagonal && estimate > 0 ? [x, estimate] : [x])));
+  // A decline rate is met only approximately, which must not add a decade.
+  const xAxis = hasDiagonal ? createLogAxis(points.flatMap(({ x, estimate }) => [x, estimate]), 0) : createLogAxis(points.map(({ x }) => x), 0.25);
   const yAxis = hasDiagonal ? xAxis : createLinearAxis(points.map(({ high }) => high));
   const getX = (value) => LEFT + (RIGHT - LEFT) * xAxis.locate(value);
   const getY = (value) => BOTTOM - (BOTTOM - TOP) * yAxis.locate(value);

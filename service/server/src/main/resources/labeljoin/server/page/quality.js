@@ -10,7 +10,7 @@ const MODEL_CLASSES = ["primary", "secondary"];
 
 function createEstimate(estimate, format, className = "") {
   return estimate
-    ? createElement(`span.estimate.${className}`, format(estimate.estimate), " ", createElement("small", `${format(estimate.low)} to ${format(estimate.high)}`))
+    ? createElement(`span.estimate.${className}`, format(estimate.estimate), " ", createElement("small", `(${format(estimate.low)} to ${format(estimate.high)})`))
     : "–";
 }
 
@@ -66,7 +66,8 @@ function renderCharts({ models }) {
     const series = listSeries(({ thresholds }) => thresholds.filter((row) => row[field]).map((row) => ({ x: row.declined_share, ...row[field] })));
     setChildren(`${field}-chart`, ...createPlot(`${field} by decline rate`, series));
   }
-  const series = listSeries(({ calibration }) => calibration.map((bin) => ({ x: bin.mean_score, ...bin.fraud_rate })));
+  // A logarithmic axis cannot show a range of scores that has no fraud.
+  const series = listSeries(({ calibration }) => calibration.filter((bin) => bin.fraud_rate.estimate > 0).map((bin) => ({ x: bin.mean_score, ...bin.fraud_rate })));
   setChildren("calibration-chart", ...createPlot("fraud rate by mean score", series, { hasDiagonal: true }));
 }
 
