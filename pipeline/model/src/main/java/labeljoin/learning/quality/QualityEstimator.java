@@ -154,7 +154,7 @@ public final class QualityEstimator {
           new ModelFigures(
               options.modelNames().get(index),
               evaluation.computeMeanScore(),
-              precision == null ? null : precision.toEstimate(cohort).clamp(0, 1),
+              precision == null ? null : precision.toEstimate(cohort).skewUpward().clamp(0, 1),
               loss == null ? null : loss.toEstimate(cohort).clamp(0, Double.MAX_VALUE),
               canEstimate ? evaluation.estimateObservedOverExpected() : null,
               precision == null || firstPrecision == null

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class CoverageRun {
   private static final List<Scenario> SCENARIOS =
       List.of(
-          new Scenario("declines without a policy", 8000, 1, 8, 90, 0, 1),
+          new Scenario("1,000 payments a day", 1000, 1, 8, 90, 0.05, 1),
           new Scenario("1 to 8 days old, 5% explored", 8000, 1, 8, 90, 0.05, 1),
+          new Scenario("a cluster of 8 days", 8000, 1, 8, 8, 0.05, 1),
+          new Scenario("a cluster of 30 days", 8000, 1, 8, 30, 0.05, 1),
           new Scenario("the last 30 days, sampled", 8000, 0, 30, 90, 0.05, 8),
           new Scenario("1% explored", 8000, 1, 8, 90, 0.01, 1),
-          new Scenario("1,000 payments a day", 1_000, 1, 8, 90, 0.05, 1),
-          new Scenario("a cluster of 30 days", 8000, 1, 8, 30, 0.05, 1),
-          new Scenario("a cluster of 8 days", 8000, 1, 8, 8, 0.05, 1));
+          new Scenario("declines without a policy", 8000, 1, 8, 90, 0, 1));
 
   /** The results of one figure. */
   static final class Tally {
