@@ -29,6 +29,9 @@ Only the chosen options were built. These steps were measured, on seeds 0 to 59 
 | The size limited to one predicted standard deviation | 0.13. On seeds 1000 to 1199 with 8,000 payments a day, the served model's average precision still had 88.5%, all misses too low |
 | Its upper limit on a logarithmic scale | The table in `docs/quality.md`, on seeds that no step had used |
 
+On a cluster of 8 days, the log loss gain had 46% coverage: it was 0.0002 for a true 0.0046, since no chargeback had arrived. No data shows which model the late labels favor, so gains are null while the prior supplies over a third of the labels.
+Scenarios that tilt the late labels along each model's score would also widen the interval of recall, at a further fit each. They were not built.
+
 The browser test found a log loss interval of 10^22. One slow fraud with outlying scores has no finite weight at younger ages, and each stratum moved the slopes further. A weight is now at most 30 times its stratum's mean.
 
 The simulator and the estimator have one author, and the delays are assumptions. A change of a source's delays within the period was not simulated.

@@ -188,7 +188,7 @@ class ReportsTest {
     assertThat(
             CommandRunner.runCommand(
                 List.of("quality", "--from=" + time, "--to=" + endTime, "--by=risk", url)))
-        .contains("Fraud rate 0.0505 [", "unmeasured_payments: 1.00% of the payments")
+        .contains("Fraud rate 0.0505 [", "unmeasured_payments: 1% of the payments")
         .containsPattern("1\\.0 +250 +0\\.16 \\[");
     assertThat(CommandRunner.runCommand(List.of("quality", "--to=2025-08-01T00:00:00Z", url)))
         .contains("no_payments: ");

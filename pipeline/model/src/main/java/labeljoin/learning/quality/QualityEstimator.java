@@ -26,6 +26,9 @@ public final class QualityEstimator {
   /** A lower share of labels that rest on the prior changes no interval visibly. */
   static final double MIN_ASSUMED_SHARE = 0.002;
 
+  /** Above this share there are no gains, since the late labels may favor either model. */
+  static final double MAX_ASSUMED_SHARE = 1.0 / 3;
+
   /**
    * What to estimate.
    *
@@ -166,7 +169,7 @@ public final class QualityEstimator {
               evaluation.evaluateThresholds(
                   options.declineRates(), thresholds.get(index), options.hasAmounts()),
               canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of()));
-      if (index == 0) {
+      if (index == 0 && scenarios.getFirst().delays().getAssumedShare() <= MAX_ASSUMED_SHARE) {
         firstPrecision = precision;
         firstLoss = loss;
       }

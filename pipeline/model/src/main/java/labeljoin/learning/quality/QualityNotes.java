@@ -1,5 +1,7 @@
 package labeljoin.learning.quality;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -63,8 +65,11 @@ final class QualityNotes {
           Code.ASSUMED_DELAYS,
           "too few frauds are as old as the longest window, so %s of the fraud is assumed from the"
               + " delay prior. The intervals allow for 0 to 3 times as many such labels, but not"
-              + " for other payments getting them; import history to measure them",
-          formatShare(assumedShare));
+              + " for other payments getting them; import history to measure them%s",
+          formatShare(assumedShare),
+          assumedShare > QualityEstimator.MAX_ASSUMED_SHARE
+              ? ". The gains are null, since those labels may favor either model"
+              : "");
     }
   }
 
@@ -74,7 +79,7 @@ final class QualityNotes {
           Code.UNMEASURED_PAYMENTS,
           "%s of the payments were declined without a chance of approval, or against their"
               + " decision. The estimates describe the others, which understates a model that"
-              + " caused those declines; `labeljoin policy set` measures declines by score",
+              + " caused those declines; a policy measures the declines that it may explore",
           formatShare(total.unmeasuredShare()));
     }
     if (period.stream().noneMatch(payment -> Decisions.isRandomDecline(payment.decision()))) {
@@ -155,6 +160,10 @@ final class QualityNotes {
   }
 
   private static String formatShare(double share) {
-    return String.format(Locale.ROOT, share < 0.1 ? "%.2f%%" : "%.0f%%", 100 * share);
+    return BigDecimal.valueOf(100 * share)
+            .round(new MathContext(2))
+            .stripTrailingZeros()
+            .toPlainString()
+        + "%";
   }
 }

@@ -52,6 +52,7 @@ class QualityEstimatorTest {
             new SimulatedCohort(scenario, 0).sample, SimulatedCohort.OPTIONS);
 
     assertThat(listCodes(report)).contains(Code.ASSUMED_DELAYS);
+    assertThat(report.total().models().getLast().logLossGain()).isNull();
     assertThat(report.total().fraudRate().high() / report.total().fraudRate().low())
         .isGreaterThan(3);
     assertThat(new CoverageRun(scenario, 0, 5).tallies.get("fraud_rate").getCoverage()).isOne();
