@@ -190,8 +190,12 @@ final class RateEstimator {
     Arrays.setAll(fraudShares, source -> Math.max(0, keptShares[source] - fraudShares[source]));
     Development development = nowcast.computeDevelopment(fraudShares);
     double[] rates = development.computeRates(mix.computeMeanExposures(measured, schema));
-    // The level's own error is left out: it grows on the days on which the learner errs most.
-    double logError = development.logError() + 1 / (2 + redundancy.countLabels());
+    // The level's error grows on the days on which the learner errs most, so half of it counts. It
+    // also grows while a source is set aside, and must not loosen that hold.
+    double logError =
+        StrictMath.hypot(
+            findings.isEmpty() ? estimate.logError() / 2 : 0,
+            development.logError() + 1 / (2 + redundancy.countLabels()));
     double tolerance =
         Math.clamp(
             StrictMath.exp(logError), findings.isEmpty() ? MIN_FREE_TOLERANCE : 1, MAX_TOLERANCE);

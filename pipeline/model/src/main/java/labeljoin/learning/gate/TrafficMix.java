@@ -194,7 +194,8 @@ final class TrafficMix {
   }
 
   /**
-   * Links the next model once a day, and makes {@code passed} the one after it.
+   * Links the next model once a day, or at once to the prior, and makes {@code passed} the one
+   * after it.
    *
    * @param isDisputed whether the newest labels are. A link to a model that has learned them would
    *     keep their change in the level after its end
@@ -205,7 +206,7 @@ final class TrafficMix {
       strata.values().forEach(stratum -> stratum.link.nextScoreSum = stratum.link.scoreSum);
     }
     Link others = getStratum(OTHERS).link;
-    if (today == linkDay
+    if ((today == linkDay && current.featureCount() > 0)
         || strata.values().stream().mapToDouble(stratum -> stratum.link.paymentCount).sum()
             < LevelGuard.MIN_ROW_COUNT) {
       return;
