@@ -38,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import labeljoin.cli.api.ApiCaller;
+import labeljoin.cli.cluster.ClusterDirectory;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.server.identity.IdentityDirectory;
@@ -406,6 +407,23 @@ class DeploymentTest {
         .isEqualTo(SECRET_NOTE);
     deployment.startNode("n1");
     waitUntilReplicated();
+
+    Launcher.runCommand(
+            root,
+            "backup",
+            "--to=backups",
+            "--url",
+            String.join(",", NODE_IDS.stream().map(deployment::getUrl).toList()),
+            "--ca-file",
+            deployment.directory.getAuthorityCertificate(),
+            "--token-file",
+            deployment.directory.getTokenFile("admin"))
+        .assertSuccess();
+    Launcher.runCommand(root, "restore", "--from=backups", "--output=restored").assertSuccess();
+    assertThat(
+            new ClusterDirectory(root.resolve("restored")).getIdentityDirectory("n3").read().self())
+        .extracting(NodeSpec::basePort, NodeSpec::generation)
+        .containsExactly(port, 0);
   }
 
   @Test

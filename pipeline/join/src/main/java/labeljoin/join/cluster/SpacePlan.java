@@ -16,7 +16,9 @@ final class SpacePlan {
   private final Map<String, Long> spareBytes;
   private final Map<String, Long> replicaBytes = new HashMap<>();
 
-  /** A joiner that {@code spareBytes} lacks counts as having space. */
+  /**
+   * A joiner that {@code spareBytes} lacks neither gives up replicas nor takes any without need.
+   */
   SpacePlan(List<PartitionRecord> records, Map<String, Long> spareBytes) {
     this.spareBytes = new HashMap<>(spareBytes);
     for (PartitionRecord record : records) {
@@ -27,16 +29,18 @@ final class SpacePlan {
   }
 
   boolean isNearlyFull(String nodeId) {
-    return getSpareBytes(nodeId) < MIN_SPARE_RATIO * replicaBytes.getOrDefault(nodeId, 0L);
+    return spareBytes.containsKey(nodeId)
+        && getSpareBytes(nodeId) < MIN_SPARE_RATIO * replicaBytes.getOrDefault(nodeId, 0L);
   }
 
   boolean canReceive(String nodeId, long byteCount) {
-    return getSpareBytes(nodeId) - (double) byteCount
-        >= RECEIVER_SPARE_RATIO * (replicaBytes.getOrDefault(nodeId, 0L) + byteCount);
+    return spareBytes.containsKey(nodeId)
+        && getSpareBytes(nodeId) - (double) byteCount
+            >= RECEIVER_SPARE_RATIO * (replicaBytes.getOrDefault(nodeId, 0L) + byteCount);
   }
 
   long getSpareBytes(String nodeId) {
-    return spareBytes.getOrDefault(nodeId, Long.MAX_VALUE);
+    return spareBytes.getOrDefault(nodeId, 0L);
   }
 
   /** Accounts for a change of the replicas of {@code record} to {@code replicaIds}. */

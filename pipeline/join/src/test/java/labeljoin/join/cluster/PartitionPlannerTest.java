@@ -47,7 +47,7 @@ class PartitionPlannerTest {
     List<Node> nodes = new ArrayList<>(createNodes(9));
     List<PartitionRecord> records = PartitionPlanner.createPartitions(nodes);
     nodes.set(0, new Node("n0", "zone-0", State.INELIGIBLE));
-    assertThat(PartitionPlanner.plan(records, nodes, Map.of()))
+    assertThat(planWithAmpleSpace(records, nodes))
         .anyMatch(record -> record.formerReplicaIds().contains("n0"));
     assertBalanced(planUntilStable(records, nodes), nodes.subList(1, 9));
   }
@@ -70,12 +70,12 @@ class PartitionPlannerTest {
     for (int index = 3; index < nodes.size(); index += 3) {
       nodes.set(index, new Node("n" + index, "zone-0", State.INELIGIBLE));
     }
-    List<PartitionRecord> records = PartitionPlanner.plan(initial, nodes, Map.of());
+    List<PartitionRecord> records = planWithAmpleSpace(initial, nodes);
     assertThat(records).allMatch(record -> record.replicaIds().contains("n0"));
 
     // No copy completes meanwhile.
-    records = PartitionPlanner.plan(records, createNodes(48), Map.of());
-    records = PartitionPlanner.plan(records, createNodes(48), Map.of());
+    records = planWithAmpleSpace(records, createNodes(48));
+    records = planWithAmpleSpace(records, createNodes(48));
     assertThat(records)
         .filteredOn(record -> record.replicaIds().contains("n0"))
         .hasSizeLessThan(2 * initial.size() / 16);
@@ -89,7 +89,7 @@ class PartitionPlannerTest {
   @Test
   void dropsARemovedZone() {
     List<PartitionRecord> records = PartitionPlanner.createPartitions(createNodes(3));
-    assertThat(PartitionPlanner.plan(records, createNodes(2), Map.of()))
+    assertThat(planWithAmpleSpace(records, createNodes(2)))
         .allMatch(
             record ->
                 record.replicaIds().equals(List.of("n0", "n1"))
@@ -125,6 +125,22 @@ class PartitionPlannerTest {
       assertThat(planWithinCapacities(createPartitionsOf100Bytes(3), capacities))
           .hasSizeLessThanOrEqualTo(8 * capacities.size());
     }
+  }
+
+  @Test
+  void aJoinerWhoseSpaceIsUnknownGetsNoCopy() {
+    List<PartitionRecord> records =
+        PartitionPlanner.plan(
+            createPartitionsOf100Bytes(3),
+            createNodes(4),
+            Map.of("n0", -1L, "n1", 5000L, "n2", 5000L));
+    assertThat(sumBytes(records, "n3")).isZero();
+  }
+
+  private static List<PartitionRecord> planWithAmpleSpace(
+      List<PartitionRecord> records, List<Node> nodes) {
+    return PartitionPlanner.plan(
+        records, nodes, nodes.stream().collect(Collectors.toMap(Node::id, _ -> 1L << 40)));
   }
 
   private static List<PartitionRecord> createPartitionsOf100Bytes(int nodeCount) {
@@ -170,7 +186,7 @@ class PartitionPlannerTest {
       List<PartitionRecord> initial, List<Node> nodes) {
     List<PartitionRecord> records = initial;
     for (int step = 0; step < 200; step++) {
-      List<PartitionRecord> planned = PartitionPlanner.plan(records, nodes, Map.of());
+      List<PartitionRecord> planned = planWithAmpleSpace(records, nodes);
       if (planned.equals(records)) {
         return records;
       }

@@ -187,7 +187,12 @@ public final class BackupReader implements AutoCloseable {
 
   /** Returns the source cluster's members at the cut. */
   public List<NodeSpec> getMembers() {
-    return snapshot.members();
+    // They start a new cluster, in which none was replaced.
+    return snapshot.members().stream()
+        .map(
+            node ->
+                new NodeSpec(node.id(), node.zone(), node.roles(), node.host(), node.basePort()))
+        .toList();
   }
 
   /** Reads every object, and verifies the files' checksums. */

@@ -58,10 +58,12 @@ public record IdentityDirectory(Path path, Path statePath) {
         && !Files.exists(statePath.resolve(AgentStorage.POSITION_PATH))) {
       throw ServiceException.invalid(statePath + " is read-only; pass a writable --state-dir");
     }
+    boolean hasRun =
+        Files.exists(statePath.resolve(FirstStartCheck.HONORED_FILE))
+            || Files.exists(statePath.resolve(AgentStorage.POSITION_PATH));
     if (statePath.equals(path)
         || read().self().generation() > 0
-        || Files.exists(statePath.resolve(FirstStartCheck.HONORED_FILE))
-        || Files.exists(statePath.resolve(AgentStorage.POSITION_PATH))) {
+        || (hasRun && !hasNewRestoreList())) {
       return;
     }
     for (String name : List.of(MetadataImport.SNAPSHOT_FILE, RESTORE_LIST_FILE, FIRST_START_FILE)) {
@@ -69,6 +71,13 @@ public record IdentityDirectory(Path path, Path statePath) {
         JsonFiles.writeBytes(statePath.resolve(name), Files.readAllBytes(path.resolve(name)));
       }
     }
+  }
+
+  /** Returns whether the state is from before a restore; its first start then names those files. */
+  private boolean hasNewRestoreList() throws IOException {
+    Path list = path.resolve(RESTORE_LIST_FILE);
+    Path copy = statePath.resolve(RESTORE_LIST_FILE);
+    return Files.exists(list) && (!Files.exists(copy) || Files.mismatch(list, copy) >= 0);
   }
 
   public NodeIdentity read() throws IOException {
