@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * there, so it can be run again at any time.
  *
  * <p>Each chunk's labels are in a cut before its payments are sent. So no example lacks its label,
- * even if the windows of that time have closed or the import is interrupted. That flush also waits
- * for the join, so the import is at most {@link #CONCURRENCY} chunks ahead of it.
+ * even if the windows of that time have closed or the import is interrupted. Each later chunk also
+ * waits for the join to have the earlier ones, so the import cannot outrun it.
  */
 public final class PaymentImport {
   /** The chunks in progress. The client's limit of pending requests must exceed their rows. */
@@ -74,7 +74,7 @@ public final class PaymentImport {
   private final int[] featureIndexes;
   private final Map<String, Integer> columnsByName = new HashMap<>();
   private @Nullable FileAggregates aggregates;
-  private Counts counts = new Counts(0, 0, 0);
+  private volatile Counts counts = new Counts(0, 0, 0);
 
   /** Checks every row of {@code table}, and sends nothing. */
   public PaymentImport(
@@ -224,7 +224,11 @@ public final class PaymentImport {
     long minTime = fetchMinTime();
     List<Payment> live = chunk.stream().filter(payment -> payment.eventTime() >= minTime).toList();
     long labelCount = sendLabels(live);
-    flushCut();
+    // Labels and payments are in different streams, so a cut could otherwise take the payments
+    // first.
+    if (labelCount > 0 || counts.paymentCount() > 0) {
+      flushCut();
+    }
     List<CompletableFuture<?>> replies =
         live.stream().<CompletableFuture<?>>map(this::sendPayment).toList();
     long paymentCount = 0;
