@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import labeljoin.aggregates.placement.Placement;
+import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.aggregate.AggregateStatus;
 import labeljoin.core.config.Role;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedNetwork;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,28 @@ class AggregateMoveTest {
     simulator.getNetwork().heal();
     simulator.getNetwork().setFilter((_, _, _, _) -> false);
     joiners.forEach(machine -> fixture.cluster.start(machine.getId()));
+
+    assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  /** The new copies are in sync, but only a cut can give them the payments of the last 3 s. */
+  @Test
+  void theNewCopiesServeOnlyOnceTheyHaveWhatTheOldOnesAloneStored() {
+    startCluster(6);
+    fixture.addScorer("added", "a");
+    fixture.waitForPlacement(placement -> placement.next() != null);
+    SimulatedNetwork network = simulator.getNetwork();
+    network.setFilter((_, _, endpoint, _) -> endpoint.equals(PlacementProtocol.POLL));
+    simulator.runForMillis(6000);
+    network.setFilter(
+        (_, _, endpoint, _) ->
+            endpoint.equals(PlacementProtocol.POLL) || endpoint.name().equals("join.scan"));
+    simulator.runForMillis(3000);
+    network.setFilter((_, _, endpoint, _) -> endpoint.name().equals("join.scan"));
+    fixture.waitForPlacement(Placement::writesNext);
+    simulator.runForMillis(8000);
+    network.setFilter((_, _, _, _) -> false);
+    fixture.waitForPlacement(placement -> placement.next() == null);
 
     assertThat(traffic.checkRecords()).isEmpty();
   }
