@@ -24,6 +24,17 @@ The price is that all three copies of a changed slot are built again, and that a
 
 One test blocked only a scorer's heartbeats. The standbys could then reach more members than the controller, and deposed it every few seconds, so no move finished. A move needs a term that lasts for the 4 s of its fence.
 
+## What the tests detect
+
+| Planted bug | Failing tests of `AggregateMoveTest` |
+|---|---|
+| Never write to both layouts | 3 of 8 |
+| A stale scorer ignores a copy's placement | 1 of 8 |
+| Switch without the fence's cut | None at first, since the new copies follow the cuts anyway. 1 after adding a case that blocks their scans |
+
+Of the simulator's seeds 3,000,000 to 3,000,199, which now remove nodes too, 199 passed. In 3,000,079, the audit's export from cold storage outlasted that seed's retention of 20 s, and got a 410.
+No cut was made meanwhile, so no copy read the join. Why the export was slow is not known.
+
 ## On real processes
 
 Nine to twelve nodes shared four cores with the client.

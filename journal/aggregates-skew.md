@@ -11,6 +11,8 @@ The question was whether one merchant with 15%, a device with 1,000 payments a s
 | RocksDB kept every file's index and filter outside its cache, at over 10 bits a key | Both are partitioned and cached |
 | Deleted rows stayed in files for a day of wall time, which a short `retention` or a fast clock does not allow | The age follows `retention` |
 
+On a cluster at speed 3,600, the bytes of 199 of 200 amounts were found in the copies' files, and none 80 s after the payments, whose window lasted 24 s. No card id was ever found.
+
 ## Measured
 
 `bin/benchmark skew DIRECTORY TRAFFIC 3000 20`, once each, with the starter set on `cluster start --nodes 12`: six scorers with heaps of 1 GB, and two slots. All shared four cores with the client.

@@ -13,8 +13,10 @@ import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Codec;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Loop;
@@ -100,6 +102,10 @@ public final class AggregateService extends BatchSender {
   @Override
   public CompletableFuture<Long> readAppliedCut() {
     Routing routing = getRouting();
+    if (!routing.hasSeries()) {
+      JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
+      return CompletableFuture.completedFuture(progress == null ? 0 : progress.joinedCut());
+    }
     CompletableFuture<Long> minCut = CompletableFuture.completedFuture(Long.MAX_VALUE);
     for (Routing.Target target : routing.targets()) {
       for (Slot slot : target.layout().slots()) {

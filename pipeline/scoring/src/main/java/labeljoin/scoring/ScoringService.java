@@ -96,7 +96,7 @@ public final class ScoringService {
 
   /** See {@link Aggregates#readAppliedCut}; 0 on a cluster without aggregates. */
   public CompletableFuture<Long> readAggregateCut() {
-    return aggregates == null || !aggregates.isInUse()
+    return aggregates == null || state.getSchema().listAggregates().isEmpty()
         ? CompletableFuture.completedFuture(0L)
         : aggregates.readAppliedCut();
   }

@@ -54,6 +54,9 @@ class AggregateChangeTest {
         scorer -> scorer.admin().retireAggregate("merchant_sum", false).thenApply(_ -> true));
     waitForServing(0);
     assertThat(probe()).isEmpty();
+    long aggregateCut =
+        fixture.cluster.callUntilAvailable(scorer -> scorer.scoring().readAggregateCut());
+    assertThat(aggregateCut).as("an import waits for it").isPositive();
     for (SimulatedMachine machine : simulator.getMachines()) {
       assertThat(machine.getDisk().listPaths()).noneMatch(path -> path.startsWith("aggregates/"));
     }
