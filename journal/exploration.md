@@ -29,6 +29,24 @@ That run used as many days as gave 1,000 rows above the threshold, and in `Polic
 none of those was, and on six new seeds 1 of 60 (0.88 of the rate). Three runs with a beginning attack had 0.91 to 1.08.
 A day with 400 declines has a standard error of 5% from chance alone, so smaller counts cannot stay within 10%.
 
+## Ties, pins and thin days
+
+A model of a few rules has a few distinct scores, and no threshold gives the rate. A lower probability of exploration for the tied payments would have given `approve_probability` a third value.
+So the low half of the request's hash orders the tie, and the high half still explores. A pinned version's threshold is renewed as a new entry of the policy, since a version for it would change `model_version`.
+
+`DeclineRateRuns 100000 0.02 3` then had a day at 0.898 with tied scores. The likely cause was the pooling of seven days: the sample is thin for the days before the import, and adding those raised the standard error from 2.1% to 4.5%.
+The threshold now comes from the number of days with the lowest standard error, and stops at 2%. Both columns have the same seeds, so the second may be flattered.
+
+| Served | Until 4,000 rows reach the threshold | Lowest standard error |
+|---|---|---|
+| Learner | 30 of 30 days, 0.925 to 1.065 | 30, 0.906 to 1.051 |
+| Tied | 29, 0.898 to 1.041 | 30, 0.928 to 1.070 |
+| Unrelated | 30, 0.909 to 1.093 | 30, 0.933 to 1.066 |
+| Drifting | 28, 0.985 to 1.124 | 28, 0.946 to 1.118 |
+
+The sample's size is the limit: a drift needs few days, and a low error many. Feedback from the scorers' counts of declines would remove both, and was not built.
+On three nodes with about 14,500 payments a day and a rate of 20%, a model with two scores and then the learner had 0.96 to 1.04 on ten whole days, in one run.
+
 ## How the learner uses the propensity
 
 | Option | Attack approved while blocked | Days from its end to approval | Ratio in the 4 days after both of its features are retired |

@@ -30,6 +30,7 @@ final class DeclineRateRuns {
     /** Its log-odds rise by 0.01 standard deviations a day. */
     DRIFTING(record -> record.getNumber(1) + 0.01 * record.eventTime / DailyCount.DAY_MILLIS);
 
+    @SuppressWarnings("ImmutableEnumChecker") // Each formula is a pure function.
     final @Nullable Model model;
 
     Served(@Nullable ToDoubleFunction<PredictionRecord> computeMargin) {
