@@ -1008,7 +1008,7 @@ components:
         cut: {type: [integer, "null"], description: Null only in a stale status.}
         time: {$ref: "#/components/schemas/OptionalTime"}
         expiry_time: {$ref: "#/components/schemas/OptionalTime", description: "Predictions with an earlier event time have expired. Absent in cut 0, and in cuts before release 0.4."}
-        config_version: {type: integer, description: "The number of changes of the sources, the windows and the retention. The status has the newest."}
+        config_version: {type: integer, description: "The number of changes of the sources, the windows and the retention. Absent while it is 0. The status has the newest."}
         windows:
           type: object
           additionalProperties:

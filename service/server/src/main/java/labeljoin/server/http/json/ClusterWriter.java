@@ -54,7 +54,10 @@ public final class ClusterWriter {
     if (cut != null && cut.expiry() != null) {
       JsonOutput.writeTime(json, "expiry_time", cut.getExpiryTime());
     }
-    json.writeNumberField("config_version", config.version());
+    // A cut of an earlier release must read as it did then.
+    if (config.version() > 0) {
+      json.writeNumberField("config_version", config.version());
+    }
     json.writeObjectFieldStart("windows");
     for (int index : config.listWindowsByLength()) {
       json.writeObjectFieldStart(config.windows().get(index).name());
