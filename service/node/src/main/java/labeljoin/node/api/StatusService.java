@@ -331,9 +331,10 @@ public final class StatusService {
       Membership membership) {
     Health health = Objects.requireNonNullElse(state.get(StateKeys.HEALTH), NO_HEALTH_REPORT);
     List<WaitReason> waitReasons = new ArrayList<>(health.waitReasons());
-    if (cut != null) {
-      state.getSchema().checkConfigVersion(cut.configVersion());
-      PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    // Without a controller, the cut may come from a scorer that knows a later configuration.
+    boolean lacksConfig = cut != null && cut.configVersion() > config.version();
+    if (cut != null && !lacksConfig) {
       waitReasons.addAll(
           WatermarkWaits.listReasons(
               config, SourceStates.getCurrent(state, config), cut.adaptToConfig(config)));
@@ -342,7 +343,7 @@ public final class StatusService {
     return new Status(
         cut,
         stale,
-        mayBeBehind,
+        mayBeBehind || lacksConfig,
         context.getClusterClock().isConfirmed(),
         context.getClusterClock().getEventTime(),
         served.number(),
