@@ -175,11 +175,15 @@ class TrainerLimitsTest {
     fixture.simulator.getMachine("n4").kill();
     fixture.waitForVersions(5, TIMEOUT_MILLIS);
     fixture.assertExactCounts(fixture.reader.getManifests(0).getLast());
+    // On a fast clock, rule 13 adds several rounds.
+    long deadline =
+        eventTime
+            + config.retentionMillis() * 11 / 10
+            + config.dedupeWindowMillis()
+            + 4 * config.trainingIntervalMillis();
     fixture.simulator.waitUntil(
         "the deadline for erasure has passed",
-        () ->
-            fixture.simulator.getEventTime()
-                >= eventTime + config.retentionMillis() * 11 / 10 + config.dedupeWindowMillis(),
+        () -> fixture.simulator.getEventTime() >= deadline,
         100_000);
 
     assertThat(fixture.listFilesContaining(marker)).isEmpty();
