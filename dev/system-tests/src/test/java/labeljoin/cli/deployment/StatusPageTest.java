@@ -123,7 +123,10 @@ class StatusPageTest {
     String note = "<img src=x onerror=\"document.title='changed'\">";
     cluster.api.score("segment", cluster.readClock(), Map.of("amount", 1, "note", note));
     cluster.api.flush();
-    browser.driver.findElement(By.linkText("Model")).click();
+    ApiCaller.waitUntil(
+        "enough frauds are mature for a comparison",
+        () -> cluster.api.get("/v1/quality?model=served&model=0").at("/models/1/log_loss_gain").isObject());
+    browser.driver.get(browser.driver.findElement(By.linkText("Model")).getDomProperty("href"));
     browser.waitForText("summary", "(?s)fraud rate, [\\d.]+% to [\\d.]+%.*served [\\d.]+ ");
 
     browser.findElement("by").sendKeys("note");
@@ -133,7 +136,6 @@ class StatusPageTest {
     browser.waitForText("thresholds", "(?s)Fraud amount stopped.*10% served .*10% 0 ");
     browser.waitForText("segments", Pattern.quote(note));
     browser.waitForText("drift", "amount [\\d.]+% ");
-    browser.waitForText("nowcast", "nowcast");
     for (String chart : List.of("precision", "recall", "calibration")) {
       assertThat(
               browser
@@ -149,6 +151,15 @@ class StatusPageTest {
     browser.waitForText("summary", "could not be loaded: .*<b>unknown</b>");
     browser.driver.get(url + "/model?to=2025-06-01T00:00");
     browser.waitForText("summary", "The period has no payment");
+
+    browser.driver.executeScript(
+        """
+        return import(document.querySelector('script').src).then(page => page.renderNowcast({
+          fraud_rate_nowcast: {estimate: 0.02, low: 0.01, high: 0.04, prior_share: 0.5},
+          training_warnings: [], training_suggestions: ['calendar_undeclared: <b>issuer</b>']}));
+        """);
+    browser.waitForText("nowcast", "(?s)2%.*1% to 4%.*50%");
+    browser.waitForText("suggestions", "Suggested declaration: calendar_undeclared: <b>issuer</b>");
   }
 
   @Test

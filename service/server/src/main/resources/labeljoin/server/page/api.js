@@ -2,6 +2,8 @@
 
 const TOKEN_KEY = "labeljoin-token";
 const TIMEOUT_MILLIS = 8000;
+const MAX_ATTEMPT_COUNT = 4;
+const RETRY_DELAY_MILLIS = 1000;
 const STRING_OR_NUMBER = /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g;
 
 export function getToken() {
@@ -33,6 +35,20 @@ function keepLargeIntegers(name, value, context) {
 
 export async function fetchJson(path, timeoutMillis) {
   return JSON.parse(await fetchText(path, timeoutMillis), keepLargeIntegers);
+}
+
+/** For a call that is not polled. It is repeated after a 503, as in a failover. */
+export async function fetchWithRetries(path, timeoutMillis) {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await fetchJson(path, timeoutMillis);
+    } catch (error) {
+      if (error.status !== 503 || attempt === MAX_ATTEMPT_COUNT) {
+        throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, attempt * RETRY_DELAY_MILLIS));
+    }
+  }
 }
 
 /** Returns each number as the string that the server wrote, since a double would round an int64. */

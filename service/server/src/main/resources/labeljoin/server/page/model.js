@@ -1,6 +1,6 @@
 // The model page. A report takes seconds, so it is loaded on request. The URL holds the query.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, fetchWithRetries } from "./api.js";
 import { createBadge, createElement, createFigure, createTable, getElement, setChildren } from "./dom.js";
 import { formatNumber, formatPercent } from "./format.js";
 import { DECLINE_RATES, hideReport, renderReport } from "./quality.js";
@@ -73,7 +73,7 @@ function createDriftTable({ features, payment_count: paymentCount }) {
 async function loadCard(id, path, render) {
   const loadIndex = loadCount;
   setChildren(id, createElement("p.muted", "Loading…"));
-  const show = await fetchJson(path, REPORT_TIMEOUT_MILLIS).then(
+  const show = await fetchWithRetries(path, REPORT_TIMEOUT_MILLIS).then(
     (reply) => () => render(reply),
     (error) => () => setChildren(id, createElement("p.bad", `This could not be loaded: ${error.message}`)),
   );
@@ -101,7 +101,7 @@ function loadCards() {
 }
 
 async function loadStatus() {
-  const status = await fetchJson("v1/status?allow_stale=true");
+  const status = await fetchWithRetries("v1/status?allow_stale=true", REPORT_TIMEOUT_MILLIS);
   showBanner("");
   renderPolicy(status);
   renderNowcast(status);

@@ -1,10 +1,11 @@
 // Shows one request's served records, labels and examples, and what moved its score.
 
-import { fetchExactJson, fetchJson } from "./api.js";
+import { fetchExactJson, fetchWithRetries } from "./api.js";
 import { createBadge, createElement, createTable, getElement, setChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
 
 const LABEL_CLASSES = { fraud: "bad", legit: "good", declined: "muted", withdrawn: "muted" };
+const EXPLANATION_TIMEOUT_MILLIS = 60_000;
 const MAX_CONTRIBUTION_COUNT = 12;
 let searchCount = 0;
 
@@ -51,7 +52,7 @@ function createExplanation({ model_version: version, score, base_logit: baseLogi
 function loadExplanation(path) {
   const element = createElement("div", createElement("p.muted", "Loading…"));
   element.id = "explanation";
-  fetchJson(`${path}/explanation`)
+  fetchWithRetries(`${path}/explanation`, EXPLANATION_TIMEOUT_MILLIS)
     .then(createExplanation, (error) => [createElement("p.warning", `There is no explanation: ${error.message}`)])
     .then((children) => element.replaceChildren(...children));
   return [createElement("h3", "Explanation"), element];
