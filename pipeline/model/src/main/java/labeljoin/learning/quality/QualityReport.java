@@ -92,7 +92,7 @@ public record QualityReport(Figures total, @Nullable List<Segment> segments, Lis
     LAGGING_SOURCE,
     TRAINED_ON_PERIOD,
     UNTRAINED_SCORES,
-    TRAINING_HELD;
+    FEED_WARNING;
 
     public String getApiName() {
       return name().toLowerCase(Locale.ROOT);

@@ -1,5 +1,7 @@
 package labeljoin.learning.report;
 
+import labeljoin.core.model.Model;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,9 +27,18 @@ final class PaymentDecoder {
 
   private static final float[] NO_SCORES = {};
 
+  private record Scores(float[] scores, float[] delayScores) {}
+
   private final List<Subject> subjects;
   private final long labelTime;
-  private final PredictionRecord record;
+  private final PredictionRecord[] records = new PredictionRecord[Model.MAX_BATCH_SIZE];
+
+  /** The arrays that the scores of the first {@code records} go to. */
+  private final List<Scores> pending = new ArrayList<>();
+
+  /** The one of {@code records} that was decoded last. */
+  private PredictionRecord record;
+
   private final int segmentIndex;
   private final int amountIndex;
   private final Map<String, String> segmentStrings = new HashMap<>();
@@ -38,7 +49,8 @@ final class PaymentDecoder {
   PaymentDecoder(Schema schema, QualityQuery query, long labelTime) {
     subjects = query.subjects();
     this.labelTime = labelTime;
-    record = new PredictionRecord(schema);
+    Arrays.setAll(records, _ -> new PredictionRecord(schema));
+    record = records[0];
     segmentIndex =
         "merchant_id".equals(query.by()) ? MERCHANT_ID : findFeature(schema, "by", query.by());
     amountIndex = findFeature(schema, "amount_feature", query.amountFeature());
@@ -56,22 +68,20 @@ final class PaymentDecoder {
     return hasVersionZero;
   }
 
+  /** The payment's scores are complete only after {@link #scorePending}. */
   Payment decodePayment(SampledPrediction prediction, boolean inPeriod) {
-    record.decode(prediction.record());
+    if (pending.size() == records.length) {
+      scorePending();
+    }
+    record = records[pending.size()].decode(prediction.record());
     long[] changeTimes = prediction.labelChangeTimes();
     boolean flagged = changeTimes.length > 0;
     float[] scores = inPeriod ? new float[subjects.size()] : NO_SCORES;
     float[] delayScores = flagged ? new float[subjects.size()] : NO_SCORES;
-    for (int index = 0; index < subjects.size(); index++) {
-      Subject subject = subjects.get(index);
-      float score = flagged || (inPeriod && !subject.logged()) ? subject.model().score(record) : 0;
-      if (inPeriod) {
-        scores[index] = subject.logged() ? record.score : score;
-        hasVersionZero |= subject.logged() && record.modelVersion == 0;
-      }
-      if (flagged) {
-        delayScores[index] = score;
-      }
+    Arrays.fill(scores, record.score);
+    hasVersionZero |= inPeriod && record.modelVersion == 0;
+    if (inPeriod || flagged) {
+      pending.add(new Scores(scores, delayScores));
     }
     return new Payment(
         labelTime - prediction.eventTime(),
@@ -85,6 +95,27 @@ final class PaymentDecoder {
         delayScores,
         readAmount(),
         inPeriod || flagged ? readSegmentValue() : null);
+  }
+
+  /** Scores the decoded records in one batch, which is several times as fast as one by one. */
+  void scorePending() {
+    for (int index = 0; index < subjects.size() && !pending.isEmpty(); index++) {
+      Subject subject = subjects.get(index);
+      if (!subject.logged()) {
+        subject.model().scoreBatch(records, pending.size());
+      }
+      for (int row = 0; row < pending.size(); row++) {
+        Scores target = pending.get(row);
+        if (target.scores.length > 0 && !subject.logged()) {
+          target.scores[index] = records[row].score;
+        }
+        if (target.delayScores.length > 0) {
+          target.delayScores[index] =
+              subject.logged() ? subject.model().score(records[row]) : records[row].score;
+        }
+      }
+    }
+    pending.clear();
   }
 
   /** A missing or negative amount is 0, and one beyond the range of a float32 is its maximum. */

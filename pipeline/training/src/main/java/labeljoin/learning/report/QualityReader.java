@@ -146,7 +146,7 @@ public final class QualityReader {
                     .formatted(subject.name(), Times.formatTime(subject.trainedUntil()))));
       }
     }
-    if (decoder.hasVersionZero()) {
+    if (decoder.hasVersionZero() && query.subjects().stream().anyMatch(Subject::logged)) {
       notes.add(
           new Note(
               Code.UNTRAINED_SCORES,
@@ -220,6 +220,7 @@ public final class QualityReader {
           .thenComposeAsync(
               page -> {
                 page.forEach(this::addPrediction);
+                decoder.scorePending();
                 return page.isEmpty() ? CompletableFuture.completedFuture(null) : readPages(pages);
               },
               executor);

@@ -32,6 +32,8 @@ public final class QualityService {
   private static final int MAX_MODEL_COUNT = 8;
   private static final int MAX_RATE_COUNT = 32;
   private static final long QUEUE_TIMEOUT_MILLIS = 30_000;
+  private static final List<String> FEED_WARNING_CODES =
+      List.of("feed_changed", "feed_unmatched", "feed_degraded", "source_added", "level_held");
   private static final Pattern VERSION = Pattern.compile("[0-9]+");
 
   /** A caller's arguments. Null values and empty lists select the defaults. */
@@ -176,13 +178,16 @@ public final class QualityService {
   /** The correction for delay holds only while the sources report as they did. */
   private List<QualityReport.Note> listTrainingNotes() {
     TrainingProgress progress = api.services.state().get(StateKeys.TRAINING_PROGRESS);
-    return progress == null || progress.refusalReason() == null
-        ? List.of()
-        : List.of(
-            new QualityReport.Note(
-                QualityReport.Code.TRAINING_HELD,
-                "training is held. If a source's delays or volume have changed, the estimates of"
-                    + " recent payments are biased: "
-                    + progress.refusalReason()));
+    return Objects.requireNonNullElse(progress, TrainingProgress.NONE).warnings().stream()
+        .filter(warning -> FEED_WARNING_CODES.contains(warning.split(":", 2)[0]))
+        .map(
+            warning ->
+                new QualityReport.Note(
+                    QualityReport.Code.FEED_WARNING,
+                    "a source reports differently than before, which may bias the estimates of"
+                        + " recent payments ("
+                        + warning
+                        + ")"))
+        .toList();
   }
 }
