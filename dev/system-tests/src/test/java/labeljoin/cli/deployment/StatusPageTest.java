@@ -125,7 +125,12 @@ class StatusPageTest {
     cluster.api.flush();
     ApiCaller.waitUntil(
         "enough frauds are mature for a comparison",
-        () -> cluster.api.get("/v1/quality?model=served&model=0").at("/models/1/log_loss_gain").isObject());
+        () ->
+            cluster
+                .api
+                .get("/v1/quality?model=served&model=0")
+                .at("/models/1/log_loss_gain")
+                .isObject());
     browser.driver.get(browser.driver.findElement(By.linkText("Model")).getDomProperty("href"));
     browser.waitForText("summary", "(?s)fraud rate, [\\d.]+% to [\\d.]+%.*served [\\d.]+ ");
 

@@ -1,6 +1,5 @@
 package labeljoin.learning.report;
 
-import labeljoin.core.model.Model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.core.ServiceException;
 import labeljoin.core.join.SampledPrediction;
+import labeljoin.core.model.Model;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
