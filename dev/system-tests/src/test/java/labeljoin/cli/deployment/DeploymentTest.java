@@ -362,6 +362,7 @@ class DeploymentTest {
     deployment
         .runReplaceCommand("n3", "127.0.0.1", deployment.getBasePort("n1"), output)
         .assertRefusal("from that of node n1");
+    assertThat(output).doesNotExist();
     Path oldMachine = deployment.replaceMachine("n3", "127.0.0.1", port);
     assertThat(deployment.readLog("n3")).contains("node n3 was replaced");
     Path identity = deployment.getIdentityDirectory("n3");

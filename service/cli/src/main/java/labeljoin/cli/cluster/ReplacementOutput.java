@@ -44,9 +44,12 @@ public final class ReplacementOutput {
       }
     }
     clusterId = issuer == null ? null : issuer.checkCanIssue();
-    Posix.restrictFileCreation();
-    Files.createDirectories(path);
-    if (!Files.isWritable(path)) {
+    Path existing =
+        Stream.iterate(path.toAbsolutePath(), Path::getParent)
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow();
+    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
       throw new UsageException("--output " + path + " is not writable");
     }
   }
@@ -58,6 +61,8 @@ public final class ReplacementOutput {
 
   /** Returns the directory to install on the new machine. */
   public Path writeIdentity(NodeIdentity identity) throws IOException {
+    Posix.restrictFileCreation();
+    Files.createDirectories(path);
     IdentityDirectory target = new IdentityDirectory(path);
     if (issuer != null) {
       IdentityDirectory issued = issuer.recordReplacement(identity);
