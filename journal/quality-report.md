@@ -41,3 +41,6 @@ The simulator and the estimator have one author, and the delays are assumptions.
 The trainer's scan keeps every fraud and 1/16 of the rest, so its work grows with the period. It also omits payments that have no example yet, and knows labels only by window.
 The report has its own scan. Each partition counts the rows of the overlapping blocks from their extents, and then reads blocks at regular intervals of rows. So the reader needs no count, and each row carries its weight.
 Regular intervals keep `payment_count` within a block for each partition; a random choice of 2,000 blocks would be 2% off. The intervals treat the sampled rows as independent, which understates the error of a burst that fills single blocks.
+
+With a model of 500 trees, half of the stack samples of a 20 s report were in scoring single records, so records are now scored in batches of 64. Reports took 19.6 to 21.6 s before, and 13.3 to 29.9 s after, on a VM
+whose host took a varying share of the CPU. The two were not timed alternately, so the gain is not established. Three of the five latency runs in `docs/quality.md` are from before that change.
