@@ -41,5 +41,5 @@ Nine to twelve nodes shared four cores with the client.
 
 | Run | Result |
 |---|---|
-| `checks local aggregate-faults` | 407,693 values of 31,775 predictions, of which 282,873 had one right answer. None was wrong. None was missing, but after the full restart and on a paused or cut-off node's own calls |
+| `checks local aggregate-faults`, seeds 1 and 2 | 407,693 and 396,173 values, of which 69% had one right answer. None was wrong. None was missing, but after the full restart and on a paused or cut-off node's own calls |
 | `aggregates add` over 1.16 million predictions, with the starter set, six scorers and 1,500 payments a second | 128 s, with the cores saturated: about 22 µs for each row and copy. 3% of the payments lacked a key's values meanwhile, in a run that began with two copies still catching up |
