@@ -75,7 +75,7 @@ public final class SimulatedReader implements ClusterReader {
 
   @Override
   public void readExampleChanges(long afterCut, long cut, Consumer<Example> consumer) {
-    readAll(reads -> reads.readExampleChanges(afterCut, cut, null, Shard.ALL, false))
+    readAll(reads -> reads.readExampleChanges(afterCut, cut, null, Shard.ALL, false, false))
         .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
         .map(types::toExample)
         .forEach(consumer);

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>VALID_INPUT: no valid payment, label or watermark is refused for good;
  *   <li>ALIAS_CONFLICTS: exactly the aliases that were sent later with another id are reported;
  *   <li>CONFIGURATION: each change takes effect once, during its command;
+ *   <li>ERASURE: once a job is done, no read and no aggregate has its ids, and others remain;
  *   <li>REPRODUCIBLE_MODEL: training the newest version again gives the same bytes.
  * </ul>
  */
@@ -70,6 +71,9 @@ public final class Simulation {
 
   /** Seeds from this one on also add sources and windows, and change the retention. */
   public static final long FIRST_CONFIG_SEED = 4_000_000;
+
+  /** Seeds from this one on also erase cardholders, whose payments a second client sends. */
+  public static final long FIRST_ERASURE_SEED = 5_000_000;
 
   private static final String AGGREGATES_YAML =
       """
@@ -177,6 +181,7 @@ public final class Simulation {
     if (seed >= FIRST_ALIAS_SEED) {
       clients.enableAliases();
     }
+    SimulatedErasures erasures = seed >= FIRST_ERASURE_SEED ? new SimulatedErasures(cluster) : null;
     FaultInjector injector = new FaultInjector(cluster, faults, trace);
     if (hasPermanentFault) {
       injector.schedulePermanentFault(simulator.getRandom().nextLong(FAULT_MILLIS));
@@ -203,11 +208,19 @@ public final class Simulation {
           "PROGRESS: the configuration is changed", configChanges::isDone, RECOVERY_TIMEOUT_MILLIS);
       configChanges.checkFinalConfig();
     }
+    if (erasures != null) {
+      simulator.waitUntil(
+          "PROGRESS: the erasures are done", erasures::isDone, RECOVERY_TIMEOUT_MILLIS);
+      clients.getHistory().recordErasure();
+    }
     checkProgress(cluster, clients);
     clients.stop();
     trace.accept("auditing");
     audit(cluster, clients, permanentFault);
     clients.checkAliasConflicts();
+    if (erasures != null) {
+      erasures.checkFinalState(expires);
+    }
     if (!expires) {
       checkReproducibility(cluster);
     }
@@ -331,7 +344,7 @@ public final class Simulation {
             simulator.getCluster().config().clockSpeed(),
             toleranceMillis,
             /* allowsStaleVersions= */ hasPermanentFault || !faults.isEmpty(),
-            /* allowsOtherClients= */ false,
+            /* allowsOtherClients= */ seed >= FIRST_ERASURE_SEED,
             /* checksCompleteness= */ false);
     AuditReport report =
         Auditor.audit(

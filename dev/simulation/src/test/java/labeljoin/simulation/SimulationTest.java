@@ -78,6 +78,19 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @Test
+  void keepsEveryInvariantWhileCardholdersAreErased() {
+    assertThat(
+            LongStream.range(0, 5)
+                .parallel()
+                .mapToObj(
+                    index ->
+                        new Simulation(Simulation.FIRST_ERASURE_SEED + index, message -> {})
+                            .findFailure())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
   /** A copy that was behind for longer than the retention once read a deleted attempt. */
   @Test
   void aScanForAggregatesSkipsRowsWhoseAttemptsAreDeleted() {

@@ -23,6 +23,7 @@ import labeljoin.cli.operator.BackupCommand;
 import labeljoin.cli.operator.ClockCommand;
 import labeljoin.cli.operator.ColdStorageCommand;
 import labeljoin.cli.operator.DeclareDataLostCommand;
+import labeljoin.cli.operator.EraseCommand;
 import labeljoin.cli.operator.ExplainCommand;
 import labeljoin.cli.operator.FeaturesCommand;
 import labeljoin.cli.operator.ModelsCommand;
@@ -66,6 +67,7 @@ public final class Main {
           SourcesCommand.class,
           WindowsCommand.class,
           RetentionCommand.class,
+          EraseCommand.class,
           TokensCommand.class,
           ModelsCommand.class,
           QualityCommand.class,

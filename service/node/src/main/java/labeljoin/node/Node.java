@@ -30,6 +30,8 @@ import labeljoin.log.LogNode;
 import labeljoin.log.ReplicaLocator;
 import labeljoin.node.backup.BackupCoordinator;
 import labeljoin.node.backup.CopyRecovery;
+import labeljoin.node.erasure.ErasureCoordinator;
+import labeljoin.node.erasure.ErasureProtocol;
 import labeljoin.node.role.RoleHandover;
 import labeljoin.node.role.RoleSupervisor;
 import labeljoin.node.role.SupervisedCuts;
@@ -74,6 +76,7 @@ public record Node(
       AggregateService aggregates = new AggregateService(context, state);
       supervisor.startRole(
           "aggregates", (role, roleState) -> aggregates.startCopies(role, roleState, cuts, join));
+      ErasureProtocol.serveScorerEndpoints(context, log.getWriter(), aggregates);
       scorer =
           new NodeServices(
               context,
@@ -122,6 +125,7 @@ public record Node(
                 new JoinClient(role, roleState),
                 backups,
                 List.of(
+                    () -> term -> ErasureCoordinator.start(term, cuts, join),
                     JoinCoordinator::new,
                     () -> term -> SlotMover.start(term, cuts),
                     () -> new TrainingCoordinator(roleState, backups.getArchive())),

@@ -22,6 +22,7 @@ import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
@@ -195,6 +196,11 @@ final class FakeComponents {
     @Override
     public Pages<LabelEvent> readHeldLabels(long cut) {
       return readUnmatchedLabels(cut);
+    }
+
+    @Override
+    public Pages<String> readMatchingIds(FeatureMatch match, long cut) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

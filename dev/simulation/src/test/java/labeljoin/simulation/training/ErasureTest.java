@@ -2,14 +2,20 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.config.Role;
+import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.runtime.Endpoint;
+import labeljoin.node.erasure.ErasureProtocol;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 
-/** An expired record is in no file of any node an eighth of the retention later. */
+/** An expired or erased record is in no file of any node an eighth of the retention later. */
 class ErasureTest {
   private static final long DAY = 86_400_000;
   private static final long RETENTION = 16 * DAY;
@@ -21,17 +27,17 @@ class ErasureTest {
    */
   private static final String MARKER = "CardFingerprint/Zq";
 
-  private final TrainingFixture fixture =
-      new TrainingFixture(
-          3,
-          3,
-          SteadyTraffic.CONFIG_YAML
-              .replace("retention: 20d", "retention: 16d")
-              .replace("speed: 3600", "speed: " + SPEED)
-              .replace("type: float32}", "type: float32}, {name: card, type: string}"));
+  private static final String CONFIG_YAML =
+      SteadyTraffic.CONFIG_YAML
+          .replace("retention: 20d", "retention: 16d")
+          .replace("speed: 3600", "speed: " + SPEED)
+          .replace("type: float32}", "type: float32}, {name: card, type: string}");
+
+  private TrainingFixture fixture;
 
   @Test
   void aBackfilledRecordLeavesFilesThatHoldLiveOnes() {
+    fixture = new TrainingFixture(3, 3, CONFIG_YAML);
     fixture.waitForVersions(1, TrainingFixture.TIMEOUT_MILLIS);
     long eventTime = fixture.simulator.getEventTime() - RETENTION + DAY;
     for (int index = 0; index < 8; index++) {
@@ -57,6 +63,72 @@ class ErasureTest {
           .extracting(record -> record.request().features().get("card"))
           .containsExactlyInAnyOrder("kept", "kept retry");
     }
+  }
+
+  @Test
+  void anErasedCardLeavesEveryFileAndObjectThoughTheControllerIsKilled() {
+    fixture =
+        new TrainingFixture(
+            3, 3, CONFIG_YAML + "cold_storage: {url: 's3://bucket', hot_period: 5h}");
+    fixture.waitForVersions(1, TrainingFixture.TIMEOUT_MILLIS);
+    long eventTime = fixture.simulator.getEventTime();
+    for (int index = 0; index < 40; index++) {
+      String card = index % 2 == 0 ? MARKER : "CardOfAnother/Xw";
+      score("pay" + index, eventTime, card, 0);
+      score("pay" + index, eventTime, card, 1);
+      var label = new Label("pay" + index, eventTime, Label.Value.FRAUD, 0);
+      fixture.simulator.await(
+          fixture.cluster.sendLabels(
+              "n1", new LabelBatch("customer", 1, List.of(label), null), TIMEOUT_MILLIS),
+          TIMEOUT_MILLIS);
+    }
+    fixture.simulator.runForMillis(2 * DAY / SPEED);
+    assertThat(isInBucket(MARKER)).isTrue();
+    assertThat(fixture.listFilesContaining(MARKER)).anyMatch(path -> path.contains("archive"));
+
+    ErasureProtocol.Status status =
+        callController(
+            ErasureProtocol.START,
+            new ErasureProtocol.Selection(
+                FeatureMatch.parse(
+                    fixture.simulator.getCluster().config().initialSchema(),
+                    new IdHasher(fixture.simulator.getCluster().idHashKey()),
+                    "card",
+                    MARKER),
+                List.of()));
+    assertThat(status.state()).isEqualTo(ErasureProtocol.State.RUNNING);
+    fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
+    for (int count = 0; count < 300 && status.state() == ErasureProtocol.State.RUNNING; count++) {
+      fixture.simulator.runForMillis(100);
+      status =
+          callController(ErasureProtocol.GET_STATUS, new ErasureProtocol.JobId(status.jobId()));
+    }
+    assertThat(status.matchedIds()).hasSize(20);
+    assertThat(fixture.reader.getPrediction("pay0").records()).isEmpty();
+    fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+    fixture.assertReproducible(fixture.getProgress().modelVersion());
+
+    // The bucket's objects are deleted by passes that are at least 10 s of wall time apart.
+    fixture.simulator.runForMillis(RETENTION / 8 / SPEED + 30_000);
+    assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
+    assertThat(isInBucket(MARKER)).isFalse();
+    assertThat(isInBucket("CardOfAnother/Xw")).isTrue();
+    assertThat(fixture.reader.getPrediction("pay1").records()).hasSize(2);
+    fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+  }
+
+  private <Q, R> R callController(Endpoint<Q, R> endpoint, Q request) {
+    return fixture.cluster.callUntilAvailable(
+        scorer ->
+            scorer
+                .services()
+                .state()
+                .callController(endpoint, request, TIMEOUT_MILLIS, scorer.loop()));
+  }
+
+  private boolean isInBucket(String text) {
+    return fixture.simulator.getBucket().getObjects().values().stream()
+        .anyMatch(content -> new String(content, StandardCharsets.ISO_8859_1).contains(text));
   }
 
   private void score(String requestId, long eventTime, String card, int attempt) {

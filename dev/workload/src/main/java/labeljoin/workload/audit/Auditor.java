@@ -96,7 +96,8 @@ public final class Auditor {
       checkHeldLabelCount(heldLabelCount, Math.clamp(heldLabelCount, minHeldCount, maxHeldCount));
     }
     if (timeline.isComplete()) {
-      checkChangeFeed(timeline, hasExpiry ? List.of() : models.getManifests());
+      checkChangeFeed(
+          timeline, hasExpiry || history.hasErasures() ? List.of() : models.getManifests());
     } else {
       report.addNote("the change feed and the manifests' counts were skipped: cuts have expired");
     }

@@ -34,6 +34,7 @@ public final class History {
   private final Queue<FlushCall> flushCalls = new ConcurrentLinkedQueue<>();
   private final Set<CutInfo> observedCuts = ConcurrentHashMap.newKeySet();
   private final Set<ModelManifest> observedManifests = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasErasures;
 
   /** {@code clusterClock} is the client's estimate of the cluster's time. */
   public History(LongSupplier clusterClock) {
@@ -165,5 +166,14 @@ public final class History {
   private static <T extends Call> T append(Queue<T> calls, T call) {
     calls.add(call);
     return call;
+  }
+
+  /** Notes that predictions were erased, so that manifests count examples that no read shows. */
+  public void recordErasure() {
+    hasErasures = true;
+  }
+
+  public boolean hasErasures() {
+    return hasErasures;
   }
 }

@@ -12,6 +12,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.join.JoinReader.ExampleQuery;
@@ -30,6 +31,7 @@ import labeljoin.join.store.query.AggregateCursor;
 import labeljoin.join.store.query.ExampleChangeCursor;
 import labeljoin.join.store.query.ExampleCursor;
 import labeljoin.join.store.query.LabelEffectCursor;
+import labeljoin.join.store.query.MatchCursor;
 import labeljoin.join.store.query.MiniblockExtents;
 import labeljoin.join.store.query.SampleCursor;
 import labeljoin.join.store.query.TrainingCursor;
@@ -223,6 +225,12 @@ final class DiskPartitionStore implements PartitionStore {
   public Cursor<AliasConflict> readAliasConflicts(long cut) {
     checkCuts(0, cut);
     return state.aliases.readConflicts(cut);
+  }
+
+  @Override
+  public Cursor<String> readMatchingIds(FeatureMatch match, long cut, FeatureType[] types) {
+    checkCuts(0, cut);
+    return new MatchCursor(state, match, cut, types);
   }
 
   @Override

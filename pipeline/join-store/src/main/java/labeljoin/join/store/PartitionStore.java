@@ -13,6 +13,7 @@ import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.AggregateQuery;
@@ -203,7 +204,13 @@ public interface PartitionStore extends AutoCloseable {
   default Cursor<ExampleColumns> readExampleChanges(
       long afterCut, long cut, Shard shard, ExampleColumns.Layout layout, int batchBytes) {
     return readExampleChanges(
-        afterCut, cut, Times.NONE, Times.NONE, new ChangeFilter(shard, null), layout, batchBytes);
+        afterCut,
+        cut,
+        Times.NONE,
+        Times.NONE,
+        new ChangeFilter(shard, null, false),
+        layout,
+        batchBytes);
   }
 
   Cursor<LabelEvent> readUnmatchedLabels(long cut);
@@ -211,6 +218,9 @@ public interface PartitionStore extends AutoCloseable {
   Cursor<LabelEvent> readHeldLabels(long cut);
 
   Cursor<AliasConflict> readAliasConflicts(long cut);
+
+  /** See {@link JoinReader#readMatchingIds}. */
+  Cursor<String> readMatchingIds(FeatureMatch match, long cut, FeatureType[] types);
 
   Cursor<SampledPrediction> readSample(JoinReader.SampleQuery query);
 

@@ -389,7 +389,7 @@ class ExpiryBoundaryTest {
                         cut,
                         clockTime,
                         clockTime,
-                        new ChangeFilter(Shard.ALL, null),
+                        ChangeFilter.ALL,
                         fixture.getLayout(),
                         1024));
     assertThatThrownBy(() -> readChanges.apply(fixture.time + 1))

@@ -42,6 +42,9 @@ import labeljoin.testkit.TestExamples;
 
 /** Stores that cover all hashes together, on one simulated disk, with a clock and frontiers. */
 final class StoreFixture {
+  /** A log entry. */
+  record Erasure(String requestId) {}
+
   static final int BATCH_BYTES = 64 << 10;
   static final long MINUTE = 60_000;
   static final long HOUR = 60 * MINUTE;
@@ -168,6 +171,8 @@ final class StoreFixture {
     for (Object entry : entries) {
       if (entry instanceof PredictionRecord record) {
         LogEntries.writePrediction(writer, HASHER, record);
+      } else if (entry instanceof Erasure erasure) {
+        LogEntries.writeErasure(writer, HASHER, erasure.requestId());
       } else if (entry instanceof Alias alias) {
         LogEntries.writeAlias(writer, HASHER, alias);
       } else {

@@ -57,7 +57,8 @@ final class EntrySplitter {
         for (long rows = selectRows(rowCount, ranges.get(index)); rows != 0; rows &= rows - 1) {
           batch.writeEntry(Long.numberOfTrailingZeros(rows), output);
         }
-      } else if (ranges.get(index).containsHash(LogEntries.getIdHash(entries, offset))) {
+      } else if (kind == LogEntries.ERASURE
+          || ranges.get(index).containsHash(LogEntries.getIdHash(entries, offset))) {
         output.writeBytes(entries, offset, LogEntries.getEntryLength(entries, offset));
       }
     }

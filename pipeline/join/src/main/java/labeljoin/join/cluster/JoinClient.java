@@ -10,6 +10,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
@@ -90,6 +91,7 @@ public final class JoinClient implements JoinReader {
             null,
             computeMinClockTime(),
             Times.NONE,
+            null,
             null);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
@@ -110,6 +112,7 @@ public final class JoinClient implements JoinReader {
             filter,
             computeMinClockTime(),
             computeMaxClockTime(),
+            null,
             null);
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
   }
@@ -153,6 +156,12 @@ public final class JoinClient implements JoinReader {
   }
 
   @Override
+  public Pages<String> readMatchingIds(FeatureMatch match, long cut) {
+    var layout = ExampleColumns.Layout.of(state.getSchema(), false);
+    return openScan(ScanType.MATCHING_IDS, ScanQuery.ofMatch(match, cut, layout), null);
+  }
+
+  @Override
   public Pages<TrainingChange> readTrainingChanges(TrainingQuery query) {
     return openScan(
         ScanType.TRAINING_CHANGES,
@@ -167,6 +176,7 @@ public final class JoinClient implements JoinReader {
             null,
             Times.NONE,
             Times.NONE,
+            null,
             null),
         null);
   }
@@ -187,6 +197,7 @@ public final class JoinClient implements JoinReader {
             null,
             Times.NONE,
             Times.NONE,
+            null,
             null),
         null);
   }

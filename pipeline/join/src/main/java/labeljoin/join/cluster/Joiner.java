@@ -120,7 +120,7 @@ public final class Joiner {
             "cold_storage_failing",
             "1 while this joiner cannot use the bucket, or finds objects missing.",
             () -> joiner.bucketProblem == null ? 0 : 1);
-    new QueryServer(joiner.partitions).start(context.getNetwork(), joiner.loop);
+    new QueryServer(joiner.partitions, state).start(context.getNetwork(), joiner.loop);
     new OutboxServer(context, joiner.partitions, joiner.loop).start();
     joiner.snapshots.startServing(context.getNetwork(), joiner.fileLoop);
     context

@@ -1,5 +1,6 @@
 package labeljoin.join.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.format.PackedMessage;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.store.HashRange;
@@ -67,7 +69,8 @@ final class QueryProtocol {
     LABEL_EFFECTS,
     ALIAS_CONFLICTS,
     AGGREGATE_CHANGES,
-    SAMPLE;
+    SAMPLE,
+    MATCHING_IDS;
 
     /** Returns whether API clients start such scans. */
     boolean isExport() {
@@ -92,7 +95,8 @@ final class QueryProtocol {
       @Nullable ChangeFilter changeFilter,
       long minClockTime,
       long maxClockTime,
-      JoinReader.@Nullable SampleQuery sample) {
+      JoinReader.@Nullable SampleQuery sample,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FeatureMatch match) {
     static ScanQuery ofSample(JoinReader.SampleQuery query) {
       return new ScanQuery(
           ScanKind.SAMPLE,
@@ -105,12 +109,29 @@ final class QueryProtocol {
           null,
           Times.NONE,
           Times.NONE,
-          query);
+          query,
+          null);
     }
 
     static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
       return new ScanQuery(
-          kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE, null);
+          kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE, null, null);
+    }
+
+    static ScanQuery ofMatch(FeatureMatch match, long cut, ExampleColumns.Layout layout) {
+      return new ScanQuery(
+          ScanKind.MATCHING_IDS,
+          0,
+          cut,
+          null,
+          null,
+          null,
+          layout,
+          null,
+          Times.NONE,
+          Times.NONE,
+          null,
+          match);
     }
   }
 

@@ -1,9 +1,12 @@
 package labeljoin.join.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.format.Codec;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Endpoint;
@@ -17,8 +20,10 @@ import labeljoin.join.store.block.BlockReads;
  */
 final class QueryServer {
   private final OwnedPartitions partitions;
+  private final ClusterState state;
 
-  QueryServer(OwnedPartitions partitions) {
+  QueryServer(OwnedPartitions partitions, ClusterState state) {
+    this.state = state;
     this.partitions = partitions;
   }
 
@@ -62,7 +67,7 @@ final class QueryServer {
     BlockReads reads = new BlockReads(0);
     return getRunner(request.range())
         .submitQuery(
-            request.cut(),
+            Math.max(request.cut(), getErasureCut()),
             store -> store.lookUp(request.requestId(), request.cut(), request.maxBytes(), reads));
   }
 
@@ -74,11 +79,33 @@ final class QueryServer {
             IntStream.range(0, runners.size())
                 .mapToObj(
                     index ->
-                        runners
-                            .get(index)
-                            .readPage(request, request.positions().get(index), storeCount))
+                        readPage(
+                            runners.get(index),
+                            request,
+                            request.positions().get(index),
+                            storeCount))
                 .toList())
         .thenApply(QueryProtocol.ScanReply::new);
+  }
+
+  private CompletableFuture<QueryProtocol.Page> readPage(
+      PartitionRunner runner,
+      QueryProtocol.ScanRequest request,
+      QueryProtocol.PagePosition position,
+      int storeCount) {
+    long erasureCut = getErasureCut();
+    return position.pageIndex() == 0
+            && request.query().kind().isExport()
+            && erasureCut > request.query().cut()
+        ? runner
+            .submitQuery(erasureCut, _ -> true)
+            .thenCompose(_ -> runner.readPage(request, position, storeCount))
+        : runner.readPage(request, position, storeCount);
+  }
+
+  /** A store that replays the log would otherwise show erased rows as of an earlier cut. */
+  private long getErasureCut() {
+    return Objects.requireNonNullElse(state.get(StateKeys.ERASURE_CUT), 0L);
   }
 
   private PartitionRunner getScanRunner(QueryProtocol.PagePosition position) {

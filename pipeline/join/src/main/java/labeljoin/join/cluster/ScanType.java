@@ -123,6 +123,18 @@ record ScanType<T>(
           KeyRows::encode,
           KeyRows::decode);
 
+  static final ScanType<String> MATCHING_IDS =
+      createForRows(
+          (store, query) ->
+              store.readMatchingIds(
+                  Objects.requireNonNull(query.match()),
+                  query.cut(),
+                  Objects.requireNonNull(query.layout())
+                      .featureTypes()
+                      .toArray(FeatureType[]::new)),
+          (requestId, writer) -> LabelEvent.writeId(writer, requestId),
+          LabelEvent::readId);
+
   static ScanType<?> of(QueryProtocol.ScanQuery query) {
     return switch (query.kind()) {
       case EXAMPLES, EXAMPLE_CHANGES -> createForExamples(query);
@@ -130,6 +142,7 @@ record ScanType<T>(
       case HELD_LABELS -> HELD_LABELS;
       case TRAINING_CHANGES -> TRAINING_CHANGES;
       case SAMPLE -> SAMPLE;
+      case MATCHING_IDS -> MATCHING_IDS;
       case ACTIVITY -> ACTIVITY;
       case LABEL_EFFECTS -> LABEL_EFFECTS;
       case AGGREGATE_CHANGES -> AGGREGATE_CHANGES;

@@ -205,7 +205,8 @@ class JoinClusterTest {
         shard ->
             cluster
                 .readAll(
-                    cluster.client.readExampleChanges(0, cut, new ChangeFilter(shard, null), false))
+                    cluster.client.readExampleChanges(
+                        0, cut, new ChangeFilter(shard, null, false), false))
                 .stream()
                 .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
                 .map(
@@ -351,7 +352,7 @@ class JoinClusterTest {
         null);
     feed.removeSink(partitions.findRunner(HashRange.ALL));
     partitions.findRunner(HashRange.ALL).retire();
-    new QueryServer(partitions).start(process.getNetwork(), loop);
+    new QueryServer(partitions, state).start(process.getNetwork(), loop);
     simulator.runForMillis(100);
     var request =
         new QueryProtocol.ScanRequest(

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
@@ -126,6 +127,10 @@ final class HighScoreGuard {
         new RecordSample(band.rows(), ROWS_PER_BAND).addRecord(change, change.eventTime());
       }
     }
+  }
+
+  void removeRecords(Set<Long> idHashes) {
+    bands.forEach(band -> new RecordSample(band.rows(), ROWS_PER_BAND).removeRecords(idHashes));
   }
 
   /** Drops what is too old to matter, and the records before {@code minEventTime}. */

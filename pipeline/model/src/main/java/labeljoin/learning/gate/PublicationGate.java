@@ -198,9 +198,20 @@ public final class PublicationGate {
       highScores.addChange(change, score, sampled);
       declines.addChange(change, score);
     }
-    fraudSample.removeRecords(retractedIdHashes);
+    removeFrauds(retractedIdHashes);
+  }
+
+  /** Removes erased predictions from every sample. */
+  public void removeRecords(Set<Long> idHashes) {
+    sample.removeRecords(idHashes);
+    highScores.removeRecords(idHashes);
+    removeFrauds(idHashes);
+  }
+
+  private void removeFrauds(Set<Long> idHashes) {
+    fraudSample.removeRecords(idHashes);
     sourceFraudRows =
-        sourceFraudRows.stream().filter(row -> !retractedIdHashes.contains(row.idHash())).toList();
+        sourceFraudRows.stream().filter(row -> !idHashes.contains(row.idHash())).toList();
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -268,6 +269,12 @@ public final class Learner {
           merchantKey, change.idHash(), change.eventTime(), paymentCount, label - previousLabel);
       fitOutdated = true;
     }
+  }
+
+  /** Removes erased predictions from the sample. The counts, which name no payment, keep them. */
+  public void removeRecords(Set<Long> idHashes) {
+    sample.removeRows(idHashes);
+    fitOutdated = true;
   }
 
   /** Ends the round. */

@@ -3,6 +3,7 @@ package labeljoin.learning.learner;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -121,6 +122,10 @@ final class TrainingSample {
   /** Returns the retention, unless that would leave few rows with the longest window's example. */
   private long getMaxAgeMillis() {
     return Math.max(config.retentionMillis(), config.windows().getLast().lengthMillis() / 2 * 3);
+  }
+
+  void removeRows(Set<Long> idHashes) {
+    rows.retainRows(row -> !idHashes.contains(row.idHash()));
   }
 
   long[] getFrontiers() {

@@ -2,6 +2,8 @@ package labeljoin.learning.trainer;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -145,7 +147,18 @@ final class TrainingState {
   }
 
   /** Trains on {@code chunk}. Positives are never sampled out, so counting them here is exact. */
-  void train(CutSummary cut, List<TrainingChange> chunk, Schema schema) {
+  void train(CutSummary cut, List<TrainingChange> changes, Schema schema) {
+    Set<Long> erasedIdHashes =
+        changes.stream()
+            .filter(TrainingChange::isErasure)
+            .map(TrainingChange::idHash)
+            .collect(Collectors.toSet());
+    List<TrainingChange> chunk = changes;
+    if (!erasedIdHashes.isEmpty()) {
+      learner.removeRecords(erasedIdHashes);
+      gate.removeRecords(erasedIdHashes);
+      chunk = changes.stream().filter(change -> !change.isErasure()).toList();
+    }
     List<TrainingChange> trainedChunk = windows.selectChanges(chunk);
     gate.addChanges(cut.adaptToConfig(config), trainedChunk, schema, sampleShift);
     for (TrainingChange change : chunk) {

@@ -86,5 +86,11 @@ public final class StateKeys {
    */
   public static final StateKey<Health> HEALTH = new StateKey<>("health", Health.class, false);
 
+  /**
+   * The cut that a partition must have applied before it answers a client, even as of an earlier
+   * cut. Absent until the first erasure. Published by {@code node}.
+   */
+  public static final StateKey<Long> ERASURE_CUT = new StateKey<>("erasure-cut", Long.class, false);
+
   private StateKeys() {}
 }

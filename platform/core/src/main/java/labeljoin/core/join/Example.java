@@ -10,4 +10,7 @@ import labeljoin.core.record.PredictionRecord;
  * @param cut where this revision was emitted
  */
 public record Example(
-    byte[] record, long eventTime, int windowIndex, Outcome outcome, int revision, long cut) {}
+    byte[] record, long eventTime, int windowIndex, Outcome outcome, int revision, long cut) {
+  /** Marks the deletion of an example. Only its request id, event time, window and cut are set. */
+  public static final int DELETED_REVISION = 0;
+}

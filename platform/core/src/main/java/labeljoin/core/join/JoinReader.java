@@ -91,6 +91,12 @@ public interface JoinReader {
   Pages<AliasConflict> readAliasConflicts(long cut);
 
   /**
+   * Returns the request id of each prediction of which any record matches, in no particular order.
+   * That includes an erased one whose records are still on disk. An id may repeat.
+   */
+  Pages<String> readMatchingIds(FeatureMatch match, long cut);
+
+  /**
    * Returns the same set of changes whenever it is called, in no particular order. Later expiry has
    * no effect on it: if a needed file was dropped (see {@link TrainingProgress#checkpointCut}), it
    * fails with {@code EXPIRED}.

@@ -22,4 +22,14 @@ public record TrainingChange(
     byte[] record,
     byte @Nullable [] previousRecord,
     @Nullable Outcome[] before,
-    @Nullable Outcome[] after) {}
+    @Nullable Outcome[] after) {
+  /** Returns the change that removes an erased prediction from the samples. It has no example. */
+  public static TrainingChange createErasure(long idHash, long eventTime) {
+    return new TrainingChange(
+        idHash, eventTime, 0, new byte[0], null, new Outcome[0], new Outcome[0]);
+  }
+
+  public boolean isErasure() {
+    return sampleWeight == 0;
+  }
+}

@@ -45,6 +45,9 @@ public final class LogEntries {
   /** The body is a {@link LabelEvent} that names an alias, and the id hash is that of the alias. */
   public static final int ALIASED_LABEL = 7;
 
+  /** The body is a request id (u8 length, UTF-8) to erase. The entry goes to every partition. */
+  public static final int ERASURE = 8;
+
   private LogEntries() {}
 
   /** Returns one {@link #PADDING} entry of {@code length} bytes, header included. */
@@ -73,6 +76,12 @@ public final class LogEntries {
   public static void writeAlias(ByteWriter writer, IdHasher hasher, Alias alias) {
     int offset = beginEntry(writer, ALIAS, hasher.hashAlias(alias.name()));
     alias.encode(writer);
+    finishEntry(writer, offset);
+  }
+
+  public static void writeErasure(ByteWriter writer, IdHasher hasher, String requestId) {
+    int offset = beginEntry(writer, ERASURE, hasher.hash(requestId));
+    LabelEvent.writeId(writer, requestId);
     finishEntry(writer, offset);
   }
 

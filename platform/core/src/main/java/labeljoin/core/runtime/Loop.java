@@ -41,6 +41,8 @@ public enum Loop {
   REPORTS(Priority.BACKGROUND),
   COLD_STORAGE_ADMIN(Priority.BACKGROUND),
   BACKUP(Priority.BACKGROUND),
+  ERASURE(Priority.BACKGROUND),
+  ERASURE_ADMIN(Priority.BACKGROUND),
 
   // A joiner.
   JOINER(Priority.INTERACTIVE),

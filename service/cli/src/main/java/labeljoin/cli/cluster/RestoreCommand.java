@@ -3,8 +3,10 @@ package labeljoin.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import labeljoin.cli.BackupLocationOptions;
+import labeljoin.cli.RequestIdFile;
 import labeljoin.cli.UsageException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Times;
@@ -57,6 +59,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "The new nodes (YAML), as for `labeljoin init`. Default: the members at the backup.")
   private @Nullable Path topologyFile;
 
+  @Option(
+      names = "--erasures",
+      paramLabel = "FILE",
+      description =
+          "The --output of `labeljoin erase`. The cluster erases these request ids before it answers a read.")
+  private @Nullable Path erasuresFile;
+
   @Option(names = "--verify-only", description = "Read and verify the backup, and write nothing.")
   private boolean verifyOnly;
 
@@ -70,6 +79,9 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (verifyOnly == (outputDirectory != null)) {
       throw new UsageException("give either --output or --verify-only");
+    }
+    if (verifyOnly && erasuresFile != null) {
+      throw new UsageException("--erasures needs --output, since it does not change the backup");
     }
     try (BackupReader backup =
         BackupReader.open(
@@ -100,13 +112,15 @@ public final class RestoreCommand implements Callable<Integer> {
   private void createCluster(BackupReader backup, ClusterDirectory directory) throws IOException {
     List<NodeSpec> nodes =
         topologyFile == null ? backup.getMembers() : Topology.parse(YamlFiles.read(topologyFile));
+    Set<String> erasedIds = erasuresFile == null ? Set.of() : RequestIdFile.readIds(erasuresFile);
     directory.checkCanCreate(nodes);
     backup.verifyFiles();
     NodeIdentity identity = backup.createIdentity(nodes, System.currentTimeMillis());
     backup.copyColdFiles(identity.clusterId());
     directory.create(identity, !insecure);
     for (NodeSpec node : nodes) {
-      backup.prepareNode(directory.getIdentityDirectory(node.id()), identity.withSelf(node));
+      backup.prepareNode(
+          directory.getIdentityDirectory(node.id()), identity.withSelf(node), erasedIds);
     }
   }
 }

@@ -148,8 +148,8 @@ public final class ReadService {
       @Nullable Long cut,
       @Nullable String window,
       Shard shard,
+      boolean includeDeleted,
       boolean omitFeatures) {
-
     RequestRules.checkNotNegative("after_cut", afterCut);
     if (cut != null && afterCut > cut) {
       throw ServiceException.invalid("after_cut " + afterCut + " is greater than cut " + cut);
@@ -160,7 +160,7 @@ public final class ReadService {
                 readExampleChanges(
                     afterCut,
                     cut,
-                    new ChangeFilter(shard, window == null ? null : index),
+                    new ChangeFilter(shard, window == null ? null : index, includeDeleted),
                     omitFeatures));
   }
 

@@ -7,6 +7,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.LabelEffect;
@@ -59,6 +60,11 @@ public final class SupervisedJoinReader implements JoinReader {
   @Override
   public Pages<AliasConflict> readAliasConflicts(long cut) {
     return client.openPages(join -> join.readAliasConflicts(cut));
+  }
+
+  @Override
+  public Pages<String> readMatchingIds(FeatureMatch match, long cut) {
+    return client.openPages(join -> join.readMatchingIds(match, cut));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package labeljoin.server.backup;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import labeljoin.join.cluster.JoinBackup;
 import labeljoin.node.backup.BackupProtocol;
 import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.node.backup.MetadataImport;
+import labeljoin.node.erasure.ErasureCoordinator;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.server.identity.JsonFiles;
 import labeljoin.server.identity.NodeIdentity;
@@ -239,12 +241,16 @@ public final class BackupReader implements AutoCloseable {
   }
 
   /** Writes what a node needs for its first start into its identity directory. */
-  public void prepareNode(IdentityDirectory directory, NodeIdentity identity) {
+  public void prepareNode(
+      IdentityDirectory directory, NodeIdentity identity, Collection<String> erasedIds) {
     NodeSpec self = identity.self();
     Set<String> paths = new HashSet<>();
     if (self.hasRole(Role.COORDINATOR)) {
       JsonFiles.writeBytes(
-          directory.path().resolve(MetadataImport.SNAPSHOT_FILE), manifest.encodedSnapshot());
+          directory.path().resolve(MetadataImport.SNAPSHOT_FILE),
+          erasedIds.isEmpty()
+              ? manifest.encodedSnapshot()
+              : ErasureCoordinator.addRestoreJob(snapshot, erasedIds).encode());
       snapshot
           .archiveFiles()
           .forEach(file -> paths.add(ArchiveListing.DIRECTORY + "/" + file.name()));

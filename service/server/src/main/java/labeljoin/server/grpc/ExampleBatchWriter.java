@@ -13,6 +13,7 @@ import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.api.v1.StringColumn;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumns.Column;
 import labeljoin.core.join.ExampleColumns.Field;
@@ -83,7 +84,23 @@ final class ExampleBatchWriter {
           encodeFeature(parts, index).setKind(ClusterMessages.toKind(features.get(index).type())));
     }
     addDecisions(select(parts, Field.DECISION), batch);
+    addDeletions(select(parts, Field.REVISION), batch);
     return batch.setUnknownFields(fields.build()).build();
+  }
+
+  private static void addDeletions(List<Column> revisions, ExampleBatch.Builder batch) {
+    BitSet deletedRows = new BitSet(0);
+    int rowCount = 0;
+    for (Column column : revisions) {
+      for (int row = 0; row < column.rowCount(); row++, rowCount++) {
+        if (column.getBits(row) == Example.DELETED_REVISION) {
+          deletedRows.set(rowCount);
+        }
+      }
+    }
+    for (int row = 0; row < rowCount && !deletedRows.isEmpty(); row++) {
+      batch.addDeleted(deletedRows.get(row));
+    }
   }
 
   private static void addDecisions(List<Column> columns, ExampleBatch.Builder batch) {

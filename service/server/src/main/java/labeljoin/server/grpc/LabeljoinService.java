@@ -163,6 +163,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
                 cut,
                 request.hasWindow() ? request.getWindow() : null,
                 toShard(request.getShard(), request.getShardCount()),
+                request.getIncludeDeleted(),
                 request.getOmitFeatures()));
   }
 

@@ -212,6 +212,7 @@ final class DataRoutes {
             request.findNumber("cut"),
             request.findString("window"),
             readShard(request),
+            request.getFlag("include_deleted"),
             /* omitFeatures= */ false));
   }
 

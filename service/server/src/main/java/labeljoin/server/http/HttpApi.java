@@ -73,6 +73,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
     routes.addAll(new ModelRoutes(api).getRoutes());
     routes.add(QualityRoute.createRoute(api.quality));
     routes.addAll(new AdminRoutes(api).getRoutes());
+    routes.addAll(new ErasureRoutes(api).getRoutes());
     routes.add(new TrafficRoute(api.services, resources.registry()).getRoute());
     routes.addAll(
         NodeRoutes.createRoutes(

@@ -404,6 +404,33 @@ public final class BlockStore {
         });
   }
 
+  /** Marks for {@link #purgeFile} each file that may have a row of {@code eraser}. */
+  public void startPurge(RowEraser eraser) {
+    visitOpenBlocks(
+        block -> {
+          if (eraser.mayHaveErasedRows(block.getInfo())) {
+            sealBlock(block);
+          }
+        });
+    finishCurrentFile();
+    // The blocks of these uploads are not known.
+    replacedUploads.clear();
+    files.markRuns(
+        file ->
+            file.getLocations().stream()
+                .map(BlockLocation::info)
+                .anyMatch(eraser::mayHaveErasedRows));
+  }
+
+  /** Starts to rewrite a marked file, once it is local; returns false if none remains. */
+  public boolean purgeFile(RowEraser eraser) {
+    return files.purgeRun(
+        file -> !file.isCold(),
+        file ->
+            new BlockFilePurge(
+                file, createFile(FILE_EXTENSION), eraser, options.hasher(), this::writeBlock));
+  }
+
   /** Seals the blocks that were opened before {@code cut}, so that a slow series expires too. */
   public void sealBlocksBefore(long cut) {
     for (OpenBlock block : openBlocks) {

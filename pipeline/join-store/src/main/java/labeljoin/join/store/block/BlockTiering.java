@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * fails, files stay local. The replaced file is deleted like a merged one, once no needed
  * checkpoint lists it.
  *
- * <p>Only a file whose rows expire within the erasure delay of each other is uploaded. So an object
- * is never rewritten while it has live rows, which a copy of the data directories may need. Any
- * other object, as release 0.3.0 wrote them, is replaced at once, so that later copies name none.
- * An earlier copy does name it, so it stays in the bucket until the erasure of its first row is
- * due.
+ * <p>Only a file whose rows expire within the erasure delay of each other is uploaded. So only an
+ * erasure rewrites an object while it has live rows, which a copy of the data directories may need.
+ * Any other object, as release 0.3.0 wrote them, is replaced at once, so that later copies name
+ * none. An earlier copy does name it, so it stays in the bucket until the erasure of its first row
+ * is due.
  */
 final class BlockTiering {
   private static final long MAX_PART_BYTES = 8 << 20;
@@ -119,7 +119,7 @@ final class BlockTiering {
       }
     }
     BlockFile input = finished.getInput();
-    if (input.isCold() && !reader.hasLostPart(input)) {
+    if (input.isCold() && !reader.hasLostPart(input) && !files.isMarked(input)) {
       replacedUploads.add(
           new BlockStore.ReplacedUpload(
               input.getColdFile().id(), input.getOldestRecordTime(input.getSummary().extent())));
@@ -158,10 +158,13 @@ final class BlockTiering {
   private @Nullable Transfer chooseTransfer(long appliedCut, Predicate<BlockFile> isErasureDue) {
     for (BlockFile file : files.getRuns()) {
       if (file.isCold()) {
-        if (!isExpiringWhole(file, options) || reader.hasLostPart(file)) {
+        if (!isExpiringWhole(file, options) || reader.hasLostPart(file) || files.isMarked(file)) {
           return new Download(file, createLocalFile(), reader);
         }
-      } else if (isUploadDue(file) && !isErasureDue.test(file) && files.isReplaceable(file)) {
+      } else if (isUploadDue(file)
+          && !isErasureDue.test(file)
+          && files.isReplaceable(file)
+          && !files.isMarked(file)) {
         if (isExpiringWhole(file, options)) {
           return startUpload(file, appliedCut);
         }

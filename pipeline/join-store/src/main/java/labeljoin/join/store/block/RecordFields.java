@@ -2,6 +2,7 @@ package labeljoin.join.store.block;
 
 import java.util.Arrays;
 import labeljoin.core.format.ByteReader;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 
@@ -25,5 +26,15 @@ public final class RecordFields {
   public static byte[] copyId(byte[] array, int recordOffset) {
     return Arrays.copyOfRange(
         array, recordOffset + 1, recordOffset + 1 + getIdLength(array, recordOffset));
+  }
+
+  /** Returns a record that has only the request id and event time of {@code record}. */
+  public static byte[] createKeyRecord(byte[] record) {
+    PredictionRecord key = new PredictionRecord(new FeatureType[0]);
+    key.requestIdLength = getIdLength(record, 0);
+    System.arraycopy(record, 1, key.requestId, 0, key.requestIdLength);
+    key.eventTime = getEventTime(record, 0);
+    key.setMerchantId("-");
+    return key.encode();
   }
 }

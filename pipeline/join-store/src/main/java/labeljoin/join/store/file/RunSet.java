@@ -2,7 +2,9 @@ package labeljoin.join.store.file;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -46,7 +48,8 @@ public final class RunSet<R extends Run> {
     }
   }
 
-  private record ActiveMerge<R extends Run>(List<R> inputs, long inputBytes, Merge<R> merge) {}
+  private record ActiveMerge<R extends Run>(
+      List<R> inputs, long inputBytes, Merge<R> merge, boolean purges) {}
 
   private static final int MAX_INPUT_COUNT = 32;
   private static final int BACKLOG_RUN_COUNT = 12;
@@ -56,6 +59,10 @@ public final class RunSet<R extends Run> {
   private final Merger<R> merger;
   private final List<R> runs = new ArrayList<>();
   private final List<ActiveMerge<R>> merges = new ArrayList<>();
+
+  /** The runs that may hold erased data. A merge or a replacement of one is marked too. */
+  private final Set<R> markedRuns = new HashSet<>();
+
   private boolean selectionStale = true;
   private int addedSinceIdleCount;
   private long changeCount;
@@ -84,6 +91,9 @@ public final class RunSet<R extends Run> {
   /** Puts {@code replacements} at the index of {@code run}, which {@link #isReplaceable}. */
   public void replaceRun(R run, List<R> replacements) {
     runs.addAll(runs.indexOf(run), replacements);
+    if (isMarked(run)) {
+      markedRuns.addAll(replacements);
+    }
     removeRun(run);
   }
 
@@ -128,6 +138,9 @@ public final class RunSet<R extends Run> {
     if (output != null) {
       merges.removeFirst();
       runs.add(runs.indexOf(active.inputs.getFirst()), output);
+      if (!active.purges && active.inputs.stream().anyMatch(this::isMarked)) {
+        markedRuns.add(output);
+      }
       active.inputs.forEach(this::removeRun);
       addedSinceIdleCount = Math.max(0, addedSinceIdleCount - active.inputs.size() + 1);
     }
@@ -157,11 +170,34 @@ public final class RunSet<R extends Run> {
    * Returns whether it has started one.
    */
   public boolean rewriteRun(Predicate<R> isDue, Function<R, Merge<R>> rewriter) {
+    return startRewrite(isDue, rewriter, false);
+  }
+
+  /** Marks the runs that {@code mayHaveErasedData} accepts for {@link #purgeRun}. */
+  public void markRuns(Predicate<R> mayHaveErasedData) {
+    runs.stream().filter(mayHaveErasedData).forEach(markedRuns::add);
+  }
+
+  public boolean isMarked(R run) {
+    return markedRuns.contains(run);
+  }
+
+  /**
+   * Like {@link #rewriteRun} for a marked run, whose output has no mark. Returns whether any run is
+   * still marked.
+   */
+  public boolean purgeRun(Predicate<R> canRewrite, Function<R, Merge<R>> rewriter) {
+    startRewrite(run -> isMarked(run) && canRewrite.test(run), rewriter, true);
+    return !markedRuns.isEmpty();
+  }
+
+  private boolean startRewrite(Predicate<R> isDue, Function<R, Merge<R>> rewriter, boolean purges) {
     if (merges.stream().noneMatch(active -> active.inputs.size() == 1)) {
       for (R run : runs) {
         if (!isMerging(run) && isDue.test(run)) {
           return merges.add(
-              new ActiveMerge<>(List.of(run), run.getHeader().file().size(), rewriter.apply(run)));
+              new ActiveMerge<>(
+                  List.of(run), run.getHeader().file().size(), rewriter.apply(run), purges));
         }
       }
     }
@@ -173,6 +209,7 @@ public final class RunSet<R extends Run> {
    */
   public void detachRun(R run) {
     runs.remove(run);
+    markedRuns.remove(run);
     changeCount++;
     selectionStale = true;
   }
@@ -195,7 +232,7 @@ public final class RunSet<R extends Run> {
       if (end > start) {
         List<R> inputs = List.copyOf(runs.subList(start, end));
         long bytes = inputs.stream().mapToLong(run -> run.getHeader().file().size()).sum();
-        merges.add(new ActiveMerge<>(inputs, bytes, merger.startMerge(inputs)));
+        merges.add(new ActiveMerge<>(inputs, bytes, merger.startMerge(inputs), false));
       }
     }
     merges.sort(Comparator.comparingLong(ActiveMerge::inputBytes));

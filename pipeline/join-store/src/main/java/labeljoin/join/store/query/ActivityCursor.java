@@ -13,9 +13,11 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
+import labeljoin.join.store.state.ErasedRow;
 import labeljoin.join.store.state.Journal;
 import labeljoin.join.store.state.JournalEntry;
 import labeljoin.join.store.state.StoreState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts what a range of cuts did. A miniblock is read only if its cached times do not settle its
@@ -44,6 +46,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   private final long[] reportedFraudCounts;
   private DailyCount.Sum dailyCounts = new DailyCount.Sum();
   private final int[] sourceIndexesByFeed;
+  private @Nullable Cursor<ErasedRow> erasedRows;
   private long predictionCount;
 
   /** The newest run of predictions of one day, which {@code dailyCounts} does not have yet. */
@@ -66,6 +69,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
                     IntStream.generate(() -> source).limit(sources.get(source).partitionCount()))
             .toArray();
     journal = state.journal.startScan(afterCut, cut);
+    erasedRows = state.erasures.isEmpty() ? null : state.erasures.readRows();
     rows = new RowScanner(state, RowScanner.Mode.KEYS_ONLY);
     rows.planLazily(
         extent -> mayHaveArrivals(extent) || range.mayEmitFor(extent), this::countBlock);
@@ -75,7 +79,15 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   public boolean readPage(List<JoinActivity> output) {
     range.checkRowsAreKept(Long.MIN_VALUE, Long.MAX_VALUE);
     journal.readPage(this::countEntry);
-    boolean remaining = rows.scanPage(this::countRow) || !journal.isComplete();
+    if (erasedRows != null) {
+      List<ErasedRow> page = new ArrayList<>();
+      erasedRows = erasedRows.readPage(page) ? erasedRows : null;
+      page.stream()
+          .filter(row -> range.omitsRow(row.cut()))
+          .forEach(row -> addRowCounts(row.eventTime(), row.arrivalCut(), -1));
+    }
+    boolean remaining =
+        rows.scanPage(this::countRow) || !journal.isComplete() || erasedRows != null;
     if (!remaining || buckets.size() >= MAX_BUCKET_COUNT) {
       output.add(takeCounts());
     }
@@ -177,14 +189,19 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
 
   private int countRow(ScannedRow row) {
     if (row.isOwned()) {
-      if (row.arrivalCut > range.afterCut && row.arrivalCut <= range.cut) {
-        countPredictions(row.eventTime, 1);
-      }
-      for (int window = 0; window < range.windowCount; window++) {
-        exampleCounts[window] += range.emitsExample(window, row.eventTime, row.arrivalCut) ? 1 : 0;
-      }
+      addRowCounts(row.eventTime, row.arrivalCut, 1);
     }
     return 0;
+  }
+
+  /** Blocks are counted whole, so an erased row is subtracted with a {@code count} of -1. */
+  private void addRowCounts(long eventTime, long arrivalCut, int count) {
+    if (arrivalCut > range.afterCut && arrivalCut <= range.cut) {
+      countPredictions(eventTime, count);
+    }
+    for (int window = 0; window < range.windowCount; window++) {
+      exampleCounts[window] += range.emitsExample(window, eventTime, arrivalCut) ? count : 0;
+    }
   }
 
   private void countPredictions(long eventTime, int count) {

@@ -2,6 +2,8 @@ package labeljoin.join.store.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.join.JoinReader.AggregateQuery;
@@ -19,10 +21,12 @@ public final class AggregateCursor implements Cursor<KeyRows> {
   private final StoreState state;
   private final AggregateQuery query;
   private final List<Pass> passes = new ArrayList<>();
+  private final long purgeCut;
 
   public AggregateCursor(StoreState state, AggregateQuery query, FeatureType[] types) {
     this.state = state;
     this.query = query;
+    purgeCut = state.erasures.getPurgeCut();
     List<Series> allSeries = Series.listSeries(query.declarations(), state.options.hasher());
     for (boolean fraud : new boolean[] {false, true}) {
       List<Series> series = allSeries.stream().filter(item -> item.isFraud() == fraud).toList();
@@ -36,6 +40,13 @@ public final class AggregateCursor implements Cursor<KeyRows> {
   public boolean readPage(List<KeyRows> output) {
     if (query.afterCut() > 0) {
       CutRange.checkCutIsKept(state, query.afterCut());
+      if (query.afterCut() < state.erasures.getPurgeCut()) {
+        throw new ServiceException(
+            ErrorCode.EXPIRED,
+            "records that were erased after cut " + query.afterCut() + " are deleted");
+      }
+    } else if (purgeCut != state.erasures.getPurgeCut()) {
+      throw ServiceException.unavailable("erased records were deleted during the scan");
     }
     if (!passes.isEmpty() && !passes.getFirst().readPage(output)) {
       passes.removeFirst();
@@ -104,8 +115,13 @@ public final class AggregateCursor implements Cursor<KeyRows> {
       boolean mayHaveChanged =
           row.arrivalCut <= query.cut()
               && row.eventTime > Math.max(afterTime, state.getDroppedTime())
-              && (row.arrivalCut > query.afterCut() || row.isAnnotatedAfter(query.afterCut()));
-      return mayHaveChanged && row.isOwned() ? changes.addChanges(row, output) : 0;
+              && (row.arrivalCut > query.afterCut()
+                  || row.isAnnotatedAfter(query.afterCut())
+                  || row.getErasureCut() <= query.cut())
+              && row.getErasureCut() > query.afterCut();
+      return mayHaveChanged && row.isOwned() && !row.isPurged()
+          ? changes.addChanges(row, output)
+          : 0;
     }
   }
 }

@@ -102,6 +102,7 @@ final class ChangeScanner {
   private boolean mayHaveChanged(ScannedRow row) {
     return isInTimeRange(row.eventTime)
         && (row.isAnnotatedAfter(range.afterCut)
+            || row.getErasureCut() == range.cut
             || range.emitsAnyExample(row.eventTime, row.arrivalCut))
         && row.isOwned();
   }

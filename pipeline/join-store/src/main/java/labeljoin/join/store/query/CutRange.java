@@ -70,6 +70,11 @@ final class CutRange {
     }
   }
 
+  /** Returns whether training gets no example of a row that {@code erasureCut} has erased. */
+  boolean omitsRow(long erasureCut) {
+    return erasureCut <= Math.max(cut, state.erasures.getPurgeCut());
+  }
+
   boolean isAddedWindow(int window) {
     return startTimes[window] != Times.NONE;
   }

@@ -97,7 +97,22 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
     return remaining;
   }
 
+  private void addDeletions(ScannedRow row, CutRange cuts) {
+    for (int window = 0; window < cuts.windowCount; window++) {
+      if (filter.includesWindow(window)
+          && cuts.wasEmittedBefore(window, row.eventTime, row.arrivalCut)) {
+        collector.addDeletion(row, window, cuts.cut);
+      }
+    }
+  }
+
   private void addChanges(ScannedRow row, CutRange cuts) {
+    if (row.isErased()) {
+      if (filter.includeDeleted() && row.getErasureCut() == cuts.cut) {
+        addDeletions(row, cuts);
+      }
+      return;
+    }
     Timeline timeline = row.createTimeline();
     boolean annotated = row.isAnnotatedAfter(cuts.afterCut);
     for (int window = 0; window < cuts.windowCount; window++) {

@@ -3,9 +3,12 @@ package labeljoin.join.store.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumnsWriter;
+import labeljoin.core.join.Outcome;
 import labeljoin.join.store.block.Block;
+import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.column.MiniblockRows;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
@@ -20,6 +23,7 @@ final class ExampleCollector {
   private static final int MAX_BATCH_BYTES = 160 << 10;
 
   private static final byte[] DEFERRED_RECORD = new byte[0];
+  private static final Outcome DELETED_OUTCOME = new Outcome(0, 0, Outcome.NO_SOURCE);
 
   private final StoreState state;
   private final ExampleColumnsWriter writer;
@@ -61,6 +65,21 @@ final class ExampleCollector {
     if (deferredRows.isFull() || deferredRows.getCount() * maxRowBytes >= 3L * batchBytes) {
       copyDeferredRows();
     }
+  }
+
+  /** Adds a row that says that {@code cut} has erased the example of {@code window}. */
+  void addDeletion(ScannedRow row, int window, long cut) {
+    copyDeferredRows();
+    writer.addOutcome(
+        new Example(
+            DEFERRED_RECORD,
+            row.eventTime,
+            window,
+            DELETED_OUTCOME,
+            Example.DELETED_REVISION,
+            cut));
+    writer.addRecord(RecordFields.createKeyRecord(row.block.readRecord(row.getRowIndex())));
+    updateSize();
   }
 
   /** Must be called before the scan moves to another miniblock, and before the store changes. */

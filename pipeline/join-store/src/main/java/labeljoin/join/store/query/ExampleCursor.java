@@ -67,6 +67,7 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
     return row.eventTime <= maxTime
         && row.arrivalCut <= query.cut()
         && row.isOwned()
+        && !row.isErased()
         && row.isIn(query.shard());
   }
 

@@ -70,6 +70,7 @@ public final class SampleCursor implements Cursor<SampledPrediction> {
                     && row.eventTime < query.toTime()
                     && row.arrivalCut <= query.cut()
                     && row.isOwned()
+                    && !row.isErased()
                 ? addRow(row, output)
                 : 0);
   }

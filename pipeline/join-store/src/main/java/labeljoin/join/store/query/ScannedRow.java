@@ -1,5 +1,6 @@
 package labeljoin.join.store.query;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
 import java.util.stream.Stream;
 import labeljoin.core.join.Shard;
@@ -9,8 +10,10 @@ import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.RowIds;
 import labeljoin.join.store.column.ColumnWriter;
+import labeljoin.join.store.state.ErasureTable;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row that a {@link RowScanner} is at. Only its event time and arrival cut are read eagerly.
@@ -28,6 +31,7 @@ final class ScannedRow {
   private final boolean inherited;
   private final long[] miniblockTimes = new long[MINIBLOCK_ROW_COUNT];
   private final long[] miniblockCuts = new long[MINIBLOCK_ROW_COUNT];
+  private @Nullable Long2LongMap erasureCuts;
   private int miniblock = -1;
   private int rowIndex;
 
@@ -63,6 +67,36 @@ final class ScannedRow {
   /** Returns false for a row that a split gave to another store. */
   boolean isOwned() {
     return !inherited || state.options.range().containsHash(getIdHash());
+  }
+
+  /** Returns the cut that erased the row, or {@link ErasureTable#NO_CUT}. */
+  long getErasureCut() {
+    if (state.erasures.isEmpty()) {
+      return ErasureTable.NO_CUT;
+    }
+    if (erasureCuts == null) {
+      erasureCuts =
+          state.erasures.readRowCuts(
+              RowIds.createRowId(info.id(), 0), RowIds.createRowId(info.id(), info.rowCount() - 1));
+    }
+    return erasureCuts.get(getRowId());
+  }
+
+  /** Returns whether any cut has erased the row. No client sees it then, as of any cut. */
+  boolean isErased() {
+    return getErasureCut() != ErasureTable.NO_CUT;
+  }
+
+  /**
+   * Returns whether the row's records and labels may be gone. An erasure lists no row that has
+   * expired, but removes its attempts.
+   */
+  boolean isPurged() {
+    return isErased()
+        ? getErasureCut() <= state.erasures.getPurgeCut()
+        : !state.erasures.isEmpty()
+            && eventTime < state.getExpiryTime()
+            && state.erasures.isPurged(getIdHash());
   }
 
   boolean isAnnotatedAfter(long cut) {

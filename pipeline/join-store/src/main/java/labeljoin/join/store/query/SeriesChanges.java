@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
@@ -58,11 +59,16 @@ final class SeriesChanges {
     changesByKey.clear();
     byteCount = 0;
     Timeline timeline = row.createTimeline();
+    boolean erased = row.getErasureCut() <= query.cut();
     if (allSeries.getFirst().isFraud()) {
-      addFrauds(row, timeline, query.cut(), false);
+      if (!erased) {
+        addFrauds(row, timeline, query.cut(), false);
+      }
       if (row.arrivalCut <= query.afterCut()) {
         addFrauds(row, timeline, query.afterCut(), true);
       }
+    } else if (erased) {
+      removePayments(row, timeline);
     } else {
       addPayments(row, timeline);
     }
@@ -109,6 +115,26 @@ final class SeriesChanges {
     addedRecords.forEach(added -> addTombstone(added, attempt));
     if (hasOverflowed) {
       scanOverflowedAttempts(row, carried, attempt);
+    }
+  }
+
+  /** Adds tombstones that no attempt supersedes, at each time at which a copy may have a record. */
+  private void removePayments(ScannedRow row, Timeline timeline) {
+    long eventTime = row.eventTime;
+    Consumer<byte[]> removeRecord =
+        encoded -> {
+          addPayment(encoded, eventTime, Integer.MAX_VALUE, true);
+          addTombstone(encoded, Integer.MAX_VALUE);
+        };
+    removeRecord.accept(row.block.readRecord(row.getRowIndex()));
+    if (timeline.hasOverflowed(query.cut())) {
+      OverflowLists.Scan scan =
+          state
+              .openOverflowLists(row.getRowId(), eventTime)
+              .scanAttempts(0, query.cut(), removeRecord);
+      overflowScans.addLast(new OverflowScan(eventTime, scan::readPage));
+    } else {
+      state.readAttemptRecords(timeline, 0, query.cut()).forEach(removeRecord);
     }
   }
 

@@ -1,11 +1,13 @@
 package labeljoin.join.store.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
+import labeljoin.join.store.state.ErasedRow;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,11 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
   private final TrainingQuery query;
   private final CutRange range;
   private final ChangeScanner scanner;
+  private @Nullable Cursor<ErasedRow> erasedRows;
 
   public TrainingCursor(StoreState state, MiniblockExtents miniblocks, TrainingQuery query) {
     this.query = query;
+    erasedRows = state.erasures.isEmpty() ? null : state.erasures.readRows();
     range = new CutRange(state, query.afterCut(), query.cut());
     boolean sampled = query.sampleShift() >= BlockInfo.SAMPLE_SHIFT;
     long fromTime = Math.max(query.fromTime(), range.startExpiryTime);
@@ -27,10 +31,27 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
   @Override
   public boolean readPage(List<TrainingChange> output) {
     checkRowsAreKept();
+    if (erasedRows != null) {
+      List<ErasedRow> page = new ArrayList<>();
+      erasedRows = erasedRows.readPage(page) ? erasedRows : null;
+      page.stream()
+          .filter(this::isErasedInRange)
+          .forEach(row -> output.add(TrainingChange.createErasure(row.idHash(), row.eventTime())));
+      return true;
+    }
     boolean remaining = scanner.scanPage(row -> addChange(row, output));
     // The page may have planned more rows, and read them.
     checkRowsAreKept();
     return remaining;
+  }
+
+  /** An earlier round may have sampled any row, whatever this one's shift. */
+  private boolean isErasedInRange(ErasedRow row) {
+    return row.cut() > range.afterCut
+        && row.cut() <= range.cut
+        && row.arrivalCut() <= range.afterCut
+        && row.eventTime() >= Math.max(query.fromTime(), range.startExpiryTime)
+        && row.eventTime() < query.toTime();
   }
 
   private void checkRowsAreKept() {
@@ -38,6 +59,9 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
   }
 
   private int addChange(ScannedRow row, List<TrainingChange> output) {
+    if (range.omitsRow(row.getErasureCut())) {
+      return 0;
+    }
     Timeline timeline = row.createTimeline();
     Timeline.Snapshot start = timeline.getSnapshot(range.afterCut);
     Timeline.Snapshot end = timeline.getSnapshot(range.cut);

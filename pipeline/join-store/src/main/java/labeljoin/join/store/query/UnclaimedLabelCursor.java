@@ -51,7 +51,8 @@ public final class UnclaimedLabelCursor implements Cursor<LabelEvent> {
     for (HeldEvent held : page) {
       if (held.arrivalCut() <= cut
           && (held.event().labelTime() < heldFromTime) == unmatched
-          && state.held.isListed(held, limits)) {
+          && state.held.isListed(held, limits)
+          && !state.isErased(held.event())) {
         output.add(held.event());
       }
     }

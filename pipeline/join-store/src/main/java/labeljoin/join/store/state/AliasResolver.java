@@ -21,7 +21,8 @@ final class AliasResolver {
 
   /** An alias that was known before has no held events, so only a name's first id claims any. */
   void applyAlias(Alias alias, long aliasHash) {
-    state.aliases.addAlias(aliasHash, alias, cut);
+    boolean erased = state.erasures.isErased(alias.requestId());
+    state.aliases.addAlias(aliasHash, erased ? AliasTable.ERASED : alias, cut);
     if (state.held.mayHaveEvents(aliasHash)) {
       state.held.claimEvents(
           aliasHash,
@@ -31,13 +32,17 @@ final class AliasResolver {
           cut,
           held -> {
             annotator.recordForwardedEvent(aliasHash, held.event());
-            forwardEvent(aliasHash, held.event(), alias.requestId());
+            if (erased) {
+              state.erasures.schedulePurge(cut, state.directory.getTime());
+            } else {
+              forwardEvent(aliasHash, held.event(), alias.requestId());
+            }
           });
     }
   }
 
   void applyLabel(LabelEvent event, long aliasHash) {
-    if (state.held.containsEvent(aliasHash, event)) {
+    if (state.aliases.isErased(event.requestId()) || state.held.containsEvent(aliasHash, event)) {
       return;
     }
     String requestId = state.aliases.findRequestId(aliasHash, event.requestId());

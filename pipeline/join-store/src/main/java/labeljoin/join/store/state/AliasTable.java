@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,12 +31,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A value is decoded whole, so it keeps only a name's first ids. Whatever finds further ones, a
  * merge or a listing, moves them to a second table.
  *
+ * <p>An entry of an erased id is replaced by {@link #ERASED}. As a value's first entry, it keeps
+ * the alias from naming another id.
+ *
  * <pre>
  * value: (alias | cut (varint))...
  * value of the second table: (alias hash (i64) | alias | cut (varint))...
  * </pre>
  */
 public final class AliasTable {
+  /** No valid alias or request id is empty. */
+  static final Alias ERASED = new Alias("", "");
+
   /** Bounds a value of the first table. */
   private static final int MAX_CONFLICT_COUNT = 64;
 
@@ -51,12 +58,18 @@ public final class AliasTable {
 
   final SortedTable table;
   final SortedTable excessTable;
+  private final ErasureTable erasures;
   private final IdHasher hasher;
   private final HashRange range;
   private final int pageBytes;
   private final ByteWriter value = new ByteWriter(256);
 
-  AliasTable(StoreDirectory directory, StoreOptions options, StoreManifest.Aliases state) {
+  AliasTable(
+      StoreDirectory directory,
+      StoreOptions options,
+      StoreManifest.Aliases state,
+      ErasureTable erasures) {
+    this.erasures = erasures;
     range = options.range();
     pageBytes = options.pageBytes();
     hasher = options.hasher();
@@ -90,8 +103,15 @@ public final class AliasTable {
         scanTable(excessTable, (page, output) -> listExcessConflicts(page.values(), cut, output));
     boolean[] firstEnded = {false};
     return output -> {
-      firstEnded[0] = firstEnded[0] || !first.readPage(output);
-      return !firstEnded[0] || excess.readPage(output);
+      List<AliasConflict> page = new ArrayList<>();
+      firstEnded[0] = firstEnded[0] || !first.readPage(page);
+      boolean remaining = !firstEnded[0] || excess.readPage(page);
+      page.stream()
+          .filter(
+              conflict ->
+                  !isErased(conflict.alias()) && !erasures.isErased(conflict.rejectedRequestId()))
+          .forEach(output::add);
+      return remaining;
     };
   }
 
@@ -113,11 +133,39 @@ public final class AliasTable {
     table.appendPart(toKey(aliasHash), value, Long.MAX_VALUE);
   }
 
+  /** Returns whether the alias names an erased id. */
+  boolean isErased(String name) {
+    String requestId = erasures.isEmpty() ? null : findRequestId(hasher.hashAlias(name), name);
+    return requestId != null
+        && (requestId.equals(ERASED.requestId()) || erasures.isErased(requestId));
+  }
+
+  /** Replaces the entries of erased ids in a value of the first table. */
+  void purgeValue(long key, ByteWriter encoded) {
+    ByteReader reader = new ByteReader(encoded.toByteArray());
+    encoded.truncate(0);
+    while (reader.getRemaining() > 0) {
+      Alias alias = Alias.decode(reader);
+      encodeEntry(
+          encoded,
+          erasures.isErased(alias.requestId()) ? ERASED : alias,
+          Varints.readUnsigned(reader));
+    }
+  }
+
+  /** Drops the entries of erased ids from a value of the second table. */
+  void purgeExcess(long key, ByteWriter encoded) {
+    Map<ExcessEntry, Long> cutsByEntry = decodeExcess(encoded);
+    cutsByEntry.keySet().removeIf(entry -> erasures.isErased(entry.alias.requestId()));
+    encoded.truncate(0);
+    cutsByEntry.forEach((entry, cut) -> encodeExcess(encoded, entry, cut));
+  }
+
   @Nullable String findRequestId(long aliasHash, String name) {
     table.readValue(toKey(aliasHash), value);
     for (ByteReader reader = openValue(value); reader.getRemaining() > 0; ) {
       Alias alias = Alias.decode(reader);
-      if (alias.name().equals(name)) {
+      if (alias.name().equals(name) || alias.equals(ERASED)) {
         return alias.requestId();
       }
       Varints.readUnsigned(reader);
@@ -147,18 +195,20 @@ public final class AliasTable {
           .forEach(
               (entry, conflictCut) -> {
                 SequencedMap<String, Long> firstIds =
-                    Objects.requireNonNull(
-                        entriesByHash
-                            .computeIfAbsent(
-                                entry.aliasHash,
-                                hash -> {
-                                  table.readValue(toKey(hash), value);
-                                  return decodeValue(value, (_, _) -> {});
-                                })
-                            .get(entry.alias.name()));
+                    entriesByHash
+                        .computeIfAbsent(
+                            entry.aliasHash,
+                            hash -> {
+                              table.readValue(toKey(hash), value);
+                              return decodeValue(value, (_, _) -> {});
+                            })
+                        .get(entry.alias.name());
                 // A merge of later files alone can take a redelivery of a first id for a further
                 // one.
-                if (conflictCut <= cut && !firstIds.containsKey(entry.alias.requestId())) {
+                // A purge may have removed all of the first ids.
+                if (conflictCut <= cut
+                    && firstIds != null
+                    && !firstIds.containsKey(entry.alias.requestId())) {
                   output.add(
                       new AliasConflict(
                           entry.alias.name(),

@@ -47,8 +47,8 @@ final class AnnotationTable {
 
   final SortedTable table;
   final OverflowAnnotations overflow;
-  private final SummaryTable summaries;
-  private final LabelIdTree labelIds;
+  final SummaryTable summaries;
+  final LabelIdTree labelIds;
   private final Supplier<PipelineConfig> configSupplier;
   private final int maxInlineCount;
 

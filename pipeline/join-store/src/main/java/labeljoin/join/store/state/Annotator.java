@@ -42,6 +42,12 @@ final class Annotator {
         0);
   }
 
+  /** Makes the change feed and the aggregates visit the row. */
+  void recordErasure(Row row) {
+    recordRevision(row, new Prediction(row.eventTime()));
+    recordAnnotation(row);
+  }
+
   /** Adds a further record. No example carries a {@code late} one. */
   void addAttempt(Row row, byte[] record, boolean late) {
     Prediction prediction = state.annotations.loadPrediction(row, cut);

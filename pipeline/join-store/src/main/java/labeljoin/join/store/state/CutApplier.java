@@ -102,7 +102,11 @@ public final class CutApplier {
       while (position < offset + length && count < BATCH_ENTRY_COUNT) {
         batchPositions[count] = position;
         batchHashes[count] = LogEntries.getIdHash(entries, position);
-        count += range.containsHash(batchHashes[count]) ? 1 : 0;
+        count +=
+            range.containsHash(batchHashes[count])
+                    || LogEntries.getKind(entries, position) == LogEntries.ERASURE
+                ? 1
+                : 0;
         position += LogEntries.getEntryLength(entries, position);
       }
       state.directory.recordProgress();
@@ -147,7 +151,8 @@ public final class CutApplier {
   private void prefetchEntry(byte[] entries, int position) {
     long idHash = LogEntries.getIdHash(entries, position);
     if (!range.containsHash(idHash)
-        || LogEntries.isAliasKind(LogEntries.getKind(entries, position))) {
+        || LogEntries.isAliasKind(LogEntries.getKind(entries, position))
+        || state.erasures.isErased(idHash)) {
       return;
     }
     int bodyOffset = position + LogEntries.HEADER_BYTES;
@@ -157,6 +162,8 @@ public final class CutApplier {
             LabelEvent.decode(LogEntries.readBody(entries, position)),
             RecordFields.copyId(entries, bodyOffset),
             idHash);
+      } else if (LogEntries.getKind(entries, position) == LogEntries.ERASURE) {
+        state.finder.findRowKeys(idHash, RecordFields.copyId(entries, bodyOffset), expiryTime);
       } else {
         findAttemptedRows(entries, bodyOffset, idHash);
         findOtherUses(entries, bodyOffset, idHash, RecordFields.getEventTime(entries, bodyOffset));
@@ -205,13 +212,48 @@ public final class CutApplier {
       case LogEntries.ALIASED_LABEL ->
           aliasResolver.applyLabel(
               LabelEvent.decode(LogEntries.readBody(entries, position)), idHash);
+      case LogEntries.ERASURE -> applyErasure(RecordFields.copyId(entries, bodyOffset), idHash);
       default ->
           throw new IllegalArgumentException(
               "cut " + cut + " has an entry of unknown kind " + kind);
     }
   }
 
+  private void applyErasure(byte[] requestId, long idHash) {
+    if (state.erasures.isErased(idHash)) {
+      return;
+    }
+    if (range.containsHash(idHash)) {
+      for (Row row : state.finder.findRowKeys(idHash, requestId, expiryTime)) {
+        state.erasures.addRow(
+            new ErasedRow(row.id(), idHash, row.eventTime(), row.arrivalCut(), cut));
+        annotator.recordErasure(row);
+      }
+      state.held.removeEvents(
+          idHash,
+          new String(requestId, StandardCharsets.UTF_8),
+          held -> annotator.recordClaimedEvent(idHash, held.event()));
+    }
+    state.erasures.addTombstone(idHash, cut);
+    state.erasures.schedulePurge(cut, time);
+  }
+
+  /**
+   * The record's scorer has counted it in the aggregates, and only its features say where. So it
+   * becomes a row that is erased on arrival, which no index names.
+   */
+  private void discardRecord(byte[] array, int offset, int length, long idHash) {
+    long eventTime = RecordFields.getEventTime(array, offset);
+    long rowId = state.blocks.appendRow(array, offset, length, idHash, eventTime, cut);
+    state.erasures.addRow(new ErasedRow(rowId, idHash, eventTime, cut, cut));
+    state.erasures.schedulePurge(cut, time);
+  }
+
   private void applyRecord(byte[] array, int offset, int length, long idHash, long scoredTime) {
+    if (state.erasures.isErased(idHash)) {
+      discardRecord(array, offset, length, idHash);
+      return;
+    }
     List<Row> attemptedRows = findAttemptedRows(array, offset, idHash);
     if (!attemptedRows.isEmpty()) {
       applyAttempt(attemptedRows, Arrays.copyOfRange(array, offset, offset + length), scoredTime);
@@ -290,6 +332,9 @@ public final class CutApplier {
   }
 
   private void applyLabel(LabelEvent event, byte[] requestId, long idHash) {
+    if (state.erasures.isErased(idHash)) {
+      return;
+    }
     Row owner = findCandidate(event, requestId, idHash);
     boolean early = owner == null || event.labelTime() < owner.eventTime();
     if (owner != null

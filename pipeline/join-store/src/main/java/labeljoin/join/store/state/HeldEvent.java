@@ -1,6 +1,9 @@
 package labeljoin.join.store.state;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import labeljoin.core.format.ByteReader;
@@ -62,5 +65,13 @@ public record HeldEvent(LabelEvent event, long arrivalCut, long arrivalTime) {
       }
     }
     return events;
+  }
+
+  /** Returns an event of {@code value}, all of which name the same request id or alias. */
+  static LabelEvent decodeAnyEvent(ByteWriter value) {
+    List<HeldEvent> events = new ArrayList<>();
+    Collection<HeldEvent> unclaimed = decodeAll(value, events::add).values();
+    events.addAll(unclaimed);
+    return events.getFirst().event;
   }
 }

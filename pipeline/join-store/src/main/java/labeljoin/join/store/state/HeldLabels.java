@@ -285,6 +285,24 @@ public final class HeldLabels {
     }
   }
 
+  /** Removes all of the id's events, and passes each on. */
+  void removeEvents(long idHash, String requestId, Consumer<HeldEvent> listener) {
+    scanEvents(
+        idHash,
+        requestId,
+        limits,
+        (held, overflowKey) -> {
+          removeEvent(idHash, held, overflowKey);
+          listener.accept(held);
+        });
+    largeSets.remove(idHash);
+  }
+
+  /** Returns the tables whose values are {@link HeldEvent}s. */
+  List<SortedTable> listEventTables() {
+    return List.of(events, overflow.entries);
+  }
+
   private void removeEvent(long idHash, HeldEvent held, @Nullable Long overflowKey) {
     long expiryTime = held.getExpiryTime(initialRetentionMillis);
     if (overflowKey == null) {

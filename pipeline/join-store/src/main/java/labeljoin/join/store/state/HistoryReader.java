@@ -53,6 +53,9 @@ public final class HistoryReader {
 
   public History readHistory(String requestId, long cut, int maxBytes) {
     long idHash = state.options.hasher().hash(requestId);
+    if (state.erasures.isErased(idHash)) {
+      return new History(List.of(), List.of(), List.of());
+    }
     SizeLimit size = new SizeLimit(maxBytes);
     List<byte[]> records = new ArrayList<>();
     List<Example> examples = new ArrayList<>();

@@ -38,8 +38,8 @@ final class OverflowTable {
 
   static final long MAX_SEQUENCE = (1L << 40) - 1;
 
+  final SortedTable entries;
   private final StoreDirectory directory;
-  private final SortedTable entries;
   private final HashIndex index;
   private final int pageBytes;
   private long nextSequence;

@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import labeljoin.core.format.Envelope;
 import labeljoin.join.store.HashRange;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param minRetainedTime see {@link ExpiryTable#minRetainedTime}; null before format version 7
  * @param expiry null before format version 8
  * @param configVersions null before format version 8
+ * @param erasures null until the cluster's first erasure
  */
 record StoreManifest(
     HashRange range,
@@ -37,7 +39,8 @@ record StoreManifest(
     OverflowTable.@Nullable State lateLabels,
     @Nullable Long minRetainedTime,
     ExpiryTable.@Nullable State expiry,
-    @Nullable List<ConfigHistory.Version> configVersions) {
+    @Nullable List<ConfigHistory.Version> configVersions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ErasureTable.@Nullable State erasures) {
   /**
    * The aliases, and the label events that they have resolved.
    *
@@ -76,6 +79,7 @@ record StoreManifest(
         Long.MIN_VALUE,
         HeldLabels.State.EMPTY,
         SortedTable.State.EMPTY,
+        null,
         null,
         null,
         null,

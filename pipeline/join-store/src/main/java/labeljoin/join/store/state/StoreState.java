@@ -6,6 +6,7 @@ import java.util.Objects;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Expiry;
+import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.Checkpoint;
 import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.StoreFile;
@@ -34,6 +35,7 @@ public final class StoreState {
   public final Journal journal;
   public final AliasTable aliases;
   public final Outbox outbox;
+  public final ErasureTable erasures;
 
   /** Shared by all cursors, each of which uses it only within one page. */
   public final BlockAnnotations blockAnnotations;
@@ -71,6 +73,7 @@ public final class StoreState {
   private long lastExpiryCut = -1;
   private long lastRetainedCut = -1;
   private int nextRunSetIndex;
+  private @Nullable ErasurePurge purge;
 
   private StoreState(
       StoreOptions initialOptions, StoreDirectory directory, StoreManifest manifest) {
@@ -126,7 +129,8 @@ public final class StoreState {
     journal = new Journal(directory, options, manifest.journal());
     StoreManifest.Aliases aliasState =
         Objects.requireNonNullElse(manifest.aliases(), StoreManifest.Aliases.EMPTY);
-    aliases = new AliasTable(directory, options, aliasState);
+    erasures = new ErasureTable(directory, options, manifest.erasures());
+    aliases = new AliasTable(directory, options, aliasState, erasures);
     outbox = new Outbox(directory, options, aliasState.outbox(), appliedCut);
     blockAnnotations = new BlockAnnotations(annotations);
     entryReads = new BlockReads(options.memoryBytes());
@@ -154,6 +158,7 @@ public final class StoreState {
     runSets.add(aliases.excessTable.getRuns());
     runSets.addAll(lateLabels.table.getRunSets());
     runSets.add(expiry.table.getRuns());
+    runSets.addAll(List.of(erasures.tombstones.getRuns(), erasures.rows.getRuns()));
   }
 
   public static StoreState createEmpty(StoreOptions options, long cut) {
@@ -245,6 +250,13 @@ public final class StoreState {
     return new OverflowLists(annotations.overflow.table, attempts, rowId, eventTime);
   }
 
+  /** Returns whether {@code event} names an erased request id, or an alias of one. */
+  public boolean isErased(LabelEvent event) {
+    return event.aliased()
+        ? aliases.isErased(event.requestId())
+        : erasures.isErased(event.requestId());
+  }
+
   public Checkpoint writeCheckpoint() {
     List<PagedFile> files = new ArrayList<>();
     var overflow =
@@ -272,7 +284,8 @@ public final class StoreState {
             lateLabels.table.saveState(files),
             expiry.minRetainedTime,
             expiry.saveState(files),
-            configs.saveState());
+            configs.saveState(),
+            erasures.saveState(files));
     List<StoreFile> identities = new ArrayList<>();
     for (PagedFile file : files) {
       file.sync();
@@ -299,6 +312,10 @@ public final class StoreState {
       lastRetainedCut = retainedCut;
       expireUnreachableData();
       expireTrainingData(Math.min(retainedCut, appliedCut));
+    }
+    if (purge != null && !purge.startNextRewrite()) {
+      purge = null;
+      erasures.batches.removeFirst();
     }
     boolean transferred = appliedTime != Times.NONE && blocks.advanceTransfer(appliedCut);
     for (int count = 0; count < runSets.size(); count++) {
@@ -356,6 +373,13 @@ public final class StoreState {
         options.getRewriteDelayMillis(),
         record -> RecordFields.getEventTime(record.getArray(), 0),
         () -> droppedAnnotationTime = Math.max(droppedAnnotationTime, expiryTime - 1));
+    droppedAnnotationTime =
+        Math.max(droppedAnnotationTime, erasures.rows.getRuns().expireRuns(neededFromTime));
+    if (purge == null
+        && !erasures.batches.isEmpty()
+        && erasures.batches.getFirst().lastCut() <= Math.min(retainedCut, baseCut)) {
+      purge = new ErasurePurge(this, erasures.batches.getFirst());
+    }
     long lastExpiredCut = cuts.findFirstCutByClock(expiryTime) - 1;
     cuts.expireCuts(lastExpiredCut, journal.table.getRuns().expireRuns(lastExpiredCut));
     expiry.table.getRuns().expireRuns(cuts.getFirstCut());

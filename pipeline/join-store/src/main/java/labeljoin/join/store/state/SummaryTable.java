@@ -67,6 +67,11 @@ final class SummaryTable {
     return null;
   }
 
+  /** Returns the row of the summary that is the rest of {@code reader}. */
+  static long readRowId(ByteReader reader) {
+    return Codec.decode(reader.readBytes(reader.getRemaining()), Summary.class).rowId;
+  }
+
   private static @Nullable Summary decodeLastSummary(long rowId, ByteWriter value) {
     Summary last = null;
     for (var reader = new ByteReader(value.getArray(), 0, value.getSize());

@@ -212,6 +212,34 @@ public final class SortedTable {
         });
   }
 
+  /** Marks all that the table has now for {@link #purgeRun}. */
+  public void startPurge() {
+    flushIfBuffered();
+    runs.markRuns(_ -> true);
+  }
+
+  public void flushIfBuffered() {
+    if (!buffer.isEmpty()) {
+      flushBuffer();
+    }
+  }
+
+  /** Starts to rewrite a marked run through {@code eraser}; returns false once none remains. */
+  public boolean purgeRun(Compactor eraser) {
+    Compactor compactAndErase =
+        (key, value) -> {
+          compactor.compactValue(key, value);
+          if (value.getSize() > 0) {
+            eraser.compactValue(key, value);
+          }
+        };
+    return runs.purgeRun(
+        _ -> true,
+        run ->
+            new TableMerge(
+                List.of(run), createWriter(), compactAndErase, run.getHeader()::replaceFile));
+  }
+
   public long getSizeBytes() {
     return bufferBytes
         + runs.getRuns().stream().mapToLong(run -> run.getHeader().file().size()).sum();

@@ -72,6 +72,15 @@ public final class RecordWriter {
 
   /** Appends the example that {@code rows} is at. Unlike the other methods, it is thread-safe. */
   public void writeExampleRow(ByteWriter output, ExampleRowReader rows) {
+    if (rows.getRevision() == Example.DELETED_REVISION) {
+      writeRecordKey(output, rows.getRecord());
+      writeAscii(output, ",\"window\":");
+      output.writeBytes(windowNames[rows.getWindowIndex()]);
+      writeAscii(output, ",\"cut\":");
+      writeInteger(output, rows.getCut());
+      writeAscii(output, ",\"deleted\":true}");
+      return;
+    }
     writeRecordMembers(output, rows.getRecord());
     finishExample(
         output, rows.getWindowIndex(), rows.getOutcome(), rows.getRevision(), rows.getCut());
@@ -151,11 +160,15 @@ public final class RecordWriter {
   }
 
   /** Leaves the object open. */
-  private void writeRecordMembers(ByteWriter output, PredictionRecord record) {
+  private static void writeRecordKey(ByteWriter output, PredictionRecord record) {
     writeAscii(output, "{\"request_id\":");
     writeString(output, record.requestId, 0, record.requestIdLength);
     writeAscii(output, ",\"event_time\":");
     writeTime(output, record.eventTime);
+  }
+
+  private void writeRecordMembers(ByteWriter output, PredictionRecord record) {
+    writeRecordKey(output, record);
     writeAscii(output, ",\"merchant_id\":");
     writeString(output, record.merchantId, 0, record.merchantIdLength);
     writeAscii(output, ",\"attempt\":");

@@ -1,0 +1,367 @@
+package labeljoin.simulation;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
+import labeljoin.core.config.Times;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.join.Example;
+import labeljoin.core.join.ExampleColumns;
+import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.join.Shard;
+import labeljoin.core.record.Alias;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelValue;
+import labeljoin.core.runtime.Endpoint;
+import labeljoin.node.NodeServices;
+import labeljoin.node.api.LabelService;
+import labeljoin.node.api.ReadService;
+import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.testkit.Simulator;
+import labeljoin.testkit.TestExamples;
+import labeljoin.workload.api.Prediction;
+import labeljoin.workload.api.ScoreRequest;
+import labeljoin.workload.api.ServedRecord;
+
+/**
+ * A second client, whose cardholders pay, get labels and aliases, and are then erased or kept. Each
+ * has a merchant of their own, so that its aggregates count no other payment. A failure names the
+ * invariant ERASURE.
+ */
+final class SimulatedErasures {
+  private static final int CARDHOLDER_COUNT = 12;
+  private static final int MAX_START_MILLIS = 16_000;
+  private static final int MAX_CALL_GAP_MILLIS = 1500;
+  private static final long TIMEOUT_MILLIS = 2000;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final String PREFIX = "holder-";
+
+  private enum Selector {
+    NONE,
+    FEATURE,
+    REQUEST_IDS
+  }
+
+  private record Cardholder(String name, List<String> requestIds, Selector selector) {
+    String getProbeId() {
+      return "probe-of-" + name;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final SplittableRandom random;
+  private final List<Cardholder> cardholders = new ArrayList<>();
+
+  /** The examples that a read had shown before their erasure, as request id and window. */
+  private final Set<String> shownKeys = new HashSet<>();
+
+  private int unfinishedCount = CARDHOLDER_COUNT;
+
+  SimulatedErasures(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    simulator = cluster.getSimulator();
+    random = simulator.getRandom().split();
+    for (int index = 0; index < CARDHOLDER_COUNT; index++) {
+      String name = PREFIX + index + "-";
+      var cardholder =
+          new Cardholder(
+              name,
+              IntStream.range(0, random.nextInt(1, 6)).mapToObj(number -> name + number).toList(),
+              Selector.values()[index % Selector.values().length]);
+      cardholders.add(cardholder);
+      simulator.scheduleMillis(random.nextInt(MAX_START_MILLIS), () -> runCardholder(cardholder));
+    }
+  }
+
+  boolean isDone() {
+    return unfinishedCount == 0;
+  }
+
+  /** Checks the reads after the run. With {@code expires}, a prediction may be absent anyway. */
+  void checkFinalState(boolean expires) {
+    SimulatedReader reader = new SimulatedReader(cluster);
+    long cut = reader.flush();
+    List<Example> changes =
+        expires
+            ? List.of()
+            : cluster.callUntilAvailable(
+                scorer ->
+                    readExamples(
+                        scorer.reads().readExampleChanges(0, cut, null, Shard.ALL, true, false)));
+    List<String> deletedKeys =
+        changes.stream()
+            .filter(change -> change.revision() == Example.DELETED_REVISION)
+            .map(SimulatedErasures::formatKey)
+            .toList();
+    check(
+        expires || deletedKeys.containsAll(shownKeys), "the feed lacks a deletion of " + shownKeys);
+    check(
+        deletedKeys.size() == Set.copyOf(deletedKeys).size(),
+        "a deletion is repeated: " + deletedKeys);
+    for (Example change : changes) {
+      boolean erased =
+          cardholders.stream()
+              .anyMatch(
+                  cardholder ->
+                      cardholder.selector != Selector.NONE
+                          && cardholder.requestIds.contains(getRequestId(change)));
+      check(
+          erased == (change.revision() == Example.DELETED_REVISION),
+          "the feed has revision " + change.revision() + " of " + formatKey(change));
+    }
+    for (Cardholder cardholder : cardholders) {
+      for (String requestId : cardholder.requestIds) {
+        Prediction prediction = reader.getPrediction(requestId);
+        check(
+            cardholder.selector == Selector.NONE
+                ? expires || (!prediction.records().isEmpty() && !prediction.labels().isEmpty())
+                : prediction.equals(Prediction.NOT_FOUND),
+            requestId + " of " + cardholder + " is " + prediction);
+      }
+      for (ServedRecord probe : reader.getPrediction(cardholder.getProbeId()).records()) {
+        for (String aggregate : List.of("merchant_count", "merchant_frauds")) {
+          check(
+              probe.derivedFeatures().getOrDefault(aggregate, 0).longValue() == 0,
+              aggregate + " counts erased predictions in " + probe);
+        }
+      }
+    }
+    List<LabelEvent> heldEvents =
+        cluster.callUntilAvailable(
+            scorer ->
+                scorer
+                    .reads()
+                    .readHeldLabels(null)
+                    .thenCompose(snapshot -> SimulatedCluster.readAll(snapshot.pages())));
+    check(
+        heldEvents.stream().noneMatch(event -> event.requestId().contains(PREFIX)),
+        "labels are held: " + heldEvents);
+  }
+
+  private void runCardholder(Cardholder cardholder) {
+    CompletableFuture<?> written = writePayments(cardholder);
+    CompletableFuture<?> finished =
+        cardholder.selector == Selector.NONE
+            ? written
+            : written.thenCompose(_ -> eraseAndCheck(cardholder));
+    finished.whenComplete(
+        (_, failure) ->
+            simulator.scheduleMillis(
+                0,
+                () -> {
+                  if (failure != null) {
+                    throw new AssertionError(
+                        "ERASURE: " + ServiceException.unwrap(failure).getMessage(), failure);
+                  }
+                  unfinishedCount--;
+                }));
+  }
+
+  private CompletableFuture<?> eraseAndCheck(Cardholder cardholder) {
+    return send(scorer -> scorer.reads().flush())
+        .thenCompose(
+            earlierCut ->
+                readKeys(cardholder, earlierCut.number())
+                    .thenAccept(shownKeys::addAll)
+                    .thenCompose(
+                        _ ->
+                            send(
+                                scorer ->
+                                    callController(
+                                        scorer,
+                                        ErasureProtocol.START,
+                                        createSelection(scorer, cardholder))))
+                    .thenCompose(this::awaitJob)
+                    .thenCompose(
+                        status -> {
+                          check(
+                              Set.copyOf(cardholder.requestIds).containsAll(status.matchedIds()),
+                              "the job matched " + status.matchedIds());
+                          return CompletableFuture.allOf(
+                              sendPayment(
+                                  cardholder,
+                                  cardholder.getProbeId(),
+                                  simulator.getEventTime(),
+                                  0,
+                                  Map.of()),
+                              readKeys(cardholder, earlierCut.number())
+                                  .thenAccept(
+                                      keys ->
+                                          check(
+                                              keys.isEmpty(),
+                                              "cut "
+                                                  + earlierCut.number()
+                                                  + " still has "
+                                                  + keys)));
+                        }))
+        .thenCompose(_ -> writePayments(cardholder));
+  }
+
+  /** The feature's value may be only in a record that no example carries. */
+  private CompletableFuture<?> writePayments(Cardholder cardholder) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (String requestId : cardholder.requestIds) {
+      long eventTime = simulator.getEventTime() - random.nextLong(2 * 3_600_000);
+      calls.add(
+          sendPayment(cardholder, requestId, eventTime, 0, Map.of("country", cardholder.name)));
+      if (random.nextBoolean()) {
+        calls.add(sendPayment(cardholder, requestId, eventTime + random.nextInt(2), 1, Map.of()));
+      }
+      Alias alias = new Alias("charge-of-" + requestId, requestId);
+      boolean aliased = random.nextBoolean();
+      var label =
+          new LabelService.Label(
+              aliased ? alias.name() : requestId,
+              simulator.getEventTime(),
+              LabelValue.FRAUD,
+              0,
+              aliased,
+              null,
+              null,
+              false);
+      calls.add(
+          send(
+              scorer ->
+                  scorer
+                      .labels()
+                      .append(new LabelService.Batch("customer", 0, List.of(label), Times.NONE))));
+      calls.add(
+          send(
+              scorer ->
+                  scorer
+                      .labels()
+                      .appendAliases(new LabelService.AliasBatch(List.of(alias), Times.NONE))));
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> sendPayment(
+      Cardholder cardholder,
+      String requestId,
+      long eventTime,
+      int attempt,
+      Map<String, Object> features) {
+    var request = new ScoreRequest(requestId, eventTime, cardholder.name, features, attempt);
+    return send(scorer -> scorer.batchScorer().score(cluster.getTypes().toRecord(request)));
+  }
+
+  private static ErasureProtocol.Selection createSelection(
+      SimulatedScorer scorer, Cardholder cardholder) {
+    NodeServices services = scorer.services();
+    IdHasher hasher = new IdHasher(services.context().getCluster().idHashKey());
+    return cardholder.selector == Selector.FEATURE
+        ? new ErasureProtocol.Selection(
+            FeatureMatch.parse(services.state().getSchema(), hasher, "country", cardholder.name),
+            List.of())
+        : new ErasureProtocol.Selection(null, cardholder.requestIds);
+  }
+
+  private CompletableFuture<ErasureProtocol.Status> awaitJob(ErasureProtocol.Status status) {
+    if (status.state() == ErasureProtocol.State.DONE) {
+      return CompletableFuture.completedFuture(status);
+    }
+    CompletableFuture<ErasureProtocol.Status> next = new CompletableFuture<>();
+    simulator.scheduleMillis(
+        RETRY_DELAY_MILLIS,
+        () ->
+            sendAttempt(
+                scorer ->
+                    callController(
+                        scorer,
+                        ErasureProtocol.GET_STATUS,
+                        new ErasureProtocol.JobId(status.jobId())),
+                next));
+    return next.thenCompose(this::awaitJob);
+  }
+
+  private static <Q, R> CompletableFuture<R> callController(
+      SimulatedScorer scorer, Endpoint<Q, R> endpoint, Q request) {
+    return scorer
+        .services()
+        .state()
+        .callController(endpoint, request, TIMEOUT_MILLIS, scorer.loop());
+  }
+
+  /** Returns the cardholder's examples of the shortest window; none if {@code cut} has expired. */
+  private CompletableFuture<List<String>> readKeys(Cardholder cardholder, long cut) {
+    var filter =
+        new ReadService.ExampleFilter("1h", cut, Long.MIN_VALUE, Long.MAX_VALUE, Shard.ALL);
+    return send(scorer -> readExamples(scorer.reads().readExamples(filter, true)))
+        .exceptionallyCompose(
+            failure ->
+                hasCode(failure, ErrorCode.EXPIRED)
+                    ? CompletableFuture.completedFuture(List.of())
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(
+            examples ->
+                examples.stream()
+                    .filter(example -> cardholder.requestIds.contains(getRequestId(example)))
+                    .map(SimulatedErasures::formatKey)
+                    .toList());
+  }
+
+  private static CompletableFuture<List<Example>> readExamples(
+      CompletableFuture<ReadService.Snapshot<ExampleColumns>> opened) {
+    return opened
+        .thenCompose(snapshot -> SimulatedCluster.readAll(snapshot.pages()))
+        .thenApply(
+            batches ->
+                batches.stream()
+                    .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
+                    .toList());
+  }
+
+  private static String getRequestId(Example example) {
+    return LabelEvent.readId(new ByteReader(example.record()));
+  }
+
+  private static String formatKey(Example example) {
+    return getRequestId(example) + "/" + example.windowIndex();
+  }
+
+  /** Calls random scorers, after a random delay, until one gives an answer other than 503. */
+  private <T> CompletableFuture<T> send(Function<SimulatedScorer, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    simulator.scheduleMillis(
+        random.nextBoolean() ? 0 : random.nextInt(MAX_CALL_GAP_MILLIS),
+        () -> sendAttempt(operation, result));
+    return result;
+  }
+
+  private <T> void sendAttempt(
+      Function<SimulatedScorer, CompletableFuture<T>> operation, CompletableFuture<T> result) {
+    cluster
+        .call(cluster.chooseScorer(), TIMEOUT_MILLIS, operation)
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else if (hasCode(failure, ErrorCode.UNAVAILABLE)) {
+                simulator.scheduleMillis(RETRY_DELAY_MILLIS, () -> sendAttempt(operation, result));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private static boolean hasCode(Throwable failure, ErrorCode code) {
+    return ServiceException.unwrap(failure) instanceof ServiceException cause
+        && cause.getCode() == code;
+  }
+
+  private static void check(boolean condition, String violation) {
+    if (!condition) {
+      throw new AssertionError("ERASURE: " + violation);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package labeljoin.join.store.query;
+
+import java.util.List;
+import labeljoin.core.config.Times;
+import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.store.Cursor;
+import labeljoin.join.store.state.OverflowLists;
+import labeljoin.join.store.state.StoreState;
+import labeljoin.join.store.state.Timeline;
+
+/** The request ids of the predictions of which any record has a value of a feature. */
+public final class MatchCursor implements Cursor<String> {
+  private final StoreState state;
+  private final FeatureMatch match;
+  private final long cut;
+  private final PredictionRecord record;
+  private final RowScanner rows;
+  private int byteCount;
+
+  /** {@code types} must decode every record up to {@code cut}. */
+  public MatchCursor(StoreState state, FeatureMatch match, long cut, FeatureType[] types) {
+    this.state = state;
+    this.match = match;
+    this.cut = cut;
+    record = new PredictionRecord(types);
+    rows = new RowScanner(state, RowScanner.Mode.ALL_ROWS);
+    rows.planLazily(
+        extent -> extent.minCut() <= cut && extent.maxTime() >= getMinTime(), rows::planBlock);
+  }
+
+  @Override
+  public boolean readPage(List<String> output) {
+    long minTime = getMinTime();
+    return rows.scanPage(
+        row -> {
+          byteCount = 0;
+          if (row.arrivalCut <= cut
+              && row.eventTime >= minTime
+              && row.isOwned()
+              && !row.isPurged()
+              && matchesRow(row)) {
+            output.add(record.getRequestId());
+          }
+          return byteCount;
+        });
+  }
+
+  /** An expired row may have an attempt that a look-up still shows. */
+  private long getMinTime() {
+    long expiryTime = state.getExpiryTime();
+    return expiryTime == Times.NONE
+        ? Long.MIN_VALUE
+        : expiryTime - state.options.config().dedupeWindowMillis();
+  }
+
+  private boolean matchesRow(ScannedRow row) {
+    if (matchesRecord(row.block.readRecord(row.getRowIndex()))) {
+      return true;
+    } else if (!row.isAnnotatedAfter(0)
+        || (row.eventTime < state.getExpiryTime() && row.eventTime <= state.getDroppedTime())) {
+      return false;
+    }
+    Timeline timeline = row.createTimeline();
+    if (!timeline.hasOverflowed(cut)) {
+      return state.readAttemptRecords(timeline, 0, cut).stream().anyMatch(this::matchesRecord);
+    }
+    boolean[] matches = {false};
+    OverflowLists.Scan scan =
+        state
+            .openOverflowLists(row.getRowId(), row.eventTime)
+            .scanAttempts(0, cut, attempt -> matches[0] |= matchesRecord(attempt));
+    boolean remaining = true;
+    while (remaining && !matches[0]) {
+      remaining = scan.readPage();
+    }
+    return matches[0];
+  }
+
+  private boolean matchesRecord(byte[] encoded) {
+    byteCount = Math.min(byteCount + encoded.length, state.options.pageBytes());
+    return match.matchesRecord(record.decode(encoded), state.options.hasher());
+  }
+}

@@ -1,0 +1,327 @@
+package labeljoin.node.erasure;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.Role;
+import labeljoin.core.cut.Cuts;
+import labeljoin.core.format.Envelope;
+import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.Pages;
+import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.RetryPolicy;
+import labeljoin.node.backup.ClusterSnapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the erasure jobs, one at a time. A job finds the ids of its feature, logs a tombstone for
+ * each id, and is done once the join and the aggregates have applied them. Every step may be
+ * repeated, so a new term starts the job again from its committed ids.
+ */
+public final class ErasureCoordinator {
+  /** Bounds a job in the metadata store, and what a value that many cardholders share destroys. */
+  public static final int MAX_MATCHED_ID_COUNT = 200_000;
+
+  private static final String KEY_PREFIX = "erasure.";
+  private static final String PROGRESS_KEY = KEY_PREFIX + "progress";
+  private static final String JOB_KEY_PREFIX = KEY_PREFIX + "job.";
+  private static final Envelope PROGRESS_ENVELOPE = new Envelope("LJEP", 1);
+  private static final Envelope JOB_ENVELOPE = new Envelope("LJEJ", 1);
+
+  /** That of {@code restore --erasures}. No client reads the join until it is applied. */
+  private static final long RESTORE_JOB_ID = 0;
+
+  private static final int IDS_PER_APPEND = 2000;
+  private static final long CALL_TIMEOUT_MILLIS = 5000;
+  private static final long FLUSH_TIMEOUT_MILLIS = 30_000;
+
+  /** How long the command may take to read the result. */
+  private static final long ENDED_JOB_MILLIS = 600_000;
+
+  private record Progress(long lastJobId, long erasureCut) {}
+
+  /**
+   * A stored job.
+   *
+   * @param match null once {@code requestIds} are known
+   * @param byFeature whether the command needs {@code requestIds} as a result
+   */
+  private record Job(
+      long id,
+      @Nullable FeatureMatch match,
+      List<String> requestIds,
+      boolean byFeature,
+      ErasureProtocol.State state) {
+    Job withState(ErasureProtocol.State newState, List<String> newIds) {
+      return new Job(id, null, newIds, byFeature, newState);
+    }
+  }
+
+  private final ControllerTerm term;
+  private final EventLoop loop;
+  private final Cuts cuts;
+  private final JoinReader join;
+
+  /** As committed. */
+  private final NavigableMap<Long, Job> jobs = new TreeMap<>();
+
+  private Progress progress = new Progress(RESTORE_JOB_ID, 0);
+  private boolean isBusy;
+  private String waitReason = "";
+  private int scorerIndex;
+
+  private ErasureCoordinator(ControllerTerm term, Cuts cuts, JoinReader join) {
+    this.term = term;
+    loop = term.getLoop();
+    this.cuts = cuts;
+    this.join = join;
+  }
+
+  public static CompletableFuture<?> start(ControllerTerm term, Cuts cuts, JoinReader join) {
+    return term.read(KEY_PREFIX).thenAccept(new ErasureCoordinator(term, cuts, join)::resumeJobs);
+  }
+
+  /** Returns {@code snapshot} with a job that erases {@code requestIds} before any read. */
+  public static ClusterSnapshot addRestoreJob(
+      ClusterSnapshot snapshot, Collection<String> requestIds) {
+    Map<String, byte[]> metadata = new TreeMap<>(snapshot.metadata());
+    Set<String> allIds = new LinkedHashSet<>(requestIds);
+    byte[] earlier = metadata.get(JOB_KEY_PREFIX + RESTORE_JOB_ID);
+    if (earlier != null) {
+      allIds.addAll(JOB_ENVELOPE.decode(earlier, Job.class).requestIds);
+    }
+    metadata.putAll(
+        encodeJob(
+            new Job(
+                RESTORE_JOB_ID, null, List.copyOf(allIds), false, ErasureProtocol.State.RUNNING)));
+    return new ClusterSnapshot(
+        snapshot.cut(),
+        snapshot.cutTime(),
+        snapshot.wallMillis(),
+        snapshot.modelVersion(),
+        snapshot.members(),
+        metadata,
+        snapshot.archiveFiles(),
+        snapshot.partitions());
+  }
+
+  private void resumeJobs(Map<String, byte[]> values) {
+    values.forEach(
+        (key, value) -> {
+          if (key.equals(PROGRESS_KEY)) {
+            progress = PROGRESS_ENVELOPE.decode(value, Progress.class);
+          } else {
+            acceptJob(JOB_ENVELOPE.decode(value, Job.class));
+          }
+        });
+    Job restoreJob = jobs.get(RESTORE_JOB_ID);
+    if (restoreJob != null && restoreJob.state == ErasureProtocol.State.RUNNING) {
+      term.publish(StateKeys.ERASURE_CUT, Long.MAX_VALUE);
+    } else if (progress.erasureCut > 0) {
+      term.publish(StateKeys.ERASURE_CUT, progress.erasureCut);
+    }
+    term.serve(ErasureProtocol.START, (_, selection) -> addJob(selection));
+    // A former controller would not know a later job.
+    term.serve(
+        ErasureProtocol.GET_STATUS,
+        (_, request) -> term.confirmLeadership().thenApply(_ -> getStatus(request.jobId())));
+    runNextJob();
+  }
+
+  private CompletableFuture<ErasureProtocol.Status> addJob(ErasureProtocol.Selection selection) {
+    progress = new Progress(progress.lastJobId + 1, progress.erasureCut);
+    Job job =
+        new Job(
+            progress.lastJobId,
+            selection.match(),
+            selection.requestIds(),
+            selection.match() != null,
+            ErasureProtocol.State.RUNNING);
+    return commitJob(job)
+        .thenApply(
+            _ -> {
+              runNextJob();
+              return getStatus(job.id);
+            });
+  }
+
+  private ErasureProtocol.Status getStatus(long jobId) {
+    Job job = jobs.get(jobId);
+    if (job == null) {
+      throw new ServiceException(
+          ErrorCode.NOT_FOUND,
+          "erasure job " + jobId + " is unknown, or ended over 10 minutes ago");
+    }
+    return switch (job.state) {
+      case RUNNING -> new ErasureProtocol.Status(jobId, job.state, List.of(), waitReason);
+      case DONE -> new ErasureProtocol.Status(jobId, job.state, job.requestIds, "");
+      case REFUSED ->
+          new ErasureProtocol.Status(
+              jobId,
+              job.state,
+              List.of(),
+              "the value matches over %d request ids, so nothing was erased; export them, and pass them as request ids"
+                  .formatted(MAX_MATCHED_ID_COUNT));
+    };
+  }
+
+  private void runNextJob() {
+    Job job =
+        jobs.values().stream()
+            .filter(candidate -> candidate.state == ErasureProtocol.State.RUNNING)
+            .findFirst()
+            .orElse(null);
+    if (isBusy || job == null) {
+      return;
+    }
+    isBusy = true;
+    if (job.match != null) {
+      findIds(job, job.match);
+    } else {
+      logTombstones(job, 0);
+    }
+  }
+
+  private void findIds(Job job, FeatureMatch match) {
+    Runnable retry = () -> findIds(job, match);
+    runStep(
+        cuts.flush(FLUSH_TIMEOUT_MILLIS),
+        retry,
+        cut -> readIds(job, join.readMatchingIds(match, cut.number()), new TreeSet<>(), retry));
+  }
+
+  private void readIds(Job job, Pages<String> pages, Set<String> requestIds, Runnable retry) {
+    runStep(
+        pages.readNext(),
+        retry,
+        page -> {
+          requestIds.addAll(page);
+          if (requestIds.size() > MAX_MATCHED_ID_COUNT) {
+            pages.close();
+            finishStage(job.withState(ErasureProtocol.State.REFUSED, List.of()));
+          } else if (page.isEmpty()) {
+            finishStage(job.withState(ErasureProtocol.State.RUNNING, List.copyOf(requestIds)));
+          } else {
+            readIds(job, pages, requestIds, retry);
+          }
+        });
+  }
+
+  private void logTombstones(Job job, int fromIndex) {
+    Runnable retry = () -> logTombstones(job, fromIndex);
+    if (fromIndex == job.requestIds.size()) {
+      runStep(cuts.flush(FLUSH_TIMEOUT_MILLIS), retry, cut -> commitErasureCut(job, cut.number()));
+      return;
+    }
+    int toIndex = Math.min(job.requestIds.size(), fromIndex + IDS_PER_APPEND);
+    var request = new ErasureProtocol.RequestIds(job.requestIds.subList(fromIndex, toIndex));
+    runStep(
+        callScorer(ErasureProtocol.LOG_TOMBSTONES, request),
+        retry,
+        _ -> logTombstones(job, toIndex));
+  }
+
+  private void commitErasureCut(Job job, long cut) {
+    progress = new Progress(progress.lastJobId, cut);
+    loop.onComplete(
+        commitJob(job),
+        _ -> {
+          term.publish(StateKeys.ERASURE_CUT, cut);
+          awaitAggregates(job, cut);
+        },
+        _ -> {});
+  }
+
+  private void awaitAggregates(Job job, long cut) {
+    Runnable retry = () -> awaitAggregates(job, cut);
+    runStep(
+        callScorer(ErasureProtocol.READ_AGGREGATE_CUT, Endpoint.Empty.INSTANCE),
+        retry,
+        appliedCut -> {
+          if (appliedCut >= cut) {
+            finishStage(
+                job.withState(
+                    ErasureProtocol.State.DONE, job.byFeature ? job.requestIds : List.of()));
+          } else {
+            loop.scheduleMillis(RetryPolicy.CALL.firstDelayMillis(), retry);
+          }
+        });
+  }
+
+  /** A failed write ends the term. */
+  private void finishStage(Job job) {
+    loop.onComplete(
+        commitJob(job),
+        _ -> {
+          isBusy = false;
+          runNextJob();
+        },
+        _ -> {});
+  }
+
+  private CompletableFuture<?> commitJob(Job job) {
+    Map<String, byte[]> values = new TreeMap<>(encodeJob(job));
+    values.put(PROGRESS_KEY, PROGRESS_ENVELOPE.encode(progress));
+    return term.write(values, Set.of()).thenRun(() -> acceptJob(job));
+  }
+
+  private void acceptJob(Job job) {
+    jobs.put(job.id, job);
+    if (job.state != ErasureProtocol.State.RUNNING) {
+      loop.scheduleMillis(
+          ENDED_JOB_MILLIS,
+          () ->
+              loop.onComplete(
+                  term.write(Map.of(), Set.of(JOB_KEY_PREFIX + job.id)),
+                  _ -> jobs.remove(job.id),
+                  _ -> {}));
+    }
+  }
+
+  private static Map<String, byte[]> encodeJob(Job job) {
+    return Map.of(JOB_KEY_PREFIX + job.id, JOB_ENVELOPE.encode(job));
+  }
+
+  /** Calls the next of the scorers that are up. */
+  private <Q, R> CompletableFuture<R> callScorer(Endpoint<Q, R> endpoint, Q request) {
+    List<Membership.Member> scorers =
+        Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)).getMembers(Role.SCORER).stream()
+            .filter(Membership.Member::up)
+            .toList();
+    if (scorers.isEmpty()) {
+      return CompletableFuture.failedFuture(ServiceException.unavailable("no scorer is up"));
+    }
+    scorerIndex = (scorerIndex + 1) % scorers.size();
+    return term.getContext()
+        .getNetwork()
+        .call(scorers.get(scorerIndex).spec().id(), endpoint, request, CALL_TIMEOUT_MILLIS, loop);
+  }
+
+  private <T> void runStep(CompletableFuture<T> step, Runnable retry, Consumer<T> onSuccess) {
+    loop.onComplete(
+        step,
+        result -> {
+          waitReason = "";
+          onSuccess.accept(result);
+        },
+        failure -> {
+          waitReason = failure.getMessage();
+          loop.scheduleMillis(RetryPolicy.CALL.maxDelayMillis(), retry);
+        });
+  }
+}

@@ -1,0 +1,114 @@
+package labeljoin.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.request.FieldNames;
+import labeljoin.core.request.RequestRules;
+import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.Loop;
+import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.server.api.Blocking;
+import labeljoin.server.api.ScorerApi;
+import labeljoin.server.http.json.JsonInput;
+import labeljoin.server.security.Authorizer;
+
+/** Starts erasure jobs and shows their state. A call may be sent again after a 503. */
+final class ErasureRoutes {
+  private static final String PATH = "/v1/admin/erasures";
+  private static final FieldNames FIELDS = new FieldNames(1, "feature", "value", "request_ids");
+  private static final long TIMEOUT_MILLIS = 8000;
+
+  private final ClusterState state;
+  private final IdHasher hasher;
+  private final EventLoop loop;
+
+  ErasureRoutes(ScorerApi api) {
+    state = api.services.state();
+    hasher = new IdHasher(api.services.context().getCluster().idHashKey());
+    loop = api.services.context().createLoop(Loop.ERASURE_ADMIN);
+  }
+
+  List<Route> getRoutes() {
+    return List.of(
+        new Route(HttpMethod.POST, PATH, Authorizer.ADMIN, this::startJob),
+        new Route(
+            HttpMethod.GET,
+            PATH + "/{job_id}",
+            Authorizer.ADMIN,
+            request ->
+                callController(
+                    ErasureProtocol.GET_STATUS,
+                    new ErasureProtocol.JobId(request.getPathNumber("job_id")))));
+  }
+
+  private Reply startJob(Request request) {
+    // The feature may have just been added.
+    Blocking.await(state.confirmCurrent());
+    return callController(
+        ErasureProtocol.START, JsonInput.readBody(request.body, this::readSelection));
+  }
+
+  private <Q> Reply callController(Endpoint<Q, ErasureProtocol.Status> endpoint, Q request) {
+    ErasureProtocol.Status status =
+        Blocking.await(state.callController(endpoint, request, TIMEOUT_MILLIS, loop));
+    return Reply.createJson(
+        json -> {
+          json.writeNumberField("job_id", status.jobId());
+          json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
+          json.writeStringField("message", status.message());
+          json.writeArrayFieldStart("matched_request_ids");
+          for (String requestId : status.matchedIds()) {
+            json.writeString(requestId);
+          }
+          json.writeEndArray();
+        });
+  }
+
+  /** An unknown field is refused, since an erasure cannot be undone. */
+  private ErasureProtocol.Selection readSelection(JsonInput input) throws IOException {
+    String feature = null;
+    String value = null;
+    List<String> requestIds = null;
+    int seenMask = 0;
+    for (String name = input.nextMember(); name != null; name = input.nextMember()) {
+      seenMask = FIELDS.markSeen(seenMask, name);
+      switch (name) {
+        case "feature" -> feature = input.readString(name);
+        case "value" -> value = input.readString(name);
+        case "request_ids" -> requestIds = readRequestIds(input);
+        default ->
+            throw ServiceException.invalid(
+                RequestRules.quoteName(name)
+                    + " is unknown; expected feature, value or request_ids");
+      }
+    }
+    if (feature != null && value != null && requestIds == null) {
+      RequestRules.checkStringLength("value", RequestRules.encodeUtf8("value", value).length);
+      return new ErasureProtocol.Selection(
+          FeatureMatch.parse(state.getSchema(), hasher, feature, value), List.of());
+    } else if (feature == null && value == null && requestIds != null) {
+      return new ErasureProtocol.Selection(null, requestIds);
+    }
+    throw ServiceException.invalid("give either feature and value, or request_ids");
+  }
+
+  private static List<String> readRequestIds(JsonInput input) throws IOException {
+    input.checkArray("request_ids");
+    List<String> requestIds = new ArrayList<>();
+    while (input.nextElement()) {
+      String field = "request_ids[" + requestIds.size() + "]";
+      requestIds.add(input.readString(field));
+      RequestRules.checkId(field, requestIds.getLast());
+      RequestRules.checkBatchSize("request_ids", requestIds.size());
+    }
+    return requestIds;
+  }
+}
