@@ -135,8 +135,13 @@ paths:
         - {name: cut, in: query, description: "Default: the newest joined cut.", schema: {type: integer, minimum: 0}, example: 3}
         - {name: shard, in: query, schema: {type: integer, minimum: 0}, example: 0}
         - {name: shard_count, in: query, schema: {type: integer, minimum: 1}, example: 4}
+        - {name: include_deleted, in: query, description: Adds a line for each example that was erased., schema: {type: boolean, default: false}, example: true}
       responses:
-        "200": {$ref: "#/components/responses/Examples"}
+        "200":
+          description: One change per line. A failure part-way aborts the connection.
+          headers:
+            labeljoin-cut: {description: The cut that the stream reads., schema: {type: integer}}
+          content: {application/x-ndjson: {schema: {oneOf: [{$ref: "#/components/schemas/Example"}, {$ref: "#/components/schemas/DeletedExample"}]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/unmatched-labels:
     get:
@@ -561,6 +566,25 @@ paths:
       summary: Sets the retention. A shorter one deletes the older data, and a longer one restores none. Scope admin.
       requestBody: {required: true, content: {application/json: {schema: {type: object, required: [retention], properties: {retention: {type: string, examples: [365d]}}}}}}
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/erasures:
+    post:
+      operationId: startErasure
+      summary: Starts a job that erases the request ids, or each id of which a record has the value. It cannot be undone. Scope admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - {type: object, required: [feature, value], properties: {feature: {type: string}, value: {type: string, description: "As text, whatever the feature's type."}}}
+                - {type: object, required: [request_ids], properties: {request_ids: {type: array, maxItems: 50000, items: {type: string}}}}
+      responses: {"200": {$ref: "#/components/responses/ErasureJob"}, default: {$ref: "#/components/responses/Error"}}
+  /v1/admin/erasures/{job_id}:
+    get:
+      operationId: getErasure
+      summary: Shows a job, until 10 minutes after it has ended. Scope admin.
+      parameters: [{name: job_id, in: path, required: true, schema: {type: integer}, example: 1}]
+      responses: {"200": {$ref: "#/components/responses/ErasureJob"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/sources/{name}/resize:
     post:
       operationId: resizeSource
@@ -764,6 +788,18 @@ components:
             required: [error]
             properties:
               error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}, reason: {type: string, description: "Narrows the code, such as event_time_expired."}}}
+    ErasureJob:
+      description: The job's state.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [job_id, state, message, matched_request_ids]
+            properties:
+              job_id: {type: integer}
+              state: {enum: [running, done, refused]}
+              message: {type: string, description: "Why the job was refused, or what it waits for."}
+              matched_request_ids: {type: array, items: {type: string}, description: "The ids that the feature selected, once the job is done."}
     Examples:
       description: One example per line. A failure part-way aborts the connection.
       headers:
@@ -1001,6 +1037,15 @@ components:
         revision: {type: integer, minimum: 1}
         cut: {type: integer, description: Where this revision was emitted.}
         exposure: {type: number, description: "Only for the window newest. The estimated share of the longest window's fraud labels that this example's window has."}
+    DeletedExample:
+      type: object
+      required: [request_id, event_time, window, cut, deleted]
+      properties:
+        request_id: {type: string}
+        event_time: {$ref: "#/components/schemas/Time"}
+        window: {type: string}
+        cut: {type: integer, description: The cut that erased it.}
+        deleted: {const: true}
     Cut:
       type: object
       required: [cut, time, windows, sources]

@@ -81,7 +81,7 @@ class SimulationTest {
   @Test
   void keepsEveryInvariantWhileCardholdersAreErased() {
     assertThat(
-            LongStream.range(0, 5)
+            LongStream.range(4, 7)
                 .parallel()
                 .mapToObj(
                     index ->

@@ -66,7 +66,7 @@ final class ChangeFeedAudit {
           Check.REVISIONS,
           !revisions.isEmpty() && revisions.getLast().equals(example),
           () -> id.requestId + ": the change feed " + revisions + " does not end in " + example)) {
-        checkSequence(id, revisions);
+        checkSequence(id, revisions, isInHistory);
         tallyRevisions(revisions);
         if (isInHistory) {
           checkTiming(id, revisions);
@@ -79,7 +79,8 @@ final class ChangeFeedAudit {
         () -> id.requestId + ": the change feed has rows that are no examples: " + remaining);
   }
 
-  private void checkSequence(IdHistory id, List<ExampleSummary> revisions) {
+  /** A summary lacks the features of another client's record, in which two attempts may differ. */
+  private void checkSequence(IdHistory id, List<ExampleSummary> revisions, boolean isInHistory) {
     for (int index = 0; index < revisions.size(); index++) {
       ExampleSummary current = revisions.get(index);
       ExampleSummary previous = index == 0 ? null : revisions.get(index - 1);
@@ -88,7 +89,8 @@ final class ChangeFeedAudit {
               || (previous.cut() < current.cut()
                   && (!previous.outcome().equals(current.outcome())
                       || !previous.record().equals(current.record())
-                      || id.requests.size() > 1));
+                      || id.requests.size() > 1
+                      || !isInHistory));
       report.expect(
           Check.REVISIONS,
           current.revision() == index + 1 && isChange,

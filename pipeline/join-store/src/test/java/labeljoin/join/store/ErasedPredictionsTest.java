@@ -169,7 +169,7 @@ class ErasedPredictionsTest {
     List<Object> entries =
         new ArrayList<>(
             List.of(createLabel(requestId, 0).withName(alias, true), new Alias(alias, requestId)));
-    entries.add(new Alias(KEPT + "-shared", "id" + (index + 1)));
+    entries.add(new Alias(KEPT + "-shared", "id" + (index + 1) % ID_COUNT));
     int count = random.nextInt(4) == 0 ? OVERFLOW_COUNT : random.nextInt(1, 3);
     int markedAttempt = random.nextInt(count);
     for (int attempt = 0; attempt < count; attempt++) {

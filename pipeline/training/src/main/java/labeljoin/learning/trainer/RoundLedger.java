@@ -2,11 +2,13 @@ package labeljoin.learning.trainer;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -61,11 +63,15 @@ final class RoundLedger {
 
   /** Returns whether the join is about to keep expired records for the newest checkpoint. */
   boolean isCheckpointOverdue(long time) {
+    return getTime(checkpoints.getCommitted().newest())
+        < time - PipelineConfig.getCurrent(term).retentionMillis() / 32;
+  }
+
+  private long getTime(CheckpointPointer checkpoint) {
     NodeContext context = term.getContext();
     long originTime =
         context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis());
-    return Math.max(originTime, checkpoints.getCommitted().newest().cutTime())
-        < time - PipelineConfig.getCurrent(term).retentionMillis() / 32;
+    return Math.max(originTime, checkpoint.cutTime());
   }
 
   /** Commits {@code round} unless one with its number exists, and returns the committed one. */
@@ -149,7 +155,8 @@ final class RoundLedger {
 
   /**
    * Deletes the base checkpoints that hold a record which expired 3/64 of the retention before
-   * {@code expiryTime}, those before them, and their rounds. The newest one stays.
+   * {@code expiryTime}, or that are that old and precede an erasure; also those before them, and
+   * their rounds. The newest one stays.
    */
   CompletableFuture<?> expireCheckpoints(long expiryTime) {
     Checkpoints current = checkpoints.getLatest();
@@ -180,6 +187,9 @@ final class RoundLedger {
     // Versions can be reproduced for about this long. The sample may keep an expired record for as
     // long. That leaves 1/32 of the retention for the rounds, so that a record is gone within 1/8.
     long graceMillis = retentionMillis / 64 * 3;
-    return base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime;
+    boolean precedesErasure =
+        base.cut() < Objects.requireNonNullElse(term.get(StateKeys.ERASURE_CUT), 0L);
+    return (base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime)
+        || (precedesErasure && getTime(base) + graceMillis < expiryTime);
   }
 }

@@ -99,18 +99,18 @@ public final class CutApplier {
   public int applyEntries(byte[] entries, int offset, int length) {
     for (int position = offset; position < offset + length; ) {
       int count = 0;
+      boolean hasErasure = false;
       while (position < offset + length && count < BATCH_ENTRY_COUNT) {
         batchPositions[count] = position;
         batchHashes[count] = LogEntries.getIdHash(entries, position);
-        count +=
-            range.containsHash(batchHashes[count])
-                    || LogEntries.getKind(entries, position) == LogEntries.ERASURE
-                ? 1
-                : 0;
+        boolean isErasure = LogEntries.getKind(entries, position) == LogEntries.ERASURE;
+        hasErasure |= isErasure;
+        count += range.containsHash(batchHashes[count]) || isErasure ? 1 : 0;
         position += LogEntries.getEntryLength(entries, position);
       }
       state.directory.recordProgress();
-      state.ids.prefetchHashes(batchHashes, count);
+      // The hash of an erasure may be outside the range of the index.
+      state.ids.prefetchHashes(batchHashes, hasErasure ? 0 : count);
       for (int index = 0; index < count; index++) {
         try {
           applyEntry(entries, batchPositions[index], batchHashes[index]);
