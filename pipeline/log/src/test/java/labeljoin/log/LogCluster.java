@@ -139,6 +139,7 @@ final class LogCluster {
     getDisk(nodeId).cancelInterrupt();
     SimulatedProcess process = getMachine(nodeId).start();
     FakeClusterState state = new FakeClusterState();
+    state.setValue(StateKeys.SCHEMA, process.getCluster().config().initialSchema());
     startCounts.merge(nodeId, 1L, Long::sum);
     scorers.put(nodeId, new Scorer(process, state, LogNode.start(process, state)));
   }
