@@ -9,4 +9,4 @@
 - **Test.** `DeclineForecastTest.ignoresThePaymentsBeforeTheFirstLabel`, which also checks that a broken source does not count as idle.
 - **Cost.** 64 more numbers for each source in the checkpoint.
 - **calendar-11b.** The usual rate also lagged a large rise of the declines. It is now scaled by the ratio of the last 50 labels to their usual number. Using their own rate instead made a broken source idle after 18 days. The test is `DeclineForecastTest.aSourceIsIdleSoonAfterItsRisenDeclinesEnd`.
-- **Still open.** By reading, the forecast sees a score only once its first window has closed, which can be after the monitor has missed 100 labels. That hold ends by itself. It was not run on a cluster.
+- **The forecast's lag.** It sees a score only once its first window has closed, which can be after the monitor has missed 100 labels. For a feed without fraud labels, the monitor therefore leaves that window's length out of the gap. No example lacks a label before then, but about 100 do when a real outage is held. The test is `FeedMonitorTest.aFeedOfDeclinesIsNotSilentBeforeTheExamplesCanShowThatItIsIdle`. It was not run on a cluster.

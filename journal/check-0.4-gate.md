@@ -2,6 +2,8 @@
 
 The tester is a model that wrote none of the gate. *Ratio* is the mean score over the true fraud rate. Each figure is one run.
 
+It describes the gate before the changes of [gate-exposure.md](gate-exposure.md) and [gate-calibration.md](gate-calibration.md), which fix gate-11 to gate-14.
+
 ## The changed tests
 
 The gate's tests of release 0.3.1 (`PublicationGateTest`, `AcceptedFeedsTest` and `GateLimitsTest`, 83 cases) ran unchanged against the new gate, twice: with the new `GateDriver`, and with

@@ -33,7 +33,7 @@ The last two rows also have the learner's other changes of release 0.4, and prec
 | Choice | Why not the other way |
 |---|---|
 | The nowcast bounds the learner's level, and does not replace it | It reads whole days, so it is a day late. It also knows no segment's delays |
-| Exposure is the score by the last published model, chain-linked | The join's counts have no strata. Served scores move with the level, and the approved share of them collapses when a blocked attack adds payments |
+| Exposure is the score by a published model, [chain-linked](gate-exposure.md) | The join's counts have no strata. Served scores move with the level, and the approved share of them collapses when a blocked attack adds payments |
 | A merchant's risk by source comes from the examples, compared within each event day | A free factor in the triangle is confounded with the level from the day on which the merchant joins |
 | A lasting fault gets a new curve | If its cells are only excluded, one fault is all that the search can hold, and the source confirms no later real change |
 | No change matures into the baseline | That made lost labels a lower level after 74 days. The gate now asks |
@@ -67,24 +67,14 @@ Its rows from 2018-05-16 on were played through the learner and the gate in memo
 - **Delays 6 and 7 shared one rate (fixed).** Each event day had 0 and 85 labels where 42 and 42 were expected, so free multipliers for each cell explained the labels better than the curve did.
   Only the test by groups of delays rejected that fault. Once the earliest onset left one report day before it, the empty cell of delay 6 took the level to a seventh, and the fault passed that test too.
   A bin's rate is now a prior with the weight of 30 labels. No other weight was tried, nor the removal of the bins. The matrix above was not run again.
-- **A new model is linked on rows that it was trained on (gate-1, open).** It scores their frauds higher than it will score new ones, and the last model has not seen the newest of them. The error compounds:
-  the exposure per payment fell from 0.0050 to 0.0016 in six links while the labels stayed. With a 7-day window, every sampled row already has its label. The sample of 2,048 rows has only about 18 frauds, which adds noise.
-  The prototype kept each new model aside for a round, and linked it on that round's new payments. It was not adopted: it had no saved state and no strata, and a short round has too few payments for a link.
-  It should probably link once for each event day, and needs the matrix.
-
-A blocked attack is the link's other defect **(gate-2, open)**. The link keeps the exposure constant when a model learns the attack, so the attack stays a rise of the level. Its declines then lower the exposure instead of the level.
-On a cluster with one source of fraud labels, the exposure fell from 0.0052 before the attack to 0.0022 while the attack was declined, and the honest labels per exposure stayed 2.9 times those of the first day.
-A week after the finding, that step became a change of reporting, and the nowcast fell from 0.021 to 0.0076 against a true 0.02. Publishing was held from day 15 to the end on day 39.
-The attack's end hardly moved the exposure (0.0024). The test driver shows the lasting warning with daily rounds and 108 days of history, though no hold, and none with three sources, which confirm the level.
-A fix must restate the level when a model explains a rise by a segment. Neither case was run with release 0.3.1.
+- **A new model was linked on rows that it was trained on (gate-1),** and a blocked attack stayed in the level (gate-2). See [gate-exposure.md](gate-exposure.md).
 
 ## Open
 
-- calendar-10 passed with little margin until the fix of fixed delays in `DelayCurve`, and has 1.31 on three days since, against its bound of 1.25; release 0.3.1 had up to 1.7. That fix stays, since a fixed delay
-  is common and gave a false fault. The test is unchanged, and expected to fail again. The matrix has not been run since that fix.
+[gate-calibration.md](gate-calibration.md) has the later changes and figures.
+
 - The gate has more lines than the one that it replaces. The segment checks still need an anchor, and the partitions' monitors keep their own counts.
 - With declarations, 4 runs were off by over 1.6: two cold pilots with a large merchant and declines, a cold fall after a postponed weekly file, and a surge while customers lost half. None was analysed, so that those seeds stay unused.
-- The interval is meant to hold the true rate on 95% of the days, and held it on 86 to 88%.
 - The learner still estimates its own delays, and trains on the labels of a declared fault. Its corrections were not removed in turn.
 - A young cluster whose frauds are reported twice is scored up to 1.5 times too high in its fourth week: the prior adds late fraud that is mostly repeated reports.
 - A loss of half of the quickest source, followed by a surge of about twice, has the labels of a recovery until another source reports.

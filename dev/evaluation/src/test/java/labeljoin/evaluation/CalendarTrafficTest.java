@@ -197,7 +197,7 @@ class CalendarTrafficTest {
       withExceptions = AssertionError.class)
   void isCalibratedBeforeAWeeklyFileReportsARiskyNewMerchant() {
     assertDays(
-        day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
+        day -> assertThat(day.ratio()).isBetween(0.8, 1.25),
         new Case("WEEKLY_FILE MERCHANT_JOINS FULL_COVERAGE", 2, 17, 18, 18, false));
   }
 

@@ -303,7 +303,7 @@ public final class PublicationGate {
     String holdReason =
         Optional.ofNullable(checkHighScores(candidate, findings, schema, warnings))
             .orElse(correction.holdReason());
-    Anchor passed = estimator.getMix().getModel();
+    Anchor passed = null;
     if (holdReason == null && candidate != null) {
       lastShift = shift;
       RateInterval interval = labels.interval();

@@ -116,7 +116,7 @@ final class RateEstimator {
   }
 
   /** See {@link TrafficMix#linkModels}. A statement of a fault disputes the labels too. */
-  void linkModels(Anchor passed, List<Resolution> resolutions) {
+  void linkModels(@Nullable Anchor passed, List<Resolution> resolutions) {
     mix.linkModels(
         today,
         passed,

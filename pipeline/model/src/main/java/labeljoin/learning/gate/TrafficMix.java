@@ -200,7 +200,7 @@ final class TrafficMix {
    * @param isDisputed whether the newest labels are. A link to a model that has learned them would
    *     keep their change in the level after its end
    */
-  void linkModels(int today, Anchor passed, boolean isDisputed) {
+  void linkModels(int today, @Nullable Anchor passed, boolean isDisputed) {
     if (isDisputed) {
       next = current;
       strata.values().forEach(stratum -> stratum.link.nextScoreSum = stratum.link.scoreSum);
@@ -229,7 +229,7 @@ final class TrafficMix {
       stratum.link = new Link();
     }
     current = next;
-    next = isDisputed ? current : passed;
+    next = isDisputed || passed == null ? current : passed;
     linkDay = today;
   }
 

@@ -118,10 +118,20 @@ final class DeclarationCommands {
         description = "It reports all but these.")
     private @Nullable List<String> except;
 
+    @Option(names = "--all", description = "It reports every merchant, new ones included.")
+    private boolean all;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
+      if (all && (only != null || except != null)) {
+        throw ServiceException.invalid("--all excludes --only and --except");
+      }
       sendDeclaration(
-          client, output, "coverage", List.of("only", "except"), Arrays.asList(only, except));
+          client,
+          output,
+          "coverage",
+          List.of("only", "except"),
+          Arrays.asList(only, all ? List.of() : except));
     }
   }
 
