@@ -19,7 +19,18 @@ class DevelopmentFactorsTest {
     assertThat(estimateEarlyShare(2, 24)).isLessThan(0.12);
   }
 
+  /** A share near 0 would multiply the 40 young frauds, whose rate implies a share of 0.05. */
+  @Test
+  void youngFraudsKeepTheShareAboveZeroIfNoClosedFraudWasEarly() {
+    assertThat(estimateEarlyShare(0, 100, new DevelopmentFactors.StepEvidence(0.5, 40, 0.05)))
+        .isBetween(0.03, 0.05);
+  }
+
   private static double estimateEarlyShare(int earlyCount, int fraudCount) {
+    return estimateEarlyShare(earlyCount, fraudCount, new DevelopmentFactors.StepEvidence(OPEN_SHARE, 0, 0));
+  }
+
+  private static double estimateEarlyShare(int earlyCount, int fraudCount, DevelopmentFactors.StepEvidence evidence) {
     List<SampledRow> rows =
         IntStream.range(0, fraudCount)
             .mapToObj(
@@ -38,7 +49,6 @@ class DevelopmentFactorsTest {
                         1,
                         0))
             .toList();
-    var evidence = new DevelopmentFactors.StepEvidence(OPEN_SHARE, 0, 0);
     return new DevelopmentFactors(rows, List.of(evidence)).earlyShares[0];
   }
 }
