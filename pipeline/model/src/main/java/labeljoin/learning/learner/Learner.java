@@ -114,7 +114,10 @@ public final class Learner {
   private Schema schema;
   private Declarations declarations = Declarations.NONE;
 
-  /** The number of further fits that try no {@link Blend}, because the last one gained nothing. */
+  /**
+   * The number of further fits that try no {@link Blend}, because the last ones gained nothing. It
+   * is -1 after a gain, since the holdout rejects a useful blend by chance in one fit of ten.
+   */
   private int blendPauseCount;
 
   /** Whether the current round has no new prediction, so that a fit competes with no scoring. */
@@ -318,7 +321,7 @@ public final class Learner {
       return false;
     }
     boolean blends =
-        blendPauseCount == 0 || idle || getIntervalWallMillis() >= LONG_INTERVAL_WALL_MILLIS;
+        blendPauseCount <= 0 || idle || getIntervalWallMillis() >= LONG_INTERVAL_WALL_MILLIS;
     ForestFit fit =
         new ForestFit(
             config,
@@ -339,6 +342,8 @@ public final class Learner {
       if (!blends) {
         blendPauseCount--;
       } else if (fit.getBlendWeight() > 0) {
+        blendPauseCount = -1;
+      } else if (blendPauseCount < 0) {
         blendPauseCount = 0;
       } else {
         blendPauseCount =
