@@ -27,10 +27,12 @@ class DevelopmentFactorsTest {
   }
 
   private static double estimateEarlyShare(int earlyCount, int fraudCount) {
-    return estimateEarlyShare(earlyCount, fraudCount, new DevelopmentFactors.StepEvidence(OPEN_SHARE, 0, 0));
+    return estimateEarlyShare(
+        earlyCount, fraudCount, new DevelopmentFactors.StepEvidence(OPEN_SHARE, 0, 0));
   }
 
-  private static double estimateEarlyShare(int earlyCount, int fraudCount, DevelopmentFactors.StepEvidence evidence) {
+  private static double estimateEarlyShare(
+      int earlyCount, int fraudCount, DevelopmentFactors.StepEvidence evidence) {
     List<SampledRow> rows =
         IntStream.range(0, fraudCount)
             .mapToObj(
