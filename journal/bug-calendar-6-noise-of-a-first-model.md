@@ -15,3 +15,19 @@ The table gives standard deviations of the ratio, for first fits in memory to 40
 - **Open.** One of the 200 runs still missed the bound, and 45 of the 150 had a segment that was over 9% off. Seed 922 will still miss at times. A fix would sample imported history again by a first model's scores, which was not tried.
 - **Tests.** `CalibrationShiftTest`, whose `eachSegmentOfAFirstModelIsWithinTenPercent` is expected to fail.
 - **Cost.** Slight overfitting is no longer corrected: the mean level of the second row rose from 1.000 to 1.008.
+
+## The rest is bias
+
+Sampling error was the wrong explanation for that test. On its 12 runs, the weighted fraud rate of each cell of the same sample is within 0.94 to 1.05. The fit has a mean of 1.06 in the two safer segments and 0.96 in the riskiest.
+An interaction is boosted in steps that each gain under 25, so it is never refitted and stays short. The blend's untested trees are short too, and the final shift then raises all payments.
+
+| Option | Range of the 36 segments | Cost |
+|---|---|---|
+| As it is | 0.90 to 1.10 | |
+| More passes of the refit, without the blend | 0.92 to 1.11 | |
+| Refit every significant split | 0.91 to 1.10 | Not measured |
+| Refit a tree whose splits repeat an earlier tree's | 0.91 to 1.10; without the blend 0.95 to 1.08 | None on three public tables |
+| That, and refit those structures again after the blend | 0.96 to 1.08, so the test passes | See below |
+
+The last option lowered the log loss in all 14 runs on those tables. But average precision fell by 0.004 on the claims, by 0.009 on ULB, and by 0.006 and 0 on two runs of the handbook data with aggregates, and rose by 0.003 on Bank Marketing.
+`WorkingDaysTest` had a ratio of 2.8, probably since the blend no longer diluted a false split on time. It was rejected. Refitting only the structures without time was not tried.

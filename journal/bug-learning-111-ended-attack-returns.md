@@ -18,3 +18,6 @@ The mean score over the fraud rate, on one seed of a unit test:
 | Both | Both | 2.15 | 1.33 | 1.74 |
 
 **Superseded.** The probes and `RetirementShift` are gone; see [exploration.md](exploration.md). The tests of retirement are in `DeclinedOutcomesTest`.
+
+learning-111b stays open. `followsTheEndOfAttacksOnBothRetiredFeaturesWithin1500Payments` has the original bounds, is expected to fail, and gives 2.67. About 16 frauds show the fall, which is too few for a split on time.
+Without the daily mix of imputed declines it gives 2.23, and two other cases fail. Even the plain rate of those payments has a standard error of 25%.

@@ -45,7 +45,7 @@ Both are tests at three standard errors. Otherwise the missing value scores as i
 
 On 9 busy nodes the four quarters of a 32-hour outage had 3.22, 2.21, 0.93 and 0.92. After the repair the ratio was 0.77 to 0.97. Absence stayed neutral for the remaining two days, since the outage was a fifth of that cluster's history.
 I chose this design because its error needs a fault, is named by a warning and ends with a fit, while the other loses ranking every day without a sign. It is the known issue learning-130.
-The other design is the parent of the commit that adds `AbsenceEffects`.
+The other design is the parent of the commit that adds `AbsenceEffects`. [That design was later restored](missing-values.md#a-predictive-absence).
 
 - **Not built:** shrinking the effect by the change of the missing share. By arithmetic, the mean is then wrong after a repair, or in a partial outage.
 - **A first run had 1.31 to 1.79 after retraining.** That was without the gate's change to span both traffic mixes. With it, the served and the ungated ratios agree.

@@ -18,7 +18,7 @@ A better side is no fix. Any fixed path is the score of one typical value, and t
 
 Missing values now follow the larger side, and no pattern includes them. The base trees may still split on absence, which keeps old rows without a feature from diluting it. The offsets then undo that split, and
 the correction trees give its effect to other inputs. Keeping it wherever labels prove it had 2.98 when such a feature became null in all payments, since a single request cannot tell the two apart.
-Never keeping it cost up to 71% of the average precision. So `AbsenceEffects` adds it back while the missing share is stable; [the check](check-0.4-learning.md) has both designs' numbers. The table below is without that stage.
+It is [never kept](#a-predictive-absence).
 
 Offsets of correlated features count their covariance twice. So there are further ones for sets: each key's aggregates, all aggregates, the caller's features, the derived ones, and up to 8 that the newest rows lack together.
 
@@ -57,9 +57,40 @@ An unseen value fails every test for a category, so it scored like the safest va
 | Also refit the level after the offsets of missing values | 1.85 on that seed, whose ratio is 1.19 without a fault. Kept |
 | A prior of 20 frauds instead of 10 | Too slow for a new category that is safe |
 
+## A predictive absence
+
+For a while a last stage, `AbsenceEffects`, kept the effect of an absence whose share was stable; [the check](check-0.4-learning.md) has both designs' numbers. An outage of such a feature then scored 2.7 to 2.8 times the
+fraud rate until the next fit, and 7.6 times in the unit test (learning-130). Without the stage, data whose main signal is an absence loses up to 71% of its average precision.
+
+No model has both. A score depends on its request alone, so a guest and an otherwise equal customer during an outage get the same one. If the outage's mean is within 1.25 of the fraud rate, so is the guests' mean.
+
+| Option | Result |
+|---|---|
+| Keep the effect while the share is stable | A skewed level by default, on every outage. Deleted; commit c32bb24a has it |
+| Limit the effect to a factor of 1.25 | Not built: it uses the whole tolerance for little ranking |
+| Keep it only where several features are absent together | Not built: those usually come from one service, and fail together |
+| Let scorers detect the outage | Not built: retries would get other scores |
+| **Never keep it, and name the feature** | Chosen. The note `predictive_absence` tells the user to send the fact as a value, which keeps both ranking and level |
+
+## Added features
+
+An added feature was learned later than in 0.3.1 (learning-131). The old rows hide its safe side from a split's test, which had a gain of 6.6 against the required 11. The blend then took a part of the effect, and the rest was insignificant.
+The table counts, of 10 seeds, those on which 300 payments raised a value with 25% fraud from 0.03 to over 0.1.
+
+| Option | Seeds |
+|---|---:|
+| Release 0.3.1, with the 168 lines of `AddedFeatures` | 9 |
+| No special treatment | 4 |
+| A likelihood-ratio test among the rows that have the feature | 6 |
+| One untested stump on the features that the older half of the rows lacks | 6 or 7; three are within 0.002 of the bound |
+| **Two such stumps** | 8 |
+
+The mean score was 0.83 to 1.07 of the rate. A feature of pure noise moved its rare value from 0.030 to 0.023 on one seed, and by nothing on the others.
+On another of those seeds the first fit, whose features were all noise, was refused as `worse_than_constant`, with every option. That was not analysed.
+
 ## What failed, and what was left
 
-- **Refitting the strong splits after the blend,** to learn an added feature from 6 frauds as `AddedFeatures` did. It missed that case, and lowered average precision by 0.005 on claims and 0.01 on ULB. An added feature now needs the usual significance.
+- **Refitting the strong splits after the blend,** to learn an added feature from 6 frauds as `AddedFeatures` did. It missed that case, and lowered average precision by 0.005 on claims and 0.01 on ULB. See [added features](#added-features).
 - **A set for each feature, of those that are usually missing with it.** With 2,000 features that are each missing half of the time, a fit took 345 s and the artifact 43 MB. Sets must now hold in all of those rows: 26 s and 0.4 MB, against 21 s in 0.3.1. A score there still takes half as long again.
 - **A changed unit** is not corrected. Each rule that I drafted to detect it also fits the hour of the day or a flood of card tests. The [monitor](feature-statistics.md) names the feature, and the operator decides.
 - **Wrong guess.** I expected that a surge during an outage would be taken for the effect of absence, and undone. On one seed it was followed sooner than without the outage, but overshot to 1.30 on day 10.
