@@ -32,9 +32,17 @@ The exceptions are two ratios to a mean of 0, which are rightly missing. A key's
 
 The last column rescored all frauds and a tenth of the other rows with the version that had served each.
 
-**The target is missed.** With the defaults, the gate held every model after version 8, from 05-31 to the end, although the data has a steady 60 to 105 frauds a day in that first month.
-Its first reason was `unsupported_move` ("lowers the scores of a large segment"), and later "over 20 times too high", with `feed_changed` at 1.75 and then 3.46 times. On 06-30 the nowcast was 0.0029, and the true rate about 0.009.
-So the 1.12 is that of a model with one week of labels, and says little.
+Those two runs had a gate that held every model after version 8, on a [false finding](gate-nowcast.md). The level's error was the gate's too: the ungated learner, played in memory on the same rows, had 0.762, a ratio of 1.02, and 1.05 without aggregates.
 
-The cause is not isolated. A guess: `TrafficMix` measures exposure by scores and chain-links each model on a sample. With aggregates, a few rows hold most of the score, so both are noisy, and the noise looks like a changed feed.
-To test it, log `exposurePerScore` by round in this replay, and score the ungated candidates. The learner's handling of absent features changed after these runs.
+| Later runs with the defaults, one each | Average precision | Mean score over fraud rate | The same with every aggregate and merchant feature missing |
+|---|---|---|---|
+| With the gate's fix | 0.755 | 0.98 | 1.07 |
+| And a later pause of the blend | **0.762** | 1.02 | 1.13 |
+
+The last column rescored all frauds and a fortieth of the other rows. Both runs were scored by 84 versions, and the second also had further changes of the gate.
+
+**The blend's pause.** In memory, weekly fits had 0.764 and 0.766 on two holdouts, and daily ones only 0.759 and 0.757. The holdout's choice of the blend's weight is noisy, and on a fast clock one weight of 0 paused the blend for 12 fits.
+Weekly fits without a blend have 0.750 and 0.747. The pause now needs two such fits in a row, which gave 0.759 and 0.761 with daily fits. Deleting it was not tried, since every fit of a fast clock would cost several times as much.
+Weekly fits were also worse without patterns (0.762, 0.760), correction trees (0.763, 0.762) or the merchants' risk levels (0.751, 0.748), and with untested trees alone (0.754, 0.759).
+
+**The first weeks.** In weeks 2 to 7 the weekly ratio was 0.75 to 0.88, and the ungated learner was as low. A guess, not tested: the file starts with empty windows, so the 30-day values still grow while the learner's rows are a week old.
