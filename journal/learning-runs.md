@@ -127,6 +127,9 @@ The average precision is that of `bin/labeljoin replay` on three nodes, with the
 | Bank Marketing | 0.654 | 0.652 | 0.652 |
 | Vehicle insurance claims, the mean of five runs | 0.223 | 0.225, from 0.222 to 0.227 | 0.227 |
 
+With the learner of release 0.4, one run each on three nodes gave 0.796 for ULB, 0.652 for Bank Marketing and 0.223 for the claims. The handbook's own features gave 0.761, for the ungated learner in memory.
+LightGBM, run again, had 0.785, 0.652, 0.226 and 0.757.
+
 ## The parameters in these runs
 
 ### Training sample
