@@ -8,8 +8,6 @@ Found by `CalendarRun`. Figures are the mean served score over the true fraud ra
 | 0.68 on day 31 | A payment's share at one window depends on its weekday, and the next step makes up for that. That step had one Monday's rows, or none | `MaturityModel.applyPostponedReports` gives it the pattern that the step before and the fraud rate imply | 0.83 by itself |
 | After a pilot, 1.26, or 1.83 with a fall in fraud | 20 closed frauds of the pilot replaced the estimate from thousands of younger ones | That estimate weighs 40 frauds, unless the closed ones contradict it | 1.11 and 1.40 |
 
-The second fix was [later deleted](learner-corrections.md), when its test passed without it.
-
 **Failed attempt.** One backlog for all steps took the Monday reports of a quick source for a weekly file, and kept the prior too long: 1.55.
 
 **Wrong guess.** I took the second cause for the main one. Fixing it moved day 20 from 0.69 to 0.70.

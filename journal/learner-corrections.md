@@ -21,7 +21,7 @@ Cells are the days off by over 1.25, with the correction and without it. One day
 | `ReportBacklog` | 10 | 10.5%, 10.7% | 17.6%, 22.0% | | Kept |
 | `LeafRefitter` | 8 | 14.7%, 16.4% | 17.5%, 20.4% | | Kept |
 | Splits of delays on the hour | 8 | 6.9%, 7.2% | 13.8%, 14.1% | | Kept: seed 8's ungated log error rose from 0.09 to 0.15 |
-| Postponed reports of a step without a full week | 10 | 10.5%, 10.2% | 17.6%, 18.8% | No calendar or calibration test fails | **Deleted** |
+| Postponed reports of a step without a full week | 10 | 10.5%, 10.2% | 17.6%, 18.8% | No calendar or calibration test failed with that gate | Kept until its calendar case has been run without it on the current gate |
 | `ExposureCheck` | 12 | 10.5%, 10.5% | 15.6%, 15.6% | `WorkingDaysTest` has a ratio of 3.6, with four other corrections off too | Kept |
 | Pooling a step's early count with the young rows | 8 | 14.3%, 13.7% | 22.3%, 23.2% | With a round each 30 minutes after a window first closes, 5 of 12 streams exceed 2; with it none | Kept, with a new test |
 | The open estimate's weight against a pilot | 8 | 14.3%, 14.3% | 22.3%, 22.3% | Those 12 streams' maxima rise by up to 0.08, and `DevelopmentFactorsTest` fails | Kept |

@@ -112,7 +112,7 @@ final class DevelopmentFactors {
   }
 
   /** Returns whether the frauds that have completed the step span a week. */
-  private boolean hasFullWeek(int step) {
+  boolean hasFullWeek(int step) {
     LongSummaryStatistics times = closedTimes.get(step);
     return times.getCount() > 0 && times.getMax() - times.getMin() >= WEEK_MILLIS;
   }
