@@ -73,7 +73,7 @@ public final class Simulation {
   public static final long FIRST_CONFIG_SEED = 4_000_000;
 
   /** Seeds from this one on also erase cardholders, whose payments a second client sends. */
-  public static final long FIRST_ERASURE_SEED = 5_000_000;
+  public static final long FIRST_ERASURE_SEED = 6_000_000;
 
   private static final String AGGREGATES_YAML =
       """

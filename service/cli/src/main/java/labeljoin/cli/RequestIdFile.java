@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
@@ -44,6 +45,15 @@ public final class RequestIdFile {
       }
     }
     return requestIds;
+  }
+
+  /** Throws if {@link #addIds} would, and leaves no new file. */
+  public static void checkWritable(Path file) throws IOException {
+    boolean existed = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
+    addIds(file, List.of());
+    if (!existed) {
+      Files.delete(file);
+    }
   }
 
   /** Creates {@code file} if it is missing, and durably appends the ids that it lacks. */

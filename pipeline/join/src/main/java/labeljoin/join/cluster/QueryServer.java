@@ -93,10 +93,9 @@ final class QueryServer {
       QueryProtocol.ScanRequest request,
       QueryProtocol.PagePosition position,
       int storeCount) {
-    long erasureCut = getErasureCut();
-    return position.pageIndex() == 0
-            && request.query().kind().isExport()
-            && erasureCut > request.query().cut()
+    long erasureCut =
+        position.pageIndex() == 0 && request.query().kind().isExport() ? getErasureCut() : 0;
+    return erasureCut > request.query().cut()
         ? runner
             .submitQuery(erasureCut, _ -> true)
             .thenCompose(_ -> runner.readPage(request, position, storeCount))
@@ -105,7 +104,12 @@ final class QueryServer {
 
   /** A store that replays the log would otherwise show erased rows as of an earlier cut. */
   private long getErasureCut() {
-    return Objects.requireNonNullElse(state.get(StateKeys.ERASURE_CUT), 0L);
+    long cut = Objects.requireNonNullElse(state.get(StateKeys.ERASURE_CUT), 0L);
+    if (cut == Long.MAX_VALUE) {
+      throw ServiceException.unavailable(
+          "the ids of `labeljoin restore --erasures` are being erased");
+    }
+    return cut;
   }
 
   private PartitionRunner getScanRunner(QueryProtocol.PagePosition position) {

@@ -88,7 +88,8 @@ public final class StateKeys {
 
   /**
    * The cut that a partition must have applied before it answers a client, even as of an earlier
-   * cut. Absent until the first erasure. Published by {@code node}.
+   * cut. Absent until the first erasure, and {@link Long#MAX_VALUE} until that of a restore is
+   * joined. Published by {@code node}.
    */
   public static final StateKey<Long> ERASURE_CUT = new StateKey<>("erasure-cut", Long.class, false);
 

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.adminclient.Retries;
 import labeljoin.cli.RequestIdFile;
@@ -67,14 +67,10 @@ public final class EraseCommand extends OperatorCommand {
         feature == null ? createIdBodies(requestIds) : List.of(createFeatureBody(feature));
     if (outputFile != null) {
       // An unusable file must fail before anything is erased.
-      RequestIdFile.addIds(outputFile, List.of());
+      RequestIdFile.checkWritable(outputFile);
     }
     List<Long> jobIds =
-        bodies.stream()
-            .map(
-                body ->
-                    callUntilAvailable(() -> client.postJson(PATH, body)).path("job_id").asLong())
-            .toList();
+        bodies.stream().map(body -> client.postJson(PATH, body).path("job_id").asLong()).toList();
     for (long jobId : jobIds) {
       awaitJob(client, jobId)
           .path("matched_request_ids")
@@ -116,7 +112,7 @@ public final class EraseCommand extends OperatorCommand {
   private static JsonNode awaitJob(OperatorClient client, long jobId) throws InterruptedException {
     String shownMessage = "";
     while (true) {
-      JsonNode status = callUntilAvailable(() -> client.getJson(PATH + "/" + jobId));
+      JsonNode status = readStatus(client, jobId);
       String message = status.path("message").asText();
       switch (status.path("state").asText()) {
         case "done" -> {
@@ -134,8 +130,20 @@ public final class EraseCommand extends OperatorCommand {
     }
   }
 
-  private static JsonNode callUntilAvailable(Supplier<JsonNode> call) {
+  private static JsonNode readStatus(OperatorClient client, long jobId) {
     long deadlineNanos = System.nanoTime() + UNAVAILABLE_TIMEOUT.toNanos();
-    return Retries.call(call, _ -> System.nanoTime() < deadlineNanos, POLL_INTERVAL);
+    try {
+      return Retries.call(
+          () -> client.getJson(PATH + "/" + jobId),
+          _ -> System.nanoTime() < deadlineNanos,
+          POLL_INTERVAL);
+    } catch (ClusterException failure) {
+      throw new UsageException(
+          "job "
+              + jobId
+              + " has started, but its state is unknown; repeat the command: "
+              + failure.getMessage(),
+          failure);
+    }
   }
 }

@@ -40,7 +40,7 @@ public final class ErasureCoordinator {
   private static final String KEY_PREFIX = "erasure.";
   private static final String PROGRESS_KEY = KEY_PREFIX + "progress";
   private static final String JOB_KEY_PREFIX = KEY_PREFIX + "job.";
-  private static final Envelope PROGRESS_ENVELOPE = new Envelope("LJEP", 1);
+  private static final Envelope PROGRESS_ENVELOPE = new Envelope("LJEG", 1);
   private static final Envelope JOB_ENVELOPE = new Envelope("LJEJ", 1);
 
   /** That of {@code restore --erasures}. No client reads the join until it is applied. */
