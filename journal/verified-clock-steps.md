@@ -38,10 +38,10 @@ It also stored no time, so scorers that rebooted during a long outage of the coo
 |---|---|---|
 | A wrong step of under 10 minutes while every machine reboots is followed | It looks like a reboot that took that long | `ClockScenarioTest.aShortOutageOfEveryMachineLooksLikeASmallStepDuringAReboot` |
 | K18: after a reboot, two zones disagree and the third is down. Payments of either time are scored | Zone b is ahead, or zone a has resumed from its last time after an outage. Refusing either time refuses every valid payment in one case. Watermarks get 503, and cuts go by elapsed time | `.aZoneThatIsAheadAfterARebootLooksLikeTheOtherOneBeingBehind` |
-| If every zone steps back by over 10 minutes, `now` follows, while cut time stands still | Going on by elapsed time would leave a cluster that began with fast clocks ahead for good | `.aStepBackOfEveryZoneMakesNoValidWriteInvalid` |
+| If every zone steps back by over 10 minutes, `now` follows, while cut time stands still | Going on by elapsed time would leave a cluster that began with fast clocks ahead for good | `.aStepBackOfEveryZoneLooksLikeTheCorrectionOfClocksThatWereAhead`, `.aStepBackOfEveryZoneMakesNoValidWriteInvalid` |
 
 ## Costs
 
-- After every machine was off for over 10 minutes, and after a restore, training and expiry wait for one command.
-- A rollback waits while the clock is held.
+- After every machine was off for over 10 minutes, or every virtual machine paused for over 1 minute, training and expiry wait for one command.
+- A restore and the upgrade count as that command, and a rollback does not wait: see [the check](check-0.4-clocks.md).
 - The upgrade ends a deletion lag of 0.3. Its cuts keep theirs, so the join still reads `expiryLag`.

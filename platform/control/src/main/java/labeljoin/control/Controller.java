@@ -167,6 +167,13 @@ public final class Controller {
       SourceRegistry sources,
       TokenRegistry tokens,
       CutStore cuts) {
+    if (cuts.isNewestCutInherited()) {
+      // An operator has just restored or upgraded the cluster. A time by which all of its data has
+      // expired is probably wrong, and needs an explicit confirmation.
+      current
+          .getAgreedClock()
+          .confirmStepBefore(cuts.getNewestSummary().time() + schema.getConfig().retentionMillis());
+    }
     LogCollector collector = collectorFactory.get();
     List<ControllerModule> modules = new ArrayList<>(List.of(collector));
     moduleFactories.forEach(factory -> modules.add(factory.get()));

@@ -1,20 +1,25 @@
 package labeljoin.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The initial features and sources of a restored cluster may differ from those of its backup. */
 class RestoredStateTest {
-  private final ControlCluster cluster = new ControlCluster(1, createRestoredSpec());
+  private final ControlCluster cluster = new ControlCluster(1, createRestoredSpec(0));
   private final List<String> scorerIds = cluster.getNodeIds(Role.SCORER);
 
   @Test
@@ -41,6 +46,35 @@ class RestoredStateTest {
     }
   }
 
+  /**
+   * With {@code isFirstStart}, every cut counts as the backup's. The retention lasts 30 minutes.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 29, true", "true, 31, false", "false, 29, false"})
+  void theFirstStartFollowsTheMachinesTimeUnlessTheBackupHasExpiredByIt(
+      boolean isFirstStart, int ageMinutes, boolean expectsStep) {
+    ControlCluster restored =
+        new ControlCluster(1, createRestoredSpec(isFirstStart ? Long.MAX_VALUE : 0));
+    long backupTime = flushCluster(restored).time();
+    long ageMillis = Duration.ofMinutes(ageMinutes).toMillis();
+    for (SimulatedMachine machine : restored.simulator.getMachines()) {
+      machine.losePower();
+      machine.setWallOffsetMillis(ageMillis);
+    }
+    restored.simulator.getMachines().forEach(machine -> restored.startNode(machine.getId()));
+    restored.simulator.runForMillis(10_000);
+
+    double speed = restored.simulator.getCluster().config().clockSpeed();
+    assertThat((flushCluster(restored).time() - backupTime) / speed)
+        .isCloseTo(10_000 + (expectsStep ? ageMillis : 0), within(5000.0));
+  }
+
+  private CutSummary flushCluster(ControlCluster restored) {
+    return restored.simulator.await(
+        restored.getNode(scorerIds.getFirst()).cuts().flush(ControlCluster.TIMEOUT_MILLIS),
+        ControlCluster.TIMEOUT_MILLIS);
+  }
+
   private void restartScorersAlone(List<String> wipedIds) {
     cluster.simulator.runForMillis(1000);
     cluster.simulator.getMachines().forEach(SimulatedMachine::kill);
@@ -49,7 +83,7 @@ class RestoredStateTest {
     cluster.simulator.runForMillis(3000);
   }
 
-  private static ClusterSpec createRestoredSpec() {
+  private static ClusterSpec createRestoredSpec(long backupCut) {
     ClusterSpec spec = TestClusters.createSpec(9);
     return new ClusterSpec(
         spec.clusterId(),
@@ -59,6 +93,6 @@ class RestoredStateTest {
         spec.initialNodes(),
         Map.of(),
         "",
-        new RestorePoint(0, 0, spec.clockAnchorWallMillis()));
+        new RestorePoint(backupCut, 0, spec.clockAnchorWallMillis()));
   }
 }

@@ -1,7 +1,6 @@
 package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The choice and the times of model versions under wrong wall clocks. An hour lasts a second. */
 class VersionClockTest {
@@ -57,31 +55,48 @@ class VersionClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {HOUR_MILLIS, 90_000})
-  void noVersionIsPublishedDuringAStepOfEveryZone(long stepMillis) {
-    fixture.traffic.stopFeeds();
-    fixture.simulator.runForMillis(3000);
-    machines.forEach(machine -> machine.setWallOffsetMillis(stepMillis));
+  @CsvSource({"3600000, false", "90000, false", "3600000, true"})
+  void onlyARollbackIsPublishedDuringAStepOfEveryZone(long stepMillis, boolean losesPower) {
+    for (SimulatedMachine machine : machines) {
+      machine.setWallOffsetMillis(stepMillis);
+      if (losesPower) {
+        machine.losePower();
+      }
+    }
+    machines.stream()
+        .filter(machine -> !machine.isRunning())
+        .forEach(machine -> fixture.cluster.start(machine.getId()));
     fixture.simulator.runForMillis(10_000);
     int version = fixture.reader.getManifests(0).getLast().version();
-    assertThatThrownBy(() -> fixture.runAdminCommand(admin -> admin.rollback(1)))
-        .hasMessageContaining("the cluster clock");
+    fixture.simulator.runForMillis(5000);
     assertThat(fixture.reader.getManifests(version)).isEmpty();
-    assertThat(scorePayment("n1", fixture.simulator.getEventTime())).isEqualTo(version);
+    long earlierTime = fixture.cluster.readStatus().now();
+    assertThat(scorePayment("n1", earlierTime)).isEqualTo(version);
+
+    assertThat(fixture.runAdminCommand(admin -> admin.rollback(1)).effectiveFrom())
+        .isLessThan(fixture.simulator.getEventTime() + 3 * HOUR_MILLIS);
+
+    fixture.simulator.runForMillis(3000);
+    for (SimulatedMachine machine : machines) {
+      long now = fixture.simulator.getEventTime();
+      assertThat(scorePayment(machine.getId(), earlierTime)).isEqualTo(version);
+      assertThat(scorePayment(machine.getId(), now)).isEqualTo(version + 1);
+      assertThat(scorePayment(machine.getId(), now + stepMillis * 3600)).isEqualTo(version + 1);
+    }
     machines.forEach(machine -> machine.setWallOffsetMillis(0));
     fixture.simulator.runForMillis(15_000);
 
     fixture.runAdminCommand(admin -> admin.rollback(2));
 
-    assertThat(fixture.reader.getManifests(version))
+    assertThat(fixture.reader.getManifests(version + 1))
         .singleElement()
         .matches(manifest -> manifest.effectiveFrom() > fixture.simulator.getEventTime());
     fixture.simulator.runForMillis(3000);
-    assertThat(scorePayment("n2", fixture.simulator.getEventTime())).isEqualTo(version + 1);
+    assertThat(scorePayment("n2", fixture.simulator.getEventTime())).isEqualTo(version + 2);
   }
 
   @Test
-  void aVersionThatWaitsAfterALongOutageBlocksNoRead() {
+  void aVersionThatWaitsAfterALongOutageBlocksNoReadOrRollback() {
     String lastKey = getLastVersionKey();
     fixture.simulator.waitUntil(
         "a version is committed", () -> !getLastVersionKey().equals(lastKey), TIMEOUT_MILLIS);
@@ -96,7 +111,6 @@ class VersionClockTest {
 
     int newestVersion = fixture.reader.getManifests(0).getLast().version();
     assertThat(fixture.reader.getManifests(newestVersion)).isEmpty();
-    fixture.cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
     assertThat(fixture.runAdminCommand(admin -> admin.rollback(1)).version())
         .isEqualTo(newestVersion + 2);
   }

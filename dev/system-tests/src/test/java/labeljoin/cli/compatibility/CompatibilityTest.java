@@ -80,9 +80,6 @@ class CompatibilityTest {
               api.post("/v1/models/" + record.get("model_version") + "/score", input).get("score"))
           .isEqualTo(record.get("score"));
 
-      // No running machine has counted the time since the data was stored.
-      CommandRunner.runCommand(
-          List.of("clock", "confirm", "--yes", "--url=" + cluster.getScorerUrls().getFirst()));
       StoredCluster.sendPayments(api, 330, 360);
       assertThat(api.getLines("/v1/examples?window=1h")).hasSize(360);
       if (learnerVersion == Learner.VERSION) {
@@ -139,6 +136,7 @@ class CompatibilityTest {
       ObjectNode record = (ObjectNode) api.get("/v1/predictions/r0").at("/records/0");
       assertThat(api.post("/v1/score", record.put("model_version", 1)).get("model_version").asInt())
           .isEqualTo(1);
+      assertThat(api.get("/v1/status").toString()).doesNotContain("clock_step_unconfirmed");
     } finally {
       cluster.stop();
     }

@@ -307,7 +307,7 @@ public final class TrainingCoordinator implements ControllerModule {
           && newest.files().equals(request.candidate().files())) {
         return CompletableFuture.completedFuture(newest);
       }
-      if (!term.isTimeKnown()) {
+      if (!term.isTimeKnownOrHeld()) {
         throw ServiceException.unavailable(
             WaitReason.Code.PUBLISHING_TIME_UNKNOWN.createReason().formatText());
       }

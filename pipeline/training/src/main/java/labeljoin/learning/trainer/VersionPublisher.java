@@ -70,7 +70,7 @@ final class VersionPublisher {
     final long startMillis;
     final Set<String> loadedNodeIds = new HashSet<>();
     final CompletableFuture<PublishedVersion> result = new CompletableFuture<>();
-    final boolean chosen;
+    boolean chosen;
     boolean committing;
     boolean thresholdRequested;
     @Nullable VersionThreshold threshold;
@@ -223,6 +223,8 @@ final class VersionPublisher {
   CompletableFuture<?> cancelStaging(String reason) {
     Publication publication = pending;
     if (publication != null && publication.committing) {
+      // It cannot be dropped, and must not block the operator while the clock is held.
+      publication.chosen = true;
       return publication.result;
     }
     if (publication != null) {
@@ -342,7 +344,7 @@ final class VersionPublisher {
   }
 
   private @Nullable WaitReason findStagingWaitReason(Publication publication) {
-    if (!term.isTimeKnown()) {
+    if (!hasUsableTime(publication)) {
       return WaitReason.Code.PUBLISHING_TIME_UNKNOWN.createReason();
     }
     if (findUnresolvedPolicy(publication) != null) {
@@ -368,9 +370,17 @@ final class VersionPublisher {
     return anyReachable ? null : WaitReason.Code.PUBLISHING_QUORUM_MISSING.createReason();
   }
 
+  /**
+   * An operator's version does not wait for a held clock. Payments of the later time are ahead of
+   * the cluster clock, so their retries may get that version.
+   */
+  private boolean hasUsableTime(Publication publication) {
+    return publication.chosen ? term.isTimeKnownOrHeld() : term.isTimeKnown();
+  }
+
   private void commit(
       Publication publication, LongFunction<PublishedVersion> versionFactory, long leadMillis) {
-    publication.waitsForTime = !term.isTimeKnown();
+    publication.waitsForTime = !hasUsableTime(publication);
     if (publication.waitsForTime) {
       term.getLoop()
           .scheduleMillis(
@@ -386,7 +396,7 @@ final class VersionPublisher {
             ledger.write(version),
             _ -> {
               long elapsedMillis = getMonotonicMillis() - startMillis;
-              if (leadMillis - elapsedMillis < MIN_NOTICE_MILLIS || !term.isTimeKnown()) {
+              if (leadMillis - elapsedMillis < MIN_NOTICE_MILLIS || !hasUsableTime(publication)) {
                 commit(
                     publication,
                     versionFactory,

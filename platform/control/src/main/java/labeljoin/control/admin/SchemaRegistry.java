@@ -444,7 +444,9 @@ public final class SchemaRegistry {
   private void requireKnownTime(String subject) {
     if (!term.isTimeKnown()) {
       throw ServiceException.unavailable(
-          "the change of " + subject + " waits for two zones to agree with the cluster clock");
+          "the change of "
+              + subject
+              + " waits for two zones to agree with the cluster clock; `labeljoin status` names the cause");
     }
   }
 

@@ -50,6 +50,11 @@ public final class CutFiles {
     return CUT_ENVELOPE.decode(bytes, Cut.class);
   }
 
+  /** Returns whether a release up to 0.3.1 wrote the cut in {@code bytes}. */
+  static boolean hasFirstFormat(byte[] bytes) {
+    return Envelope.readFormatVersion(bytes) == 1;
+  }
+
   static byte[] encodeCut(Cut cut) {
     return CUT_ENVELOPE.encode(cut);
   }

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
@@ -112,6 +113,14 @@ public final class CutStore {
 
   public CutSummary getNewestSummary() {
     return newestSummary;
+  }
+
+  /** Returns whether the newest cut is that of a restored backup, or of a release up to 0.3.1. */
+  public boolean isNewestCutInherited() {
+    RestorePoint restorePoint = term.getContext().getCluster().restorePoint();
+    return !encodedCuts.isEmpty()
+        && (CutFiles.hasFirstFormat(encodedCuts.lastEntry().getValue())
+            || (restorePoint != null && newestSummary.number() <= restorePoint.cut()));
   }
 
   /** Returns the deletion time of the newest cut whose commit has begun, or {@link Times#NONE}. */

@@ -99,6 +99,13 @@ public final class AgreedClock {
     verifier.addEvidence(requireOffsetMillis(), /* isContinuous= */ true);
   }
 
+  /** Accepts the zones' time if they agree on one before the event time {@code maxTime}. */
+  public void confirmStepBefore(long maxTime) {
+    if (findOffsetMillis().stream().anyMatch(offset -> toEventTime(offset) < maxTime)) {
+      confirmStep();
+    }
+  }
+
   private long requireOffsetMillis() {
     return findOffsetMillis()
         .orElseThrow(() -> ServiceException.unavailable("too few zones agree on the time"));
@@ -146,10 +153,14 @@ public final class AgreedClock {
             || ownClock.offset().getEstimateMillis(OptionalLong.empty()) < minOffsetMillis);
   }
 
-  /** Returns whether the zones agree on a time, and this clock reads it. */
-  boolean isFollowingZones() {
+  /**
+   * Returns whether the zones agree on a time, and this clock reads it. With {@code allowsHold},
+   * the verified time at which it is held counts too.
+   */
+  boolean isFollowingZones(boolean allowsHold) {
     long maxDifference = context.getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
     return findOffsetMillis().stream()
+        .map(offset -> allowsHold ? limitOffset(offset) : offset)
         .anyMatch(offset -> Math.abs(getEventTime() - toEventTime(offset)) <= maxDifference);
   }
 

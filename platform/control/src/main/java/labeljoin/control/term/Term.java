@@ -176,11 +176,20 @@ public final class Term implements ControllerTerm {
 
   @Override
   public boolean isTimeKnown() {
+    return isTimeShared(/* allowsHold= */ false);
+  }
+
+  @Override
+  public boolean isTimeKnownOrHeld() {
+    return isTimeShared(/* allowsHold= */ true);
+  }
+
+  private boolean isTimeShared(boolean allowsHold) {
     ClusterClock nodeClock = context.getClusterClock();
     long maxLead = nodeClock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
     // After a suspend of this machine, the term's time is behind the node's for some seconds.
     long lag = nodeClock.isConfirmed() ? nodeClock.getEventTime() - clock.getEventTime() : 0;
-    return clock.isFollowingZones() && !nodeClock.hasUncheckedStep() && lag <= maxLead;
+    return clock.isFollowingZones(allowsHold) && !nodeClock.hasUncheckedStep() && lag <= maxLead;
   }
 
   @Override

@@ -72,5 +72,10 @@ public interface ControllerTerm {
    */
   boolean isTimeKnown();
 
+  /** Returns {@link #isTimeKnown}, or true if every node's clock lags after an unverified step. */
+  default boolean isTimeKnownOrHeld() {
+    return isTimeKnown();
+  }
+
   void reportHealth(String component, Health health);
 }

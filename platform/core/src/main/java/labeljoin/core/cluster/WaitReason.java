@@ -40,7 +40,7 @@ public record WaitReason(Code code, List<String> arguments) {
     TIME_UNKNOWN(
         "the clocks of zones %s and %s differ by %s ms, and no other zone is up; watermarks and new models wait until two zones agree"),
     CLOCK_STEP_UNCONFIRMED(
-        "the machines' clocks have stepped to %s, after an outage or because they are wrong, so the cluster clock goes on from %s, and no model is published; run `labeljoin clock confirm` if their time is right, and otherwise correct it"),
+        "the machines' clocks have stepped to %s, after an outage or because they are wrong, so the cluster clock goes on from %s, and no trained model is published; run `labeljoin clock confirm --yes` if their time is right, and otherwise correct it"),
 
     // The log
     LOG_QUORUM_MISSING(
