@@ -227,6 +227,24 @@ class ClockScenarioTest {
     assertThat(readExamples()).hasSize(PAYMENT_COUNT);
   }
 
+  /**
+   * Either the clocks are wrong now, or they were a day ahead, and confirmed. Going on by elapsed
+   * time would then expire data and close windows a day early for good, so cut time stands still.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStepBackOfEveryZoneLooksLikeTheCorrectionOfClocksThatWereAhead(boolean isCorrection) {
+    long offsetMillis = isCorrection ? DAY_MILLIS : 0;
+    stepAllClocks(offsetMillis, false);
+    simulator.runForMillis(15_000);
+    CutSummary before = cluster.callUntilAvailable(scorer -> scorer.admin().confirmTime());
+    stepAllClocks(offsetMillis - DAY_MILLIS, false);
+    simulator.runForMillis(60_000);
+
+    assertThat(cluster.flush().time()).isCloseTo(before.time(), within(5000L));
+    assertThat(readExamples()).hasSize(PAYMENT_COUNT);
+  }
+
   @Test
   void afterALongOutageOfEveryMachineEitherTimeIsScoredUntilAConfirmation() {
     stepAllClocks(90 * DAY_MILLIS, true);
@@ -256,6 +274,20 @@ class ClockScenarioTest {
     simulator.runForMillis(10_000);
 
     assertClockReads(rebootCount < 9 ? 0 : -DAY_MILLIS);
+  }
+
+  /** A paused virtual machine's wall clock steps, and none of its other clocks counts the pause. */
+  @Test
+  void scorersVerifyALongPauseOfEveryCoordinator() {
+    List<SimulatedMachine> coordinators = listMachines(node -> node.hasRole(Role.COORDINATOR));
+    coordinators.forEach(machine -> machine.setPaused(true));
+    simulator.runForMillis(StepVerifier.MAX_REBOOT_MILLIS + 60_000);
+    coordinators.forEach(
+        machine -> machine.resumeFromPause(StepVerifier.MAX_REBOOT_MILLIS + 60_000));
+    simulator.runForMillis(15_000);
+
+    assertTimeIsRight();
+    assertThat(cluster.readStatus().health().formatReasons()).isEmpty();
   }
 
   @Test

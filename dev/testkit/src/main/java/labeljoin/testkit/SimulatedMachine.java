@@ -24,6 +24,7 @@ public final class SimulatedMachine {
   private boolean firstStart = true;
   private long wallOffsetMillis;
   private long suspendedNanos;
+  private long uncountedMillis;
 
   /** Null until the first start after a boot. */
   private @Nullable Long monotonicOriginNanos;
@@ -143,6 +144,17 @@ public final class SimulatedMachine {
   public void resumeFromSuspend(long durationMillis) {
     suspendedNanos += durationMillis * 1_000_000;
     setPaused(false);
+  }
+
+  /** Ends a pause of a virtual machine, which neither monotonic time nor the boot clock counts. */
+  public void resumeFromPause(long durationMillis) {
+    uncountedMillis += durationMillis;
+    resumeFromSuspend(durationMillis);
+  }
+
+  /** Returns how far the boot clock is ahead of monotonic time. */
+  long getCountedSuspendMillis() {
+    return suspendedNanos / 1_000_000 - uncountedMillis;
   }
 
   long getSuspendedNanos() {

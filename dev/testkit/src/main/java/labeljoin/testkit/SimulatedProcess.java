@@ -62,7 +62,7 @@ public final class SimulatedProcess implements NodeContext {
 
           @Override
           public long getSuspendedMillis() {
-            return machine.getSuspendedNanos() / 1_000_000;
+            return machine.getCountedSuspendMillis();
           }
         };
     clusterClock = new ClusterClock(clock, simulator.getCluster());

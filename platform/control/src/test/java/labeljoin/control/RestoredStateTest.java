@@ -66,7 +66,7 @@ class RestoredStateTest {
 
     double speed = restored.simulator.getCluster().config().clockSpeed();
     assertThat((flushCluster(restored).time() - backupTime) / speed)
-        .isCloseTo(10_000 + (expectsStep ? ageMillis : 0), within(5000.0));
+        .isCloseTo(10_000.0 + (expectsStep ? ageMillis : 0), within(5000.0));
   }
 
   private CutSummary flushCluster(ControlCluster restored) {

@@ -175,6 +175,19 @@ class TrainerLimitsTest {
     fixture.simulator.getMachine("n4").kill();
     fixture.waitForVersions(5, TIMEOUT_MILLIS);
     fixture.assertExactCounts(fixture.reader.getManifests(0).getLast());
+    // The joiner misses the trainer's return, so both train for a moment.
+    String joinerId = fixture.getProgress().trainerNodeId();
+    assertThat(joinerId).isIn("n1", "n2", "n3");
+    fixture.simulator.getMachine(joinerId).setPaused(true);
+    fixture.cluster.start("n4");
+    fixture.waitForProgress(
+        "the trainer has taken over",
+        progress -> "n4".equals(progress.trainerNodeId()),
+        TIMEOUT_MILLIS);
+    fixture.simulator.getMachine(joinerId).setPaused(false);
+    fixture.waitForVersions(2, TIMEOUT_MILLIS);
+    fixture.assertExactCounts(fixture.reader.getManifests(0).getLast());
+    fixture.simulator.getMachine("n4").kill();
     // On a fast clock, rule 13 adds several rounds.
     long deadline =
         eventTime
