@@ -233,8 +233,9 @@ final class FakeScorer implements AutoCloseable {
                 : new Simulator(0, cluster).getMachine(self.id()).start().getNetwork(),
             new PrometheusMetrics(registry),
             true);
-    real.getClusterClock()
-        .setReference(real.getClock().getWallMillis() - real.getClock().getMonotonicMillis(), true);
+    long offsetMillis = real.getClock().getWallMillis() - real.getClock().getMonotonicMillis();
+    real.getClusterClock().getStepVerifier().addEvidence(offsetMillis, /* isContinuous= */ true);
+    real.getClusterClock().setReference(offsetMillis, true);
     return (NodeContext)
         java.lang.reflect.Proxy.newProxyInstance(
             NodeContext.class.getClassLoader(),

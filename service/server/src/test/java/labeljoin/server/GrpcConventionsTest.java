@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.api.v1.Payment;
 import labeljoin.core.cluster.Tokens;
@@ -40,8 +41,9 @@ class GrpcConventionsTest {
   private ManagedChannel channel = openChannel();
 
   @AfterEach
-  void stopScorer() {
-    channel.shutdownNow();
+  void stopScorer() throws InterruptedException {
+    // A blocking call would never release a last status that the stopping scorer sends to it.
+    assertThat(channel.shutdownNow().awaitTermination(1, TimeUnit.MINUTES)).isTrue();
     scorer.close();
   }
 
