@@ -37,6 +37,7 @@ final class FaultInjector {
   private final Consumer<String> trace;
   private final SimulatedMachine skewedMachine;
   private final MembershipChanges membership;
+  private final NodeReplacements replacements;
   private final Map<String, SimulatedMachine.Snapshot> snapshots = new TreeMap<>();
   private @Nullable String damagedZone;
 
@@ -58,9 +59,44 @@ final class FaultInjector {
     random = simulator.getRandom().split();
     skewedMachine = chooseMachine();
     membership = new MembershipChanges(cluster);
+    replacements =
+        new NodeReplacements(
+            cluster,
+            random,
+            trace,
+            machine -> {
+              snapshots.remove(machine.getId());
+              start(machine);
+            });
     if (!faults.isEmpty()) {
       scheduleFault();
     }
+  }
+
+  /**
+   * Replaces machines of one zone at random times. Call it before any other fault, and without a
+   * permanent one.
+   */
+  void scheduleReplacements() {
+    String zone = chooseMachine().getSpec().zone();
+    damagedZone = zone;
+    isDamagedZoneFixed = true;
+    scheduleReplacement(zone);
+  }
+
+  private void scheduleReplacement(String zone) {
+    simulator.scheduleMillis(
+        random.nextInt(2 * MAX_DURATION_MILLIS),
+        () -> {
+          if (!healed) {
+            List<SimulatedMachine> machines =
+                simulator.getMachines().stream()
+                    .filter(machine -> machine.getSpec().zone().equals(zone))
+                    .toList();
+            replacements.replaceNode(machines.get(random.nextInt(machines.size())));
+            scheduleReplacement(zone);
+          }
+        });
   }
 
   /** Begins a random permanent fault after {@code delayMillis}. Call it before any other fault. */
@@ -121,8 +157,8 @@ final class FaultInjector {
     }
   }
 
-  boolean areRemovalsDone() {
-    return membership.isSettled();
+  boolean areMembershipChangesDone() {
+    return membership.isSettled() && replacements.isSettled();
   }
 
   private void scheduleFault() {

@@ -70,9 +70,12 @@ public final class SimulatedCluster {
     return types;
   }
 
-  /** Starts the node, after killing it if it runs. */
+  /** Starts the node, after killing it if it runs, unless it knows that it was replaced. */
   public void start(String nodeId) {
     SimulatedMachine machine = simulator.getMachine(nodeId);
+    if (machine.knowsOfOwnReplacement()) {
+      return;
+    }
     machine.getDisk().cancelInterrupt();
     SimulatedProcess process = machine.start();
     Node node = Node.start(process, state -> process.createMetadataStore());
@@ -86,6 +89,14 @@ public final class SimulatedCluster {
     NodeServices services = node.scorer();
     if (services != null) {
       scorers.put(nodeId, SimulatedScorer.start(services));
+    }
+  }
+
+  /** Starts a replaced machine again, unless it knows of that. No client calls it. */
+  void startReplacedMachine(SimulatedMachine machine) {
+    if (!machine.isRunning() && !machine.knowsOfOwnReplacement()) {
+      SimulatedProcess process = machine.start();
+      Node.start(process, _ -> process.createMetadataStore());
     }
   }
 

@@ -71,6 +71,9 @@ public final class Simulation {
   /** Seeds from this one on also add sources and windows, and change the retention. */
   public static final long FIRST_CONFIG_SEED = 4_000_000;
 
+  /** Seeds from this one on also replace machines, unless they have a permanent fault. */
+  public static final long FIRST_REPLACEMENT_SEED = 5_000_000;
+
   private static final String AGGREGATES_YAML =
       """
       aggregates:
@@ -180,6 +183,8 @@ public final class Simulation {
     FaultInjector injector = new FaultInjector(cluster, faults, trace);
     if (hasPermanentFault) {
       injector.schedulePermanentFault(simulator.getRandom().nextLong(FAULT_MILLIS));
+    } else if (seed >= FIRST_REPLACEMENT_SEED) {
+      injector.scheduleReplacements();
     }
     if (hasBucket) {
       scheduleBucketFaults();
@@ -195,8 +200,8 @@ public final class Simulation {
       injector.endPermanentFault();
     }
     simulator.waitUntil(
-        "PROGRESS: the drained nodes are removed",
-        injector::areRemovalsDone,
+        "PROGRESS: the removals and replacements are done",
+        injector::areMembershipChangesDone,
         RECOVERY_TIMEOUT_MILLIS);
     if (configChanges != null) {
       simulator.waitUntil(

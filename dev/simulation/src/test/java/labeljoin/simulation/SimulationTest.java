@@ -78,6 +78,19 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @Test
+  void keepsEveryInvariantWhileMachinesAreReplaced() {
+    assertThat(
+            LongStream.of(1, 2, 13, 14)
+                .parallel()
+                .mapToObj(
+                    index ->
+                        new Simulation(Simulation.FIRST_REPLACEMENT_SEED + index, message -> {})
+                            .findFailure())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
   /** A copy that was behind for longer than the retention once read a deleted attempt. */
   @Test
   void aScanForAggregatesSkipsRowsWhoseAttemptsAreDeleted() {

@@ -1,5 +1,6 @@
 package labeljoin.testkit;
 
+import java.util.HashMap;
 import java.util.Map;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.runtime.RuntimeStore;
@@ -21,7 +22,11 @@ public final class SimulatedMachine {
   private RuntimeStore runtimeStore = RuntimeStore.createInMemory();
   private boolean rebooted;
   private @Nullable SimulatedProcess process;
-  private boolean firstStart = true;
+  private boolean firstStart;
+
+  /** By node id, the latest generation that this machine knows. It is durable. */
+  private final Map<String, Integer> generations = new HashMap<>();
+
   private long wallOffsetMillis;
   private long suspendedNanos;
   private long uncountedMillis;
@@ -32,6 +37,9 @@ public final class SimulatedMachine {
   SimulatedMachine(Simulator simulator, NodeSpec spec) {
     this.simulator = simulator;
     this.spec = spec;
+    firstStart = spec.generation() == 0;
+    rebooted = !firstStart;
+    generations.put(spec.id(), spec.generation());
     disk = new SimulatedDisk(simulator, this::kill);
     identityDisk = new SimulatedDisk(simulator, this::kill);
   }
@@ -42,6 +50,30 @@ public final class SimulatedMachine {
 
   public String getId() {
     return spec.id();
+  }
+
+  /**
+   * Returns the machine's name in {@link SimulatedNetwork}'s links: its id, until it is replaced.
+   */
+  public String getAddress() {
+    return simulator.getAddress(spec.id(), spec.generation());
+  }
+
+  int getGeneration(String nodeId) {
+    return generations.getOrDefault(nodeId, 0);
+  }
+
+  /** Ends the process if {@code generation} shows that this machine was replaced. */
+  void addGeneration(String nodeId, int generation) {
+    generations.merge(nodeId, generation, Math::max);
+    if (knowsOfOwnReplacement()) {
+      simulator.scheduleNanos(0, this::kill);
+    }
+  }
+
+  /** Returns whether the node refuses to start on this machine. */
+  public boolean knowsOfOwnReplacement() {
+    return getGeneration(spec.id()) > spec.generation();
   }
 
   public SimulatedDisk getDisk() {

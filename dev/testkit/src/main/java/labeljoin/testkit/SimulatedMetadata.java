@@ -22,7 +22,7 @@ import labeljoin.core.runtime.MetadataStore;
  * Stands in for ZooKeeper: a linearizable store that answers a node only while it reaches a
  * majority of the coordinators. As in production, a server stops while its disk is stalled, and
  * after a reboot it counts only once it has joined a quorum, reached every coordinator, or been
- * confirmed.
+ * confirmed. A replaced machine has no quorum.
  */
 public final class SimulatedMetadata {
   private static final long TIMEOUT_MILLIS = 1000;
@@ -49,8 +49,8 @@ public final class SimulatedMetadata {
     return Collections.unmodifiableNavigableMap(entries);
   }
 
-  MetadataStore connect(String nodeId, EventLoop loop) {
-    return new Session(nodeId, loop);
+  MetadataStore connect(SimulatedMachine machine, EventLoop loop) {
+    return new Session(machine, loop);
   }
 
   /** Lets the server of {@code machine} vote until its next reboot. */
@@ -63,7 +63,11 @@ public final class SimulatedMetadata {
         || machine.getRuntimeStore().readValue(VERIFIED_NAME, Boolean.class) != null;
   }
 
-  private boolean hasQuorum(String nodeId) {
+  private boolean hasQuorum(SimulatedMachine machine) {
+    String nodeId = machine.getId();
+    if (!machine.equals(simulator.getMachine(nodeId))) {
+      return false;
+    }
     List<NodeSpec> coordinators = simulator.getCluster().getInitialNodes(Role.COORDINATOR);
     SimulatedNetwork network = simulator.getNetwork();
     List<SimulatedMachine> reachable =
@@ -74,7 +78,7 @@ public final class SimulatedMetadata {
             .filter(SimulatedMachine::runsMetadataServer)
             .toList();
     boolean hasQuorum =
-        simulator.getMachine(nodeId).runsMetadataServer()
+        machine.runsMetadataServer()
             && (reachable.size() == coordinators.size()
                 || 2 * reachable.stream().filter(this::isVerified).count() > coordinators.size());
     if (hasQuorum) {
@@ -101,11 +105,11 @@ public final class SimulatedMetadata {
   }
 
   private final class Session implements MetadataStore {
-    private final String nodeId;
+    private final SimulatedMachine machine;
     private final EventLoop loop;
 
-    Session(String nodeId, EventLoop loop) {
-      this.nodeId = nodeId;
+    Session(SimulatedMachine machine, EventLoop loop) {
+      this.machine = machine;
       this.loop = loop;
     }
 
@@ -134,7 +138,7 @@ public final class SimulatedMetadata {
     private <T> CompletableFuture<T> run(Supplier<T> operation) {
       CompletableFuture<T> result = new CompletableFuture<>();
       SplittableRandom random = simulator.getRandom();
-      boolean fails = !hasQuorum(nodeId) || random.nextDouble() < failureProbability;
+      boolean fails = !hasQuorum(machine) || random.nextDouble() < failureProbability;
       if (fails) {
         loop.scheduleMillis(
             random.nextLong(TIMEOUT_MILLIS),
@@ -142,7 +146,7 @@ public final class SimulatedMetadata {
                 result.completeExceptionally(
                     ServiceException.unavailable("metadata connection lost")));
       }
-      if (!fails || (hasQuorum(nodeId) && random.nextBoolean())) {
+      if (!fails || (hasQuorum(machine) && random.nextBoolean())) {
         long latencyMicros = 500 + random.nextLong(fails ? TIMEOUT_MILLIS * 1000 : 2000);
         simulator.scheduleNanos(
             latencyMicros * 1000,

@@ -3,6 +3,7 @@ package labeljoin.testkit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.format.Codec;
@@ -20,7 +22,8 @@ import labeljoin.core.runtime.Network;
 
 /**
  * Carries encoded requests between simulated nodes, and loses, delays, repeats or blocks them on
- * demand.
+ * demand. As in production, a node calls and serves one generation of each peer, and an earlier one
+ * exits when it is refused.
  */
 public final class SimulatedNetwork {
   /** Sees each request between two nodes before it is sent. */
@@ -30,12 +33,14 @@ public final class SimulatedNetwork {
 
   private record Link(String senderId, String receiverId) {}
 
+  private record HostKey(String nodeId, int generation) {}
+
   private record Connection(Link link, Endpoint.TrafficClass trafficClass) {}
 
   private record Service<Q, R>(EventLoop loop, Endpoint.Handler<Q, R> handler) {}
 
   private final Simulator simulator;
-  private final Map<String, Host> hosts = new HashMap<>();
+  private final Map<HostKey, Host> hosts = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<Link> blockedCalls = new HashSet<>();
   private final Map<Connection, long[]> lastArrivalNanos = new HashMap<>();
@@ -111,9 +116,21 @@ public final class SimulatedNetwork {
     return Collections.unmodifiableMap(requestCounts);
   }
 
-  Host connect(String nodeId, BooleanSupplier isAlive) {
-    Host host = new Host(nodeId, isAlive);
-    hosts.put(nodeId, host);
+  void moveBlocks(String address, String newAddress) {
+    UnaryOperator<String> rename = name -> name.equals(address) ? newAddress : name;
+    for (Set<Link> links : List.of(blockedLinks, blockedCalls)) {
+      List<Link> renamed =
+          links.stream()
+              .map(link -> new Link(rename.apply(link.senderId), rename.apply(link.receiverId)))
+              .toList();
+      links.clear();
+      links.addAll(renamed);
+    }
+  }
+
+  Host connect(SimulatedMachine machine, BooleanSupplier isAlive) {
+    Host host = new Host(machine, isAlive);
+    hosts.put(host.key, host);
     return host;
   }
 
@@ -154,17 +171,19 @@ public final class SimulatedNetwork {
 
   /** One process's end of the network. */
   final class Host implements Network {
-    private final String nodeId;
+    private final SimulatedMachine machine;
+    private final HostKey key;
     private final BooleanSupplier isAlive;
     private final Map<String, Service<?, ?>> services = new HashMap<>();
 
-    Host(String nodeId, BooleanSupplier isAlive) {
-      this.nodeId = nodeId;
+    Host(SimulatedMachine machine, BooleanSupplier isAlive) {
+      this.machine = machine;
+      key = new HostKey(machine.getId(), machine.getSpec().generation());
       this.isAlive = isAlive;
     }
 
     void disconnect() {
-      hosts.remove(nodeId);
+      hosts.remove(key);
     }
 
     @Override
@@ -175,7 +194,12 @@ public final class SimulatedNetwork {
 
     @Override
     public void addNode(NodeSpec node) {
-      Objects.requireNonNull(node.id());
+      machine.addGeneration(node.id(), node.generation());
+    }
+
+    @Override
+    public int getGeneration(String nodeId) {
+      return machine.getGeneration(nodeId);
     }
 
     @Override
@@ -185,14 +209,16 @@ public final class SimulatedNetwork {
         Q request,
         long timeoutMillis,
         EventLoop replyLoop) {
-      Call<Q, R> call = new Call<>(nodeId, receiverId, endpoint, replyLoop, timeoutMillis);
+      HostKey receiver = new HostKey(receiverId, getGeneration(receiverId));
+      Call<Q, R> call = new Call<>(machine, receiver, endpoint, replyLoop, timeoutMillis);
+      Link link = call.getLink();
       if (isAlive.getAsBoolean()
-          && (nodeId.equals(receiverId)
-              || (!blockedCalls.contains(new Link(nodeId, receiverId))
-                  && !filter.shouldDrop(nodeId, receiverId, endpoint, request)))) {
+          && (key.equals(receiver)
+              || (!blockedCalls.contains(link)
+                  && !filter.shouldDrop(link.senderId, link.receiverId, endpoint, request)))) {
         requestCounts.merge(endpoint.name(), 1L, Long::sum);
         Q copy = call.copy(request, endpoint.requestType());
-        transmit(nodeId, receiverId, endpoint.trafficClass(), () -> call.deliver(copy));
+        transmit(link.senderId, link.receiverId, endpoint.trafficClass(), () -> call.deliver(copy));
       }
       return call.result;
     }
@@ -200,6 +226,8 @@ public final class SimulatedNetwork {
 
   private final class Call<Q, R> {
     private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final SimulatedMachine sender;
+    private final HostKey receiver;
     private final String senderId;
     private final String receiverId;
     private final Endpoint<Q, R> endpoint;
@@ -207,13 +235,15 @@ public final class SimulatedNetwork {
     private final EventLoop.Timer timeout;
 
     Call(
-        String senderId,
-        String receiverId,
+        SimulatedMachine sender,
+        HostKey receiver,
         Endpoint<Q, R> endpoint,
         EventLoop replyLoop,
         long timeoutMillis) {
-      this.senderId = senderId;
-      this.receiverId = receiverId;
+      this.sender = sender;
+      this.receiver = receiver;
+      senderId = sender.getId();
+      receiverId = receiver.nodeId;
       this.endpoint = endpoint;
       this.replyLoop = replyLoop;
       timeout =
@@ -223,6 +253,10 @@ public final class SimulatedNetwork {
                   result.completeExceptionally(
                       ServiceException.unavailable(
                           endpoint.name() + " on " + receiverId + " timed out")));
+    }
+
+    Link getLink() {
+      return new Link(sender.getAddress(), simulator.getAddress(receiverId, receiver.generation));
     }
 
     <T> T copy(T message, Class<T> type) {
@@ -240,7 +274,19 @@ public final class SimulatedNetwork {
 
     @SuppressWarnings("unchecked")
     void deliver(Q request) {
-      Host host = hosts.get(receiverId);
+      Host host = hosts.get(receiver);
+      int expectedGeneration =
+          host == null ? sender.getSpec().generation() : host.getGeneration(senderId);
+      if (expectedGeneration != sender.getSpec().generation()) {
+        sendReply(
+            () -> {
+              sender.addGeneration(senderId, expectedGeneration);
+              result.completeExceptionally(
+                  ServiceException.unavailable(
+                      receiverId + " serves generation " + expectedGeneration + " of " + senderId));
+            });
+        return;
+      }
       Service<Q, R> service =
           host == null ? null : (Service<Q, R>) host.services.get(endpoint.name());
       if (host == null || service == null) {
@@ -264,15 +310,21 @@ public final class SimulatedNetwork {
     }
 
     private void sendReply(Runnable completion) {
+      Link link = getLink();
       transmit(
-          /* senderId= */ receiverId,
-          /* receiverId= */ senderId,
+          /* senderId= */ link.receiverId,
+          /* receiverId= */ link.senderId,
           endpoint.trafficClass(),
           () ->
               replyLoop.execute(
                   () -> {
                     timeout.cancel();
-                    completion.run();
+                    if (sender.getGeneration(receiverId) == receiver.generation) {
+                      completion.run();
+                    } else {
+                      result.completeExceptionally(
+                          ServiceException.unavailable(receiverId + " was replaced"));
+                    }
                   }));
     }
   }

@@ -69,7 +69,7 @@ public final class SimulatedProcess implements NodeContext {
     disk = machine.getDisk().mount(this::isAlive);
     identityDisk = machine.getIdentityDisk().mount(this::isAlive);
     runtimeStore = machine.getRuntimeStore();
-    host = simulator.getNetwork().connect(machine.getId(), this::isAlive);
+    host = simulator.getNetwork().connect(machine, this::isAlive);
   }
 
   public boolean isAlive() {
@@ -91,7 +91,7 @@ public final class SimulatedProcess implements NodeContext {
   }
 
   public MetadataStore createMetadataStore() {
-    return simulator.getMetadata().connect(machine.getId(), createLoop("metadata"));
+    return simulator.getMetadata().connect(machine, createLoop("metadata"));
   }
 
   @Override

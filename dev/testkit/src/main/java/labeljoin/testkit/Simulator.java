@@ -90,6 +90,27 @@ public final class Simulator {
     return machine;
   }
 
+  /**
+   * Gives a node's id to a new machine, which has not started. The previous one goes on running
+   * under another {@link SimulatedMachine#getAddress address}, to which the blocked links move.
+   */
+  public SimulatedMachine replaceMachine(NodeSpec spec) {
+    SimulatedMachine previous = getMachine(spec.id());
+    SimulatedMachine replacement = addMachine(spec);
+    machines
+        .values()
+        .forEach(other -> replacement.addGeneration(other.getId(), other.getSpec().generation()));
+    network.moveBlocks(spec.id(), previous.getAddress());
+    return replacement;
+  }
+
+  String getAddress(String nodeId, int generation) {
+    SimulatedMachine current = machines.get(nodeId);
+    return current == null || generation >= current.getSpec().generation()
+        ? nodeId
+        : nodeId + "#" + generation;
+  }
+
   public void removeMachine(String nodeId) {
     getMachine(nodeId).kill();
     machines.remove(nodeId);

@@ -160,6 +160,21 @@ final class LogCluster {
     startScorer(nodeId);
   }
 
+  /**
+   * Starts a scorer on a new machine, and returns the previous one, which goes on running. Only the
+   * controller and {@code informedIds} learn of it.
+   */
+  SimulatedMachine replaceScorer(String nodeId, String... informedIds) {
+    SimulatedMachine previous = getMachine(nodeId);
+    NodeSpec replacement = previous.getSpec().createReplacement("127.0.0.2", 7000);
+    members.put(nodeId, simulator.replaceMachine(replacement).getSpec());
+    Stream.concat(Stream.of(CONTROLLER_ID), Stream.of(informedIds))
+        .forEach(
+            informedId -> getMachine(informedId).getProcess().getNetwork().addNode(replacement));
+    startScorer(nodeId);
+    return previous;
+  }
+
   void removeScorer(String nodeId) {
     getMachine(nodeId).kill();
     members.remove(nodeId);

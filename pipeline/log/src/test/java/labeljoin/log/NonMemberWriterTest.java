@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.log.History.Call;
 import labeljoin.log.protocol.LogProtocol;
+import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
 
 /** A scorer whose own group has no quorum writes to another group. */
@@ -102,5 +103,65 @@ class NonMemberWriterTest {
 
     cluster.flush();
     assertThat(call.isJoined()).isTrue();
+  }
+
+  @Test
+  void doesNotCountAnAcknowledgementOfAReplacedMachine() {
+    LogCluster cluster = startWithNonMemberWriter();
+    replaceBehindPartition(cluster, "c2", "a2", "b2");
+    cluster.simulator.getNetwork().block("a1", "b2");
+
+    checkRefusalOfCallWithOneCurrentCopy(cluster);
+  }
+
+  @Test
+  void doesNotCountThreeAcknowledgementsIfTwoMachinesWereReplaced() {
+    LogCluster cluster = startWithNonMemberWriter();
+    replaceBehindPartition(cluster, "c2", "a2", "b2");
+    replaceBehindPartition(cluster, "b2", "a2", "c2");
+
+    checkRefusalOfCallWithOneCurrentCopy(cluster);
+  }
+
+  @Test
+  void commitsOnTheTwoOtherMembersBesideAReplacedMachine() {
+    LogCluster cluster = startWithNonMemberWriter();
+    replaceBehindPartition(cluster, "a2", "b2", "c2");
+
+    assertThat(cluster.runLoad(1000, 5, "a1"))
+        .allMatch(call -> call.isAcknowledged() && call.latencyMillis <= 15);
+  }
+
+  /** Makes a1 write to the group of a2, b2 and c2. */
+  private static LogCluster startWithNonMemberWriter() {
+    LogCluster cluster = startGroups(2);
+    Stream.of("b1", "c1").forEach(nodeId -> cluster.simulator.getNetwork().block("a1", nodeId));
+    cluster.simulator.runForMillis(2000);
+    return cluster;
+  }
+
+  /** The previous machine reaches only a1, and neither of them learns of the replacement. */
+  private static void replaceBehindPartition(
+      LogCluster cluster, String nodeId, String... informedIds) {
+    SimulatedMachine previous = cluster.replaceScorer(nodeId, informedIds);
+    Stream.of(informedIds)
+        .forEach(
+            informedId -> cluster.simulator.getNetwork().block(previous.getAddress(), informedId));
+    cluster.simulator.runForMillis(1000);
+    cluster.waitUntilHealthy();
+    assertThat(previous.isRunning()).isTrue();
+  }
+
+  private static void checkRefusalOfCallWithOneCurrentCopy(LogCluster cluster) {
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter((_, _, _, request) -> request instanceof LogProtocol.FetchRequest);
+    Call call = cluster.history.appendPredictions(cluster.getWriter("a1"), 1);
+    cluster.simulator.runUntil(call.future::isDone, 5000);
+    cluster.getMachine("a2").kill();
+
+    cluster.flush();
+    assertThat(call.isAcknowledged()).isFalse();
   }
 }

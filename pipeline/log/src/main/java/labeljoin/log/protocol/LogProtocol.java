@@ -30,12 +30,12 @@ public final class LogProtocol {
           "log.poll", 1, PollRequest.class, PollReply.class, Endpoint.TrafficClass.CONTROL);
 
   /** From a non-member writer: repeats the acknowledgement of a stream, without any data. */
-  public static final Endpoint<LengthRequest, AppendReply> READ_LENGTH =
+  public static final Endpoint<LengthRequest, LengthReply> READ_LENGTH =
       new Endpoint<>(
           "log.read-length",
-          2,
+          3,
           LengthRequest.class,
-          AppendReply.class,
+          LengthReply.class,
           Endpoint.TrafficClass.SCORING);
 
   private LogProtocol() {}
@@ -57,8 +57,20 @@ public final class LogProtocol {
     }
   }
 
-  /** Asks for the length of one stream. */
-  public record LengthRequest(String streamId, long groupId) {}
+  /**
+   * Asks for the length of one stream.
+   *
+   * @param generations by node id, the generation at which the writer calls each member that it
+   *     asks
+   */
+  public record LengthRequest(String streamId, long groupId, Map<String, Integer> generations) {}
+
+  /**
+   * The length of the stream's fsynced prefix on that replica.
+   *
+   * @param replacedIds the members of the request of which the replica knows a later generation
+   */
+  public record LengthReply(long length, List<String> replacedIds) {}
 
   /** The length of the stream's fsynced prefix on that replica. */
   public record AppendReply(long length) implements PackedMessage {

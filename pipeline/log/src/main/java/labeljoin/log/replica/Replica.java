@@ -2,6 +2,7 @@ package labeljoin.log.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -206,6 +207,15 @@ public final class Replica implements ReplicaView {
     return new AppendReply(stream == null ? 0 : stream.getPrefixLength());
   }
 
+  private LogProtocol.LengthReply confirmLength(LogProtocol.LengthRequest request) {
+    return new LogProtocol.LengthReply(
+        acknowledgeStream(request.streamId(), request.groupId()).length(),
+        request.generations().entrySet().stream()
+            .filter(entry -> context.getNetwork().getGeneration(entry.getKey()) > entry.getValue())
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
   private static ServiceException createSealedFailure(long groupId) {
     return ServiceException.unavailable("log group " + groupId + " is sealed");
   }
@@ -219,9 +229,7 @@ public final class Replica implements ReplicaView {
     network.serve(
         LogProtocol.READ_LENGTH,
         loop,
-        (_, request) ->
-            CompletableFuture.completedFuture(
-                acknowledgeStream(request.streamId(), request.groupId())));
+        (_, request) -> CompletableFuture.completedFuture(confirmLength(request)));
     network.serve(
         LogProtocol.SYNC,
         loop,

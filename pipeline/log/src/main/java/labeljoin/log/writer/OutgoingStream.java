@@ -3,10 +3,14 @@ package labeljoin.log.writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import labeljoin.core.ServiceException;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Clock;
@@ -14,6 +18,7 @@ import labeljoin.core.runtime.EventLoop;
 import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
 import labeljoin.log.protocol.LogProtocol.AppendRequest;
+import labeljoin.log.protocol.LogProtocol.LengthReply;
 import labeljoin.log.protocol.LogProtocol.LengthRequest;
 
 /**
@@ -29,22 +34,24 @@ import labeljoin.log.protocol.LogProtocol.LengthRequest;
  *
  * <p>A member that loses its disk announces that to the other members only, so a <em>non-member
  * writer</em> could pair its acknowledgement from before the loss with a later one from a second
- * member. A non-member writer therefore commits what all members have acknowledged, or what two
- * have confirmed in a second round. That round starts once both held the data, so if either loses
- * it after confirming, its refill copies it from the other.
+ * member. Nor need it know that a member's machine was replaced. It therefore commits what two
+ * members have confirmed in a second round, unless a reply names one of them as replaced. That
+ * round starts once both held the data, so if either is wiped or replaced after the other has
+ * confirmed, its refill copies the data from the other.
  */
 final class OutgoingStream {
   /** Sends a request to a member. The future completes on the log's loop. */
-  interface Transport<Q> {
-    CompletableFuture<AppendReply> sendRequest(String nodeId, Q request);
+  interface Transport<Q, R> {
+    CompletableFuture<R> sendRequest(String nodeId, Q request);
   }
 
   /** What the streams of one writer share. */
   record Environment(
       Clock clock,
       EventLoop loop,
-      Transport<AppendRequest> transport,
-      Transport<LengthRequest> lengthTransport,
+      Transport<AppendRequest, AppendReply> transport,
+      Transport<LengthRequest, LengthReply> lengthTransport,
+      ToIntFunction<String> getGeneration,
       BatchQueue queue,
       long requestBytes,
       long windowBytes,
@@ -82,6 +89,26 @@ final class OutgoingStream {
     }
   }
 
+  /** A non-member writer's second round, to the members that have acknowledged {@code length}. */
+  private static final class Confirmation {
+    final long length;
+    final int memberCount;
+    final Set<String> confirmedIds = new HashSet<>();
+    final Set<String> replacedIds = new HashSet<>();
+    int finishedCount;
+
+    Confirmation(long length, int memberCount) {
+      this.length = length;
+      this.memberCount = memberCount;
+    }
+
+    boolean covers(long otherLength, int otherMemberCount) {
+      return finishedCount < memberCount
+          && otherLength <= length
+          && otherMemberCount <= memberCount;
+    }
+  }
+
   static final int QUORUM_SIZE = 2;
 
   /** A slow member gets fewer and larger requests, so its replies cause no burst of work either. */
@@ -101,11 +128,7 @@ final class OutgoingStream {
   private long firstRetainedOffset;
   private long lastProgressMillis;
 
-  /**
-   * For a non-member writer: the highest length whose confirmation is in flight or has succeeded.
-   */
-  private long requestedLength;
-
+  private Confirmation newestConfirmation = new Confirmation(0, 0);
   private long confirmedLength;
 
   OutgoingStream(
@@ -283,41 +306,41 @@ final class OutgoingStream {
       return;
     }
     long targetLength = getRankedLength(QUORUM_SIZE);
-    if (targetLength <= Math.max(requestedLength, getQuorumLength())) {
+    List<Link> holders =
+        links.stream().filter(link -> link.acknowledgedLength >= targetLength).toList();
+    if (targetLength <= confirmedLength
+        || newestConfirmation.covers(targetLength, holders.size())) {
       return;
     }
-    requestedLength = targetLength;
-    List<CompletableFuture<Long>> lengths =
-        links.stream()
-            .filter(link -> link.acknowledgedLength >= targetLength)
-            .map(link -> readLength(link, targetLength))
-            .toList();
-    environment
-        .loop()
-        .onComplete(
-            lengths.getFirst().thenCombine(lengths.getLast(), Math::min),
-            shorterLength -> {
-              if (shorterLength >= targetLength) {
-                confirmedLength = Math.max(confirmedLength, targetLength);
-                commitBatches();
-              } else {
-                requestedLength = confirmedLength;
-              }
-            },
-            _ -> requestedLength = confirmedLength);
+    Confirmation confirmation = new Confirmation(targetLength, holders.size());
+    newestConfirmation = confirmation;
+    Map<String, Integer> generations = new TreeMap<>();
+    holders.forEach(
+        link -> generations.put(link.nodeId, environment.getGeneration().applyAsInt(link.nodeId)));
+    LengthRequest request = new LengthRequest(streamId, groupId, generations);
+    for (Link link : holders) {
+      environment
+          .loop()
+          .onComplete(
+              environment.lengthTransport().sendRequest(link.nodeId, request),
+              reply -> handleLength(confirmation, link.nodeId, reply),
+              _ -> confirmation.finishedCount++);
+    }
   }
 
-  private CompletableFuture<Long> readLength(Link link, long acknowledgedLength) {
-    return environment
-        .lengthTransport()
-        .sendRequest(link.nodeId, new LengthRequest(streamId, groupId))
-        .thenApply(
-            reply -> {
-              if (reply.length() < acknowledgedLength) {
-                resetLink(link.nodeId);
-              }
-              return reply.length();
-            });
+  private void handleLength(Confirmation confirmation, String nodeId, LengthReply reply) {
+    confirmation.finishedCount++;
+    confirmation.replacedIds.addAll(reply.replacedIds());
+    if (reply.length() < confirmation.length) {
+      resetLink(nodeId);
+      return;
+    }
+    confirmation.confirmedIds.add(nodeId);
+    confirmation.confirmedIds.removeAll(confirmation.replacedIds);
+    if (confirmation.confirmedIds.size() >= QUORUM_SIZE) {
+      confirmedLength = Math.max(confirmedLength, confirmation.length);
+      commitBatches();
+    }
   }
 
   private void handleFailure(Link link, int generation) {
@@ -342,9 +365,7 @@ final class OutgoingStream {
   }
 
   private long getQuorumLength() {
-    return nonMember
-        ? Math.max(confirmedLength, getRankedLength(links.size()))
-        : getRankedLength(QUORUM_SIZE);
+    return nonMember ? confirmedLength : getRankedLength(QUORUM_SIZE);
   }
 
   /** Returns the length that at least {@code memberCount} members have acknowledged. */

@@ -78,6 +78,7 @@ final class StreamWriter {
             loop,
             this::sendRequest,
             this::readLength,
+            context.getNetwork()::getGeneration,
             queue,
             requestBytes,
             windowBytes,
@@ -193,7 +194,8 @@ final class StreamWriter {
         : context.getNetwork().call(nodeId, endpoint, request, callTimeoutMillis, loop);
   }
 
-  private CompletableFuture<AppendReply> readLength(String nodeId, LengthRequest request) {
+  private CompletableFuture<LogProtocol.LengthReply> readLength(
+      String nodeId, LengthRequest request) {
     return context
         .getNetwork()
         .call(nodeId, LogProtocol.READ_LENGTH, request, callTimeoutMillis, loop);

@@ -23,4 +23,10 @@ public interface Network {
 
   /** Sets the address of an added or replaced node, unless a later generation of it is known. */
   void addNode(NodeSpec node);
+
+  /**
+   * Returns the latest known generation of {@code nodeId}. No later call reaches an earlier one,
+   * and no request of a later one has been served.
+   */
+  int getGeneration(String nodeId);
 }

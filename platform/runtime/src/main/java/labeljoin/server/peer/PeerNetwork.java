@@ -208,6 +208,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public synchronized int getGeneration(String nodeId) {
+    NodeSpec node = nodes.get(nodeId);
+    return node == null ? 0 : node.generation();
+  }
+
+  @Override
   public synchronized void addNode(NodeSpec node) {
     NodeSpec known = nodes.getOrDefault(node.id(), node);
     if (node.generation() >= known.generation()) {

@@ -173,6 +173,11 @@ final class RoleContext implements NodeContext {
       public void addNode(NodeSpec added) {
         network.addNode(added);
       }
+
+      @Override
+      public int getGeneration(String nodeId) {
+        return network.getGeneration(nodeId);
+      }
     };
   }
 

@@ -163,5 +163,10 @@ class FirstStartCheckTest {
     public void addNode(NodeSpec node) {
       throw new UnsupportedOperationException();
     }
+
+    @Override
+    public int getGeneration(String nodeId) {
+      return 0;
+    }
   }
 }
