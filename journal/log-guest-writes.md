@@ -21,3 +21,17 @@ arrives last may have been sent first. So it asks both, after it has both.
 
 The guest also needs to know the current model. It asked a random scorer every third round, which with dead group peers let its freshness
 lapse, so it now keeps asking the one that last answered.
+
+## Replaced machines
+
+A guest and a member's old machine can both miss `nodes replace`. The old machine then confirmed a call beside one current member, and the barrier of the two others missed it.
+With two such machines, three acknowledgements held one current copy. `NonMemberWriterTest` showed both as "cut lacks call".
+
+| Option | Verdict |
+|---|---|
+| Members refuse a writer that has missed a replacement | Safe, but every replacement fails some appends, also where two current members answer |
+| Each acknowledgement carries the members' generations | Safe, but it changes every append's reply for a rare writer |
+| Compare incarnations | A restarted member has forgotten its peers', while generations are durable |
+| **Each confirmation names the members of which it knows a later generation** | Chosen. A member that names none has not served the new machine yet, so that one's refill will include the data |
+
+Three acknowledgements no longer commit alone, so a guest always takes the second round. It goes to every member that holds the data, and again when a third does, so one that stops answering delays nothing.

@@ -23,8 +23,8 @@ A scorer in no open group (new, draining, or replaced while it was down), or who
 **non-member writer**. It needs no controller for that. It tries two groups a second until one has two members that accept appends, and returns to
 its own as soon as that has a quorum.
 
-A member that loses its disk does not tell non-member writers. So a non-member writer's call succeeds when all three members have acknowledged it, or when two
-have and then confirm their lengths again, which costs one more round trip and no fsync.
+A member that loses its disk does not tell non-member writers. So a non-member writer's call succeeds when two members have acknowledged it
+and then confirm their lengths again, with neither known as replaced, which costs one more round trip and no fsync.
 
 ### Group commit
 

@@ -28,8 +28,7 @@ A replaced node is, to the log, the join and ZooKeeper, a node that has lost its
 - The command is refused while the old machine is up and any copy is missing, since that disk may be the second copy. A dead machine is replaced at once; its disk can still be used with `recover-copy --newest`.
 - A repetition is recognized by its address. Recognizing it by "the new machine has not started yet" would make a late repetition retire the new machine.
 
-Not excluded: a scorer outside the group that has heard of the replacement from nobody can still log through the old machine and one member, until the old machine reaches any informed node. The record is then on one
-current disk until the next repair, half a second later, and a watermark could pass it meanwhile. That needs a partition that hides the news from both of them. It was not tested.
+A scorer outside a log group is in no such quorum, so it may not have heard of a replacement. Its [second round](log-guest-writes.md#replaced-machines) covers that.
 
 ## A bind address
 
