@@ -49,6 +49,15 @@ class WarehouseExportTest {
         .containsExactlyInAnyOrderElementsOf(readLabels(export(LABELS, "whole", "FORMAT csv")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_delta_log", ".hoodie"})
+  void refusesATableThatKeepsSupersededFiles(String logName) throws Exception {
+    Path parts = export(LABELS, "parts", "FORMAT parquet, PARTITION_BY (label)");
+    Files.createDirectory(parts.resolve(logName));
+
+    assertThatThrownBy(() -> readLabels(parts)).hasMessageContaining("transaction log " + logName);
+  }
+
   @Test
   void decodesTheValuesOfDirectoryNames() throws Exception {
     export(LABELS + " WHERE i = 0", "parts", "FORMAT parquet, PARTITION_BY (note)");
