@@ -49,6 +49,11 @@ import org.jspecify.annotations.Nullable;
 public final class LabeljoinClient implements AutoCloseable {
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The lowest rate to which a scorer slows labels and aliases, and its longest delay. */
+  private static final long MIN_LABELS_PER_SECOND = 2500;
+
+  private static final long MAX_LABEL_DELAY_MILLIS = 5000;
   private static final Duration STATUS_ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(35);
@@ -284,14 +289,24 @@ public final class LabeljoinClient implements AutoCloseable {
   /** Is {@link #sendLabels} with the whole reply, which a batch with a stream's range needs. */
   public CompletableFuture<LabelReceipt> sendLabelsForReceipt(LabelBatch batch) {
     return calls.writeWithRetries(
-        (stub, observer) -> stub.sendLabels(batch, observer), ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+        (stub, observer) -> stub.sendLabels(batch, observer),
+        computeBatchTimeout(batch.getLabelsCount()),
+        CALL_TIMEOUT);
+  }
+
+  /** A scorer logs a batch before it delays the reply, so an earlier retry would log it twice. */
+  static Duration computeBatchTimeout(int labelCount) {
+    return ATTEMPT_TIMEOUT.plusMillis(
+        Math.min(MAX_LABEL_DELAY_MILLIS, 1000L * labelCount / MIN_LABELS_PER_SECOND));
   }
 
   /** Is {@link #sendLabels} for aliases. */
   public CompletableFuture<Integer> sendAliases(AliasBatch batch) {
     return calls
         .<AliasReceipt>writeWithRetries(
-            (stub, observer) -> stub.sendAliases(batch, observer), ATTEMPT_TIMEOUT, CALL_TIMEOUT)
+            (stub, observer) -> stub.sendAliases(batch, observer),
+            computeBatchTimeout(batch.getAliasesCount()),
+            CALL_TIMEOUT)
         .thenApply(AliasReceipt::getAcceptedCount);
   }
 

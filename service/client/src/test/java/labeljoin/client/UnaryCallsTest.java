@@ -1,5 +1,6 @@
 package labeljoin.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
@@ -31,6 +32,13 @@ class UnaryCallsTest {
     } finally {
       calls.close();
     }
+  }
+
+  @Test
+  void anAttemptOutlastsTheDelayOfAThrottledBatch() {
+    assertThat(LabeljoinClient.computeBatchTimeout(0)).isEqualTo(Duration.ofSeconds(2));
+    assertThat(LabeljoinClient.computeBatchTimeout(10_000)).isEqualTo(Duration.ofSeconds(6));
+    assertThat(LabeljoinClient.computeBatchTimeout(50_000)).isEqualTo(Duration.ofSeconds(7));
   }
 
   private static UnaryCalls.Method<Boolean> createMethod(Status... outcomes) {

@@ -43,6 +43,10 @@ public final class LabelThrottle {
   private final LongSupplier unjoinedCutCounter;
   private final PriorityQueue<Long> replyTimesNanos = new PriorityQueue<>();
   private long backlogNanos;
+
+  /** The reply time of the last batch whose share of the rate would have delayed it for longer. */
+  private long cappedReplyNanos;
+
   private long lastUpdateNanos;
   private long lastScoringNanos;
   private long lastScoredCount;
@@ -54,12 +58,15 @@ public final class LabelThrottle {
     this.unjoinedCutCounter = unjoinedCutCounter;
     lastUpdateNanos = clock.getMonotonicNanos();
     lastScoringNanos = lastUpdateNanos - IDLE_NANOS;
+    cappedReplyNanos = lastUpdateNanos;
   }
 
   /**
    * Admits a batch, and returns the monotonic time before which it must not be acknowledged.
    *
-   * @throws ServiceException {@code UNAVAILABLE} if that is more than {@link #MAX_DELAY_NANOS} away
+   * @throws ServiceException {@code UNAVAILABLE} if that is more than {@link #MAX_DELAY_NANOS}
+   *     away, and another such batch waits. One at a time is admitted, so that small batches cannot
+   *     starve a large one
    */
   public synchronized long admitBatch(int labelCount) {
     long nowNanos = clock.getMonotonicNanos();
@@ -71,13 +78,15 @@ public final class LabelThrottle {
     if (nowNanos - lastScoringNanos >= IDLE_NANOS && lagCutCount <= TOLERATED_LAG_CUT_COUNT) {
       return nowNanos;
     }
-    // A batch of any size is admitted while no other waits.
-    long costNanos = Math.min(labelCount * nanosPerLabel, MAX_DELAY_NANOS);
+    long costNanos = labelCount * nanosPerLabel;
     long delayNanos =
         Math.min(
             backlogNanos + costNanos - BURST_LABEL_COUNT * nanosPerLabel,
             costNanos * (replyTimesNanos.size() + 1));
-    if (delayNanos > MAX_DELAY_NANOS) {
+    if (delayNanos > MAX_DELAY_NANOS && nowNanos - cappedReplyNanos >= 0) {
+      delayNanos = MAX_DELAY_NANOS;
+      cappedReplyNanos = nowNanos + delayNanos;
+    } else if (delayNanos > MAX_DELAY_NANOS) {
       throw ServiceException.unavailable(
           "this scorer takes about %d labels a second while the join lags by %d cuts, and %d batches are waiting; retry on any scorer"
               .formatted(1_000_000_000 / nanosPerLabel, lagCutCount, replyTimesNanos.size()));

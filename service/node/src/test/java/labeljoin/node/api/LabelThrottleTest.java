@@ -53,6 +53,15 @@ final class LabelThrottleTest {
     assertThat(measureReplayRate(1, 50_000)).isBetween(9000L, 15_000L);
   }
 
+  @Test
+  void admitsALargeBatchBesideAReplayOfSmallOnesWhileTheJoinIsDown() {
+    lagCutCount = 100_000;
+    measureReplayRate(8, 1000);
+    assertThat(admitAndGetDelayNanos(10_000)).isEqualTo(LabelThrottle.MAX_DELAY_NANOS);
+    assertThat(admitAndGetDelayNanos(10)).isLessThan(SECOND_NANOS / 10);
+    assertThat(admitAndGetDelayNanos(0)).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"0", "100000"})
   void delaysNoFeedThatKeepsPaceWithScoring(long cutCount) {
@@ -77,11 +86,12 @@ final class LabelThrottleTest {
     for (int index = 0; index < 4; index++) {
       assertThat(admitAndGetDelayNanos(50_000)).isLessThan(LabelThrottle.MAX_DELAY_NANOS);
     }
+    assertThat(admitAndGetDelayNanos(50_000)).isEqualTo(LabelThrottle.MAX_DELAY_NANOS);
     assertThatThrownBy(() -> throttle.admitBatch(50_000))
         .isInstanceOfSatisfying(
             ServiceException.class,
             refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
-    advanceTo(clock.nowNanos + 2 * SECOND_NANOS);
+    advanceTo(clock.nowNanos + 3 * SECOND_NANOS);
     assertThat(admitAndGetDelayNanos(50_000)).isPositive();
   }
 
