@@ -76,6 +76,12 @@ class OutageScenarioTest {
             status.join().checkpointedCut() > joinedCut
                 && process.getMetrics().getValue("log_stored_bytes") < fullLogBytes,
         TIMEOUT_MILLIS);
+    simulator.waitUntil(
+        "every scorer can log",
+        () ->
+            cluster.getScorerIds().stream()
+                .allMatch(id -> cluster.getScorer(id).services().log().isWritable()),
+        TIMEOUT_MILLIS);
 
     simulator.getMachines().forEach(machine -> machine.getDisk().setCapacityBytes(Long.MAX_VALUE));
     scenario.assertAuditPasses();
