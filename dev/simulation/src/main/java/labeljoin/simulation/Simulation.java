@@ -72,6 +72,9 @@ public final class Simulation {
   /** Seeds from this one on also add sources and windows, and change the retention. */
   public static final long FIRST_CONFIG_SEED = 4_000_000;
 
+  /** Seeds from this one on also replace machines, unless they have a permanent fault. */
+  public static final long FIRST_REPLACEMENT_SEED = 5_000_000;
+
   /** Seeds from this one on also erase cardholders, whose payments a second client sends. */
   public static final long FIRST_ERASURE_SEED = 6_000_000;
 
@@ -185,6 +188,8 @@ public final class Simulation {
     FaultInjector injector = new FaultInjector(cluster, faults, trace);
     if (hasPermanentFault) {
       injector.schedulePermanentFault(simulator.getRandom().nextLong(FAULT_MILLIS));
+    } else if (seed >= FIRST_REPLACEMENT_SEED) {
+      injector.scheduleReplacements();
     }
     if (hasBucket) {
       scheduleBucketFaults();
@@ -200,8 +205,8 @@ public final class Simulation {
       injector.endPermanentFault();
     }
     simulator.waitUntil(
-        "PROGRESS: the drained nodes are removed",
-        injector::areRemovalsDone,
+        "PROGRESS: the removals and replacements are done",
+        injector::areMembershipChangesDone,
         RECOVERY_TIMEOUT_MILLIS);
     if (configChanges != null) {
       simulator.waitUntil(

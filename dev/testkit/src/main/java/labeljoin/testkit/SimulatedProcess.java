@@ -62,14 +62,14 @@ public final class SimulatedProcess implements NodeContext {
 
           @Override
           public long getSuspendedMillis() {
-            return machine.getSuspendedNanos() / 1_000_000;
+            return machine.getCountedSuspendMillis();
           }
         };
     clusterClock = new ClusterClock(clock, simulator.getCluster());
     disk = machine.getDisk().mount(this::isAlive);
     identityDisk = machine.getIdentityDisk().mount(this::isAlive);
     runtimeStore = machine.getRuntimeStore();
-    host = simulator.getNetwork().connect(machine.getId(), this::isAlive);
+    host = simulator.getNetwork().connect(machine, this::isAlive);
   }
 
   public boolean isAlive() {
@@ -91,7 +91,7 @@ public final class SimulatedProcess implements NodeContext {
   }
 
   public MetadataStore createMetadataStore() {
-    return simulator.getMetadata().connect(machine.getId(), createLoop("metadata"));
+    return simulator.getMetadata().connect(machine, createLoop("metadata"));
   }
 
   @Override
