@@ -4,19 +4,18 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The columns on which the logarithm of a fraud's maturity weight is linear. They span what the
- * figures depend on: the models' logits with their squares and products, the amount, and the logits
- * within each of the largest segments. So a model that finds slowly reported fraud gets credit for
- * it.
+ * The columns on which the logarithm of a fraud's maturity weight is linear. They span what one
+ * model's figures depend on: its logit and that logit's square, the amount, and the logit within
+ * each of the largest segments. So a model that finds slowly reported fraud gets credit for it.
  */
 final class DelayBasis {
-  private static final int MAX_SEGMENT_COLUMN_COUNT = 36;
+  private static final int MAX_SEGMENT_COUNT = 12;
 
   /** Limits the extrapolation of the squares, in standard deviations. */
   private static final double MAX_DEVIATION = 3;
 
   private final Segments segments;
-  private final int modelCount;
+  private final int modelIndex;
   private final int segmentCount;
 
   /** Of the raw values among the frauds. A constant one has a scale of 0. */
@@ -25,14 +24,13 @@ final class DelayBasis {
   private final double[] scales;
 
   /** Standardises the columns on {@code frauds}, which is not empty. */
-  DelayBasis(List<Payment> frauds, Segments segments) {
+  DelayBasis(List<Payment> frauds, Segments segments, int modelIndex) {
     this.segments = segments;
-    modelCount = Math.max(1, frauds.getFirst().delayScores().length);
+    this.modelIndex = modelIndex;
     int valueCount = segments.listValues().size();
-    segmentCount =
-        valueCount < 2 ? 0 : Math.min(MAX_SEGMENT_COLUMN_COUNT / (1 + modelCount), valueCount);
-    means = new double[modelCount + 1];
-    scales = new double[modelCount + 1];
+    segmentCount = valueCount < 2 ? 0 : Math.min(MAX_SEGMENT_COUNT, valueCount);
+    means = new double[2];
+    scales = new double[2];
     List<double[]> rows = frauds.stream().map(this::listRawValues).toList();
     Arrays.setAll(
         means, column -> rows.stream().mapToDouble(row -> row[column]).sum() / rows.size());
@@ -53,37 +51,22 @@ final class DelayBasis {
       values[index] =
           Math.clamp((values[index] - means[index]) * scales[index], -MAX_DEVIATION, MAX_DEVIATION);
     }
-    double[] row = new double[1 + 3 * modelCount + segmentCount * (1 + modelCount)];
-    int column = 0;
-    row[column++] = 1;
-    row[column++] = values[modelCount];
-    for (int index = 0; index < modelCount; index++) {
-      row[column++] = values[index];
-      row[column++] = values[index] * values[index] / 2;
-      if (index > 0) {
-        row[column++] = values[index] * values[0] / 2;
-      }
-    }
+    double logit = values[0];
+    double[] common = {1, values[1], logit, logit * logit / 2};
+    double[] row = Arrays.copyOf(common, common.length + 2 * segmentCount);
     int segmentIndex = segmentCount == 0 ? Segments.NONE : segments.findIndex(payment);
     if (segmentIndex != Segments.NONE && segmentIndex < segmentCount) {
-      column += segmentIndex * (1 + modelCount);
-      row[column] = 1;
-      System.arraycopy(values, 0, row, column + 1, modelCount);
+      row[common.length + 2 * segmentIndex] = 1;
+      row[common.length + 2 * segmentIndex + 1] = logit;
     }
     return row;
   }
 
-  /** Returns the mean logit, each further model's difference from the first, and the log amount. */
+  /** Returns the model's logit and the log amount. */
   private double[] listRawValues(Payment payment) {
     float[] scores = payment.delayScores().length > 0 ? payment.delayScores() : payment.scores();
-    double[] values = new double[modelCount + 1];
-    double firstLogit = scores.length == 0 ? 0 : Payment.computeLogit(scores[0]);
-    values[0] = firstLogit;
-    for (int index = 1; index < scores.length; index++) {
-      values[index] = Payment.computeLogit(scores[index]) - firstLogit;
-      values[0] += values[index] / scores.length;
-    }
-    values[modelCount] = StrictMath.log1p(payment.amount());
-    return values;
+    return new double[] {
+      Payment.computeLogit(scores[modelIndex]), StrictMath.log1p(payment.amount())
+    };
   }
 }

@@ -27,6 +27,8 @@ final class SimulatedCohort {
    *
    * @param exploredShare 1 if nothing is declined, and 0 for declines without a policy
    * @param sampleWeight of the payments without a fraud label
+   * @param memorizedLogit what the challenger, which was trained at the period's start, adds for a
+   *     fraud that had been reported by then
    */
   record Scenario(
       String name,
@@ -35,7 +37,11 @@ final class SimulatedCohort {
       int maxAge,
       int historyAge,
       double exploredShare,
-      int sampleWeight) {}
+      int sampleWeight, double memorizedLogit) {
+    Scenario(String name, int dailyCount, int minAge, int maxAge, int historyAge, double exploredShare, int sampleWeight) {
+      this(name, dailyCount, minAge, maxAge, historyAge, exploredShare, sampleWeight, 0);
+    }
+  }
 
   /** A measured payment of the period, with the label that it would get if it were approved. */
   record Truth(float[] scores, boolean fraud, double amount, String segment) {}
@@ -89,9 +95,10 @@ final class SimulatedCohort {
       }
       String segment = random.nextDouble() < 0.25 ? "slow" : "usual";
       long[] changeAges = fraudReported ? drawChangeAges(first, second, segment) : NO_AGES;
+      double challengerLogit = -4.66 + 1.3 * first + 0.6 * second;
       float[] scores = {
         (float) toProbability(-4.47 + 1.27 * first),
-        (float) toProbability(-4.66 + 1.3 * first + 0.6 * second)
+        (float) toProbability(challengerLogit)
       };
       double amount = Math.exp(3.5 + 0.3 * second + 0.8 * random.nextGaussian());
       double probability = scores[0] >= DECLINE_THRESHOLD ? scenario.exploredShare : 1;
@@ -101,6 +108,9 @@ final class SimulatedCohort {
       }
       long age = random.nextLong(minAge * DAY_MILLIS, maxAge * DAY_MILLIS);
       boolean flagged = approved && changeAges.length > 0 && changeAges[0] <= age;
+      if (flagged && age - changeAges[0] > scenario.maxAge * DAY_MILLIS) {
+        scores[1] = (float) toProbability(challengerLogit + scenario.memorizedLogit);
+      }
       if (flagged || (inPeriod ? random.nextInt(weight) : index % weight) == 0) {
         payments.add(
             new Payment(
