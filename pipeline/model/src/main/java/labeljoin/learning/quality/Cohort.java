@@ -41,22 +41,6 @@ final class Cohort {
           fraudWeight / Math.max(1, fraudCount));
     }
 
-    /** Returns these weights of the level fit with one model's delays. */
-    Weights fitModel(Segments segments, int modelIndex) {
-      return new Weights(
-          delays.fitModel(segments, modelIndex, payment -> payment.weight() * getInversePropensity(payment)),
-          stoppedShare,
-          fraudWeight);
-    }
-
-    double getInversePropensity(Payment payment) {
-      double probability = Decisions.getApproveProbability(payment.decision());
-      if (!hasExploration() || !Decisions.isPresent(payment.decision()) || probability == 1) {
-        return 1;
-      }
-      return (1 - probability * stoppedShare) / (probability * (1 - stoppedShare));
-    }
-
     boolean hasExploration() {
       return stoppedShare <= MAX_STOPPED_SHARE;
     }
@@ -80,7 +64,7 @@ final class Cohort {
         index ->
             weights.fraudWeight()
                 * weights.delays().predictPseudoLabel(payments.get(index))
-                * weights.getInversePropensity(payments.get(index)));
+                * getInversePropensity(index));
   }
 
   int getSize() {
@@ -111,7 +95,7 @@ final class Cohort {
 
   /** Returns the factor on the payment's pseudo-label: its sample weight over its propensity. */
   double getLabelWeight(int index) {
-    return payments.get(index).weight() * weights.getInversePropensity(payments.get(index));
+    return payments.get(index).weight() * getInversePropensity(index);
   }
 
   /** Returns the final fraud labels that the payment stands for. */
@@ -129,5 +113,15 @@ final class Cohort {
   double getSamplingVariance(int index) {
     double weight = payments.get(index).weight();
     return weight * (weight - 1);
+  }
+
+  private double getInversePropensity(int index) {
+    float decision = payments.get(index).decision();
+    double probability = Decisions.getApproveProbability(decision);
+    if (!weights.hasExploration() || !Decisions.isPresent(decision) || probability == 1) {
+      return 1;
+    }
+    double stoppedShare = weights.stoppedShare();
+    return (1 - probability * stoppedShare) / (probability * (1 - stoppedShare));
   }
 }

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
-import labeljoin.core.record.Decisions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  * are a stratum's references. They are censored at its payments' ages, and a {@link WeightFit}
  * finds the weights with which they add up to their own pseudo-labels again, in every column of the
  * {@link DelayBasis}. A stratum with too few references takes its weight from the prior.
- *
- * <p>The <b>level fit</b> reads no score, and gives the period's fraud count. Each model has a
- * further fit, which only distributes that count. A model that was trained on older frauds scores
- * those that it knew above those that were reported later, so its fit alone overstates the count.
  *
  * <p>A pseudo-label also has {@link #REPLICATE_COUNT} deviations, from a linearised wild bootstrap:
  * each fraud has a random sign in each replicate, which moves its own pseudo-label and, through the
@@ -58,10 +53,6 @@ final class DelayCorrection {
   static final class Fraud {
     final Payment payment;
     final double[] basis;
-
-    /** How many frauds it counts for as a reference. */
-    final double referenceWeight;
-
     double pseudoLabel;
     final float[] deviations = new float[REPLICATE_COUNT];
     private final long[] signs;
@@ -69,8 +60,7 @@ final class DelayCorrection {
     /** For each change of its label, how many sampled payments are at least that old. */
     private final int[] olderCounts;
 
-    private Fraud(Payment payment, double[] basis, double referenceWeight, int[] olderCounts, SplittableRandom random) {
-      this.referenceWeight = referenceWeight;
+    private Fraud(Payment payment, double[] basis, int[] olderCounts, SplittableRandom random) {
       this.olderCounts = olderCounts;
       this.payment = payment;
       this.basis = basis;
@@ -102,15 +92,17 @@ final class DelayCorrection {
   /** By the lowest age of each stratum, its maturity weight as a function of the basis. */
   private final TreeMap<Long, ToDoubleFunction<double[]>> weightsByAge = new TreeMap<>();
 
-  /** Null in the level fit, which has only an intercept. */
-  private final @Nullable DelayBasis basis;
-
+  private @Nullable DelayBasis basis;
   private @Nullable WeightFit lastFit;
   private double assumedShare;
   private double periodShare = 1;
 
-  private DelayCorrection(QualitySample sample, @Nullable DelayBasis basis, double priorScale) {
-    this.basis = basis;
+  /**
+   * Fits the pseudo-labels.
+   *
+   * @param priorScale multiplies the labels that the prior expects to be still to come
+   */
+  DelayCorrection(QualitySample sample, Segments segments, double priorScale) {
     this.sample = sample;
     this.priorScale = priorScale;
     List<Payment> payments =
@@ -123,46 +115,8 @@ final class DelayCorrection {
     for (int index = 0; index < ages.length; index++) {
       cumulativeWeights[index + 1] = cumulativeWeights[index] + payments.get(index).weight();
     }
-    addFrauds(payments.stream().filter(Payment::hasHadFraudLabel).toList());
+    addFrauds(payments.stream().filter(Payment::hasHadFraudLabel).toList(), segments);
     fitStrata();
-  }
-
-  /** {@code priorScale} multiplies the labels that the prior expects to be still to come. */
-  static DelayCorrection fitLevel(QualitySample sample, double priorScale) {
-    return new DelayCorrection(sample, null, priorScale);
-  }
-
-  /**
-   * Returns a model's fit, scaled so that the period has the fraud count of this level fit in every
-   * replicate. {@code labelWeights} gives the factor on each pseudo-label in that count.
-   */
-  DelayCorrection fitModel(Segments segments, int modelIndex, ToDoubleFunction<Payment> labelWeights) {
-    double count = sumPeriod(labelWeights, fraud -> fraud.pseudoLabel);
-    if (count == 0) {
-      return this;
-    }
-    List<Payment> payments = frauds.stream().map(fraud -> fraud.payment).toList();
-    DelayCorrection fit =
-        new DelayCorrection(sample, new DelayBasis(payments, segments, modelIndex), priorScale);
-    double fitCount = fit.sumPeriod(labelWeights, fraud -> fraud.pseudoLabel);
-    if (!fit.isDue() || fitCount == 0) {
-      return this;
-    }
-    double scale = count / fitCount;
-    double[] logScaleDeviations = new double[REPLICATE_COUNT];
-    Arrays.setAll(
-        logScaleDeviations,
-        replicate ->
-            sumPeriod(labelWeights, fraud -> fraud.deviations[replicate]) / count
-                - fit.sumPeriod(labelWeights, fraud -> fraud.deviations[replicate]) / fitCount);
-    for (Fraud fraud : fit.frauds) {
-      for (int replicate = 0; replicate < REPLICATE_COUNT; replicate++) {
-        double shift = fraud.pseudoLabel * logScaleDeviations[replicate];
-        fraud.deviations[replicate] = (float) (scale * (fraud.deviations[replicate] + shift));
-      }
-      fraud.pseudoLabel *= scale;
-    }
-    return fit;
   }
 
   /** Returns false if the period's labels are not due yet. There are no pseudo-labels then. */
@@ -183,7 +137,9 @@ final class DelayCorrection {
   /** Returns the pseudo-label that {@code payment} would have as a reported fraud, or 1. */
   double predictPseudoLabel(Payment payment) {
     var stratum = weightsByAge.floorEntry(payment.ageMillis());
-    return stratum == null ? 1 : stratum.getValue().applyAsDouble(createRow(payment));
+    return basis == null || stratum == null
+        ? 1
+        : stratum.getValue().applyAsDouble(basis.createRow(payment));
   }
 
   /** Returns the share of the final fraud labels that are reported within {@code delayMillis}. */
@@ -194,30 +150,21 @@ final class DelayCorrection {
     if (delayMillis >= sample.windowMillis() || countLabels(older) < MIN_REFERENCE_COUNT) {
       return sample.computePriorShare(age);
     }
-    return older.stream().filter(fraud -> fraud.payment.isFraudAt(age)).mapToDouble(fraud -> fraud.referenceWeight).sum()
-        / older.stream().mapToDouble(fraud -> fraud.referenceWeight * fraud.pseudoLabel).sum();
+    return older.stream().filter(fraud -> fraud.payment.isFraudAt(age)).count()
+        / older.stream().mapToDouble(fraud -> fraud.pseudoLabel).sum();
   }
 
-  private double sumPeriod(ToDoubleFunction<Payment> labelWeights, ToDoubleFunction<Fraud> term) {
-    return frauds.stream()
-        .filter(fraud -> periodStart < ages.length && fraud.payment.ageMillis() <= ages[periodStart])
-        .mapToDouble(fraud -> labelWeights.applyAsDouble(fraud.payment) * term.applyAsDouble(fraud))
-        .sum();
-  }
-
-  private double[] createRow(Payment payment) {
-    return basis == null ? new double[] {1} : basis.createRow(payment);
-  }
-
-  private void addFrauds(List<Payment> payments) {
+  private void addFrauds(List<Payment> payments, Segments segments) {
+    if (payments.isEmpty()) {
+      return;
+    }
+    DelayBasis columns = new DelayBasis(payments, segments);
+    basis = columns;
     SplittableRandom random = new SplittableRandom(0);
     for (Payment payment : payments) {
       int[] olderCounts =
           Arrays.stream(payment.labelChangeAges()).mapToInt(this::countAgesFrom).toArray();
-      // Without scores, only the explored frauds show how the declined ones would be reported.
-      double referenceWeight =
-          basis == null && payment.isExplored() ? 1 / Decisions.getApproveProbability(payment.decision()) : 1;
-      frauds.add(new Fraud(payment, createRow(payment), referenceWeight, olderCounts, random));
+      frauds.add(new Fraud(payment, columns.createRow(payment), olderCounts, random));
       fraudsByPayment.put(payment, frauds.getLast());
     }
   }

@@ -30,11 +30,6 @@ final class FraudSum {
     firstCumulant += Math.abs(mean);
     secondCumulant += mean * size;
     thirdCumulant += mean * size * size;
-    addLabel(cohort, index, coefficient);
-  }
-
-  /** Adds the payment's pseudo-label, and nothing to the cumulants. */
-  void addLabel(Cohort cohort, int index, double coefficient) {
     DelayCorrection.Fraud fraud = cohort.findFraud(index);
     if (fraud != null) {
       double factor = coefficient * cohort.getLabelWeight(index);

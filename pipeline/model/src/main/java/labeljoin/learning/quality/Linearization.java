@@ -1,5 +1,7 @@
 package labeljoin.learning.quality;
 
+import java.util.stream.IntStream;
+
 /**
  * A figure of a {@link Cohort}, with its derivatives by payment. The difference of two has a paired
  * interval, which is much narrower than their own.
@@ -9,31 +11,30 @@ package labeljoin.learning.quality;
  * @param probabilities a guess of each payment's fraud probability
  */
 record Linearization(
-    Cohort cohort, double value, double[] labelEffects, double[] paymentEffects, double[] probabilities) {
-  Estimate toEstimate() {
+    double value, double[] labelEffects, double[] paymentEffects, double[] probabilities) {
+  Linearization subtract(Linearization other) {
+    IntStream indexes = IntStream.range(0, labelEffects.length);
+    return new Linearization(
+        value - other.value,
+        subtract(labelEffects, other.labelEffects),
+        subtract(paymentEffects, other.paymentEffects),
+        indexes.mapToDouble(i -> (probabilities[i] + other.probabilities[i]) / 2).toArray());
+  }
+
+  Estimate toEstimate(Cohort cohort) {
     FraudSum sum = new FraudSum();
     double variance = 0;
-    for (int index : cohort.streamMeasuredIndexes().toArray()) {
-      sum.addPayment(cohort, index, labelEffects[index], probabilities[index]);
-      variance += cohort.getSamplingVariance(index) * paymentEffects[index] * paymentEffects[index];
+    for (int index = 0; index < cohort.getSize(); index++) {
+      if (cohort.isMeasured(index)) {
+        sum.addPayment(cohort, index, labelEffects[index], probabilities[index]);
+        variance +=
+            cohort.getSamplingVariance(index) * paymentEffects[index] * paymentEffects[index];
+      }
     }
     return sum.createInterval(value, variance);
   }
 
-  /** Returns this figure minus {@code other}, whose cohort has the same payments. */
-  Estimate estimateDifference(Linearization other) {
-    FraudSum sum = new FraudSum();
-    double variance = 0;
-    for (int index : cohort.streamMeasuredIndexes().toArray()) {
-      double otherEffect = other.labelEffects[index];
-      double probability = (probabilities[index] + other.probabilities[index]) / 2;
-      sum.addPayment(cohort, index, labelEffects[index] - otherEffect, probability);
-      // The other model has its own pseudo-labels.
-      sum.addLabel(cohort, index, otherEffect);
-      sum.addLabel(other.cohort, index, -otherEffect);
-      double paymentEffect = paymentEffects[index] - other.paymentEffects[index];
-      variance += cohort.getSamplingVariance(index) * paymentEffect * paymentEffect;
-    }
-    return sum.createInterval(value - other.value, variance);
+  private static double[] subtract(double[] first, double[] second) {
+    return IntStream.range(0, first.length).mapToDouble(i -> first[i] - second[i]).toArray();
   }
 }

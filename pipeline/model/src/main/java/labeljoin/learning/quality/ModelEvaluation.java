@@ -77,7 +77,7 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
     }
     double meanLoss = loss;
     Arrays.setAll(paymentEffects, index -> paymentEffects[index] - meanLoss / count);
-    return new Linearization(cohort, loss, labelEffects, paymentEffects, ranking.getScores());
+    return new Linearization(loss, labelEffects, paymentEffects, ranking.getScores());
   }
 
   /**
@@ -129,7 +129,7 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
         paymentEffects[index] = (ownShare * precisions[rank] - paymentEffect) / fraudCount;
       }
     }
-    return new Linearization(cohort, average, labelEffects, paymentEffects, ranking.getScores());
+    return new Linearization(average, labelEffects, paymentEffects, ranking.getScores());
   }
 
   List<CalibrationBin> estimateCalibration() {

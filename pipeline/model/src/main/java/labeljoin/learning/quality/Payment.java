@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param stopped whether it was labelled {@code declined}, or its chance of approval is unknown
  * @param labelChangeAges the ascending ages at which its label became 1, then 0, and so on
  * @param scores by model; needed only within the period
- * @param delayScores by model, a score that is the same function of the features for every payment.
- *     Needed only if {@code labelChangeAges} is not empty
+ * @param featureCodes by feature, from {@link #encodeNumber} or {@link #encodeString}. Needed only
+ *     within the period, or if {@code labelChangeAges} is not empty
  * @param amount not negative
  * @param segmentValue see {@link QualityReport.Segment}
  */
@@ -24,10 +24,23 @@ public record Payment(
     boolean stopped,
     long[] labelChangeAges,
     float[] scores,
-    float[] delayScores,
+    short[] featureCodes,
     double amount,
     @Nullable Object segmentValue) {
+  /** The code of a missing value, which is below that of every number. */
+  public static final short MISSING_CODE = Short.MIN_VALUE;
+
   private static final double MIN_PROBABILITY = 1e-7;
+
+  /** Returns the upper 16 bits of {@code value} as a float, in a form that keeps their order. */
+  public static short encodeNumber(double value) {
+    int bits = Float.floatToIntBits((float) value) >> 16;
+    return (short) (bits < 0 ? bits ^ Short.MAX_VALUE : bits);
+  }
+
+  public static short encodeString(String value) {
+    return (short) ((value.hashCode() * 0x9E3779B9) >>> 16);
+  }
 
   public Payment withWeight(double newWeight) {
     return new Payment(
@@ -37,7 +50,7 @@ public record Payment(
         stopped,
         labelChangeAges,
         scores,
-        delayScores,
+        featureCodes,
         amount,
         segmentValue);
   }

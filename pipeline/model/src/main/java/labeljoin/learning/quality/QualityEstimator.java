@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each figure is a sum of {@code coefficient · label}, or a smooth function of such sums. So one
  * substitute for the final label serves them all: a reported fraud's {@link DelayCorrection
- * pseudo-label} over its chance of approval. Each model has its own, so its figures do not depend on
- * the other models.
+ * pseudo-label} over its chance of approval.
  */
 public final class QualityEstimator {
   /** The intervals hold if from 0 to 3 times as many labels are to come as the prior expects. */
@@ -41,13 +40,13 @@ public final class QualityEstimator {
       boolean hasSegments,
       boolean hasAmounts) {}
 
-  /** A model's figures that have gains; null where they cannot be estimated. */
-  private record Metrics(@Nullable Linearization precision, @Nullable Linearization loss) {}
-
   private final Options options;
 
-  /** The level fits. The first gives the estimates, and the others widen their intervals. */
+  /** The first gives the estimates, and the others widen their intervals. */
   private final List<Cohort.Weights> scenarios = new ArrayList<>();
+
+  /** By model and decline rate. */
+  private final List<List<Float>> thresholds = new ArrayList<>();
 
   private QualityEstimator(Options options) {
     this.options = options;
@@ -59,7 +58,7 @@ public final class QualityEstimator {
 
   /** Returns, for each delay, the share of the final fraud labels that are reported within it. */
   public static double[] estimateReportedShares(QualitySample sample, long[] delaysMillis) {
-    DelayCorrection delays = DelayCorrection.fitLevel(sample, 1);
+    DelayCorrection delays = new DelayCorrection(sample, new Segments(List.of()), 1);
     return IntStream.range(0, delaysMillis.length)
         .mapToDouble(index -> delays.estimateReportedShare(delaysMillis[index]))
         .toArray();
@@ -68,31 +67,21 @@ public final class QualityEstimator {
   private QualityReport createReport(QualitySample sample) {
     List<Payment> period = sample.period();
     Segments segments = new Segments(options.hasSegments() ? period : List.of());
-    DelayCorrection delays = DelayCorrection.fitLevel(sample, 1);
+    DelayCorrection delays = new DelayCorrection(sample, segments, 1);
     scenarios.add(Cohort.Weights.create(period, delays));
     if (delays.isDue() && delays.getAssumedShare() >= MIN_ASSUMED_SHARE) {
       PRIOR_SCALES.stream()
-          .map(scale -> Cohort.Weights.create(period, DelayCorrection.fitLevel(sample, scale)))
+          .map(scale -> Cohort.Weights.create(period, new DelayCorrection(sample, segments, scale)))
           .filter(Cohort.Weights::hasLabels)
           .forEach(scenarios::add);
     }
-    List<Group> groups = new ArrayList<>(List.of(new Group(period, /* hasCalibration= */ true)));
-    groups.addAll(groupBySegment(period, segments));
-    for (int index = 0; index < options.modelNames().size(); index++) {
-      int modelIndex = index;
-      List<Cohort.Weights> weights =
-          scenarios.stream().map(level -> level.fitModel(segments, modelIndex)).toList();
-      Ranking ranking = new Ranking(period, modelIndex);
-      List<Float> thresholds = options.declineRates().stream().map(ranking::findThreshold).toList();
-      groups.forEach(group -> group.addModel(modelIndex, weights, thresholds));
+    List<Ranking> rankings = rankPayments(period);
+    for (Ranking ranking : rankings) {
+      thresholds.add(options.declineRates().stream().map(ranking::findThreshold).toList());
     }
-    Figures total = groups.getFirst().toFigures();
+    Figures total = estimateFigures(period, rankings, /* hasCalibration= */ true);
     List<Segment> segmentFigures =
-        options.hasSegments()
-            ? IntStream.range(1, groups.size())
-                .mapToObj(index -> new Segment(segments.listValues().get(index - 1), groups.get(index).toFigures()))
-                .toList()
-            : null;
+        options.hasSegments() ? estimateSegments(period, segments) : null;
     return new QualityReport(
         total,
         segmentFigures,
@@ -100,7 +89,7 @@ public final class QualityEstimator {
             period, scenarios.getFirst(), total, segmentFigures, segments.getOmittedCount()));
   }
 
-  private List<Group> groupBySegment(List<Payment> period, Segments segments) {
+  private List<Segment> estimateSegments(List<Payment> period, Segments segments) {
     List<List<Payment>> members = new ArrayList<>();
     segments.listValues().forEach(_ -> members.add(new ArrayList<>()));
     for (Payment payment : period) {
@@ -109,77 +98,83 @@ public final class QualityEstimator {
         members.get(index).add(payment);
       }
     }
-    return members.stream().map(payments -> new Group(payments, /* hasCalibration= */ false)).toList();
+    List<Segment> result = new ArrayList<>();
+    for (List<Payment> payments : members) {
+      result.add(
+          new Segment(
+              segments.listValues().get(result.size()),
+              estimateFigures(payments, rankPayments(payments), /* hasCalibration= */ false)));
+    }
+    return result;
   }
 
-  /** The figures of the period or of one segment. */
-  private final class Group {
-    private final List<Payment> payments;
-    private final boolean hasCalibration;
-    private final List<ModelFigures> models = new ArrayList<>();
+  private List<Ranking> rankPayments(List<Payment> payments) {
+    return IntStream.range(0, options.modelNames().size())
+        .mapToObj(modelIndex -> new Ranking(payments, modelIndex))
+        .toList();
+  }
 
-    /** The first model's, by scenario. */
-    private final List<Metrics> baselines = new ArrayList<>();
+  private Figures estimateFigures(
+      List<Payment> payments, List<Ranking> rankings, boolean hasCalibration) {
+    List<Cohort> cohorts =
+        scenarios.stream().map(weights -> new Cohort(payments, weights)).toList();
+    List<Payment> frauds =
+        payments.stream()
+            .filter(payment -> payment.isObserved() && payment.isFraudAt(payment.ageMillis()))
+            .toList();
+    double count = payments.stream().mapToDouble(Payment::weight).sum();
+    return new Figures(
+        Math.round(count),
+        payments.stream()
+                .filter(payment -> !payment.isMeasured())
+                .mapToDouble(Payment::weight)
+                .sum()
+            / count,
+        frauds.size(),
+        (int) frauds.stream().filter(Payment::isExplored).count(),
+        cohorts.stream()
+            .filter(Cohort::canEstimate)
+            .map(cohort -> new ModelEvaluation(cohort, rankings.getFirst()).estimateFraudRate())
+            .reduce(Estimate::extendInterval)
+            .orElse(null),
+        cohorts.stream()
+            .map(cohort -> evaluateModels(cohort, rankings, hasCalibration))
+            .reduce((first, other) -> zipLists(first, other, QualityEstimator::extendModel))
+            .orElseThrow());
+  }
 
-    private @Nullable Estimate fraudRate;
-
-    Group(List<Payment> payments, boolean hasCalibration) {
-      this.payments = payments;
-      this.hasCalibration = hasCalibration;
-    }
-
-    /** Call it in the order of the models. {@code weights} is by scenario. */
-    void addModel(int modelIndex, List<Cohort.Weights> weights, List<Float> thresholds) {
-      Ranking ranking = new Ranking(payments, modelIndex);
-      List<ModelFigures> figures = new ArrayList<>();
-      for (int scenario = 0; scenario < weights.size(); scenario++) {
-        var evaluation = new ModelEvaluation(new Cohort(payments, weights.get(scenario)), ranking);
-        figures.add(evaluateModel(modelIndex, scenario, evaluation, thresholds));
-      }
-      models.add(figures.stream().reduce(QualityEstimator::extendModel).orElseThrow());
-    }
-
-    Figures toFigures() {
-      List<Payment> frauds =
-          payments.stream()
-              .filter(payment -> payment.isObserved() && payment.isFraudAt(payment.ageMillis()))
-              .toList();
-      double count = payments.stream().mapToDouble(Payment::weight).sum();
-      return new Figures(
-          Math.round(count),
-          payments.stream().filter(payment -> !payment.isMeasured()).mapToDouble(Payment::weight).sum() / count,
-          frauds.size(),
-          (int) frauds.stream().filter(Payment::isExplored).count(),
-          fraudRate,
-          models);
-    }
-
-    private ModelFigures evaluateModel(
-        int modelIndex, int scenario, ModelEvaluation evaluation, List<Float> thresholds) {
-      boolean canEstimate = evaluation.cohort().canEstimate();
+  private List<ModelFigures> evaluateModels(
+      Cohort cohort, List<Ranking> rankings, boolean hasCalibration) {
+    boolean canEstimate = cohort.canEstimate();
+    List<ModelFigures> models = new ArrayList<>();
+    Linearization firstPrecision = null;
+    Linearization firstLoss = null;
+    for (int index = 0; index < rankings.size(); index++) {
+      ModelEvaluation evaluation = new ModelEvaluation(cohort, rankings.get(index));
       Linearization precision = canEstimate ? evaluation.linearizeAveragePrecision() : null;
       Linearization loss = canEstimate ? evaluation.linearizeLogLoss() : null;
-      Metrics baseline = new Metrics(null, null);
-      if (modelIndex == 0) {
-        baselines.add(new Metrics(precision, loss));
-        Estimate rate = canEstimate ? evaluation.estimateFraudRate() : null;
-        fraudRate = scenario == 0 ? rate : extend(fraudRate, rate);
-      } else if (scenarios.getFirst().delays().getAssumedShare() <= MAX_ASSUMED_SHARE) {
-        baseline = baselines.get(scenario);
+      models.add(
+          new ModelFigures(
+              options.modelNames().get(index),
+              evaluation.computeMeanScore(),
+              precision == null ? null : precision.toEstimate(cohort).skewUpward().clamp(0, 1),
+              loss == null ? null : loss.toEstimate(cohort).clamp(0, Double.MAX_VALUE),
+              canEstimate ? evaluation.estimateObservedOverExpected() : null,
+              precision == null || firstPrecision == null
+                  ? null
+                  : precision.subtract(firstPrecision).toEstimate(cohort).clamp(-1, 1),
+              loss == null || firstLoss == null
+                  ? null
+                  : firstLoss.subtract(loss).toEstimate(cohort),
+              evaluation.evaluateThresholds(
+                  options.declineRates(), thresholds.get(index), options.hasAmounts()),
+              canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of()));
+      if (index == 0 && scenarios.getFirst().delays().getAssumedShare() <= MAX_ASSUMED_SHARE) {
+        firstPrecision = precision;
+        firstLoss = loss;
       }
-      return new ModelFigures(
-          options.modelNames().get(modelIndex),
-          evaluation.computeMeanScore(),
-          precision == null ? null : precision.toEstimate().skewUpward().clamp(0, 1),
-          loss == null ? null : loss.toEstimate().clamp(0, Double.MAX_VALUE),
-          canEstimate ? evaluation.estimateObservedOverExpected() : null,
-          precision == null || baseline.precision == null
-              ? null
-              : precision.estimateDifference(baseline.precision).clamp(-1, 1),
-          loss == null || baseline.loss == null ? null : baseline.loss.estimateDifference(loss),
-          evaluation.evaluateThresholds(options.declineRates(), thresholds, options.hasAmounts()),
-          canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of());
     }
+    return models;
   }
 
   private static ModelFigures extendModel(ModelFigures first, ModelFigures other) {

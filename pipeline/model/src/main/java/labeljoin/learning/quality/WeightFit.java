@@ -43,9 +43,8 @@ final class WeightFit {
         Fraud fraud = references.get(index);
         double fitted = computeWeight(fraud.basis) * censoredLabels[index];
         for (int column = 0; column < size; column++) {
-          double term = fraud.referenceWeight * fraud.basis[column];
-          step[column][0] += term * (fraud.pseudoLabel - fitted);
-          addMultiple(jacobian[column], fraud.basis, term * fitted);
+          step[column][0] += fraud.basis[column] * (fraud.pseudoLabel - fitted);
+          addMultiple(jacobian[column], fraud.basis, fraud.basis[column] * fitted);
         }
       }
       solve(jacobian, step);
@@ -89,7 +88,7 @@ final class WeightFit {
         residuals[replicate] = fraud.deviations[replicate] - fraud.getSign(replicate) * fitted;
       }
       for (int column = 0; column < sums.length; column++) {
-        addMultiple(sums[column], residuals, fraud.referenceWeight * fraud.basis[column]);
+        addMultiple(sums[column], residuals, fraud.basis[column]);
       }
     }
     return sums;

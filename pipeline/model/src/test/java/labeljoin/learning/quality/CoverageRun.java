@@ -26,9 +26,7 @@ final class CoverageRun {
           new Scenario("a cluster of 30 days", 8000, 1, 8, 30, 0.05, 1),
           new Scenario("the last 30 days, sampled", 8000, 0, 30, 90, 0.05, 8),
           new Scenario("1% explored", 8000, 1, 8, 90, 0.01, 1),
-          new Scenario("declines without a policy", 8000, 1, 8, 90, 0, 1),
- new Scenario("an overfitted challenger", 8000, 1, 8, 90, 0.05, 1, 1.5),
- new Scenario("an overfitted challenger in a cluster of 30 days", 8000, 1, 8, 30, 0.05, 1, 1.5));
+          new Scenario("declines without a policy", 8000, 1, 8, 90, 0, 1));
 
   /** The results of one figure. */
   static final class Tally {

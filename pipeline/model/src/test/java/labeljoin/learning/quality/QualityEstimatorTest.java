@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import labeljoin.core.config.DelayPrior;
 import labeljoin.core.record.Decisions;
@@ -42,6 +43,31 @@ class QualityEstimatorTest {
       CoverageRun.Tally tally = run.tallies.get(name);
       assertThat(tally.estimateSum / tally.truthSum).as(name).isBetween(0.9, 1.1);
     }
+  }
+
+  @Test
+  void aModelThatMemorizedTheEarlierFraudsChangesNoFigure() {
+    assertThat(estimate(new Scenario("", 3000, 1, 8, 70, 0.05, 4, 1.5), SimulatedCohort.OPTIONS))
+        .isEqualTo(estimate(new Scenario("", 3000, 1, 8, 70, 0.05, 4), SimulatedCohort.OPTIONS));
+  }
+
+  @Test
+  void aModelsFiguresDoNotDependOnTheOtherModels() {
+    Scenario scenario = new Scenario("", 3000, 1, 8, 70, 0.05, 4);
+    var alone = new QualityEstimator.Options(List.of("served"), SimulatedCohort.DECLINE_RATES, true, true);
+
+    assertThat(estimate(scenario, SimulatedCohort.OPTIONS).total().models().getFirst())
+        .isEqualTo(estimate(scenario, alone).total().models().getFirst());
+  }
+
+  @Test
+  void featureCodesKeepTheOrderOfNumbers() {
+    assertThat(
+            DoubleStream.of(-1e300, -2, -1, -1e-9, 0, 1e-9, 1, 1.01, 70_000, 1e300)
+                .mapToObj(Payment::encodeNumber))
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .allMatch(code -> code > Payment.MISSING_CODE);
   }
 
   @Test
@@ -167,7 +193,7 @@ class QualityEstimatorTest {
   }
 
   @Test
-  void oneSlowFraudWithOutlyingScoresKeepsTheIntervalsFinite() {
+  void oneSlowFraudWithOutlyingFeaturesKeepsTheIntervalsFinite() {
     IntFunction<Payment> create =
         index -> {
           float[] scores = {index % 10 == 0 ? 0.9f : 0.001f};
@@ -179,7 +205,7 @@ class QualityEstimatorTest {
               false,
               ages,
               scores,
-              scores,
+              new short[] {Payment.encodeNumber(scores[0])},
               1000 * scores[0],
               null);
         };
@@ -226,7 +252,7 @@ class QualityEstimatorTest {
     for (int index = 0; index < 100; index++) {
       long[] ages = {index % 4 == 0 ? DAY_MILLIS : 10 * DAY_MILLIS};
       float[] scores = {};
-      earlier.add(new Payment(MATURE_AGE, 1, Decisions.NONE, false, ages, scores, scores, 0, null));
+      earlier.add(new Payment(MATURE_AGE, 1, Decisions.NONE, false, ages, scores, new short[0], 0, null));
     }
 
     assertThat(
@@ -237,6 +263,10 @@ class QualityEstimatorTest {
 
   private static List<Code> listCodes(QualityReport report) {
     return report.notes().stream().map(Note::code).toList();
+  }
+
+  private static QualityReport estimate(Scenario scenario, QualityEstimator.Options options) {
+    return QualityEstimator.estimateQuality(new SimulatedCohort(scenario, 0).sample, options);
   }
 
   private static QualityReport estimate(IntFunction<Payment> createPayment) {
@@ -272,7 +302,7 @@ class QualityEstimatorTest {
         stopped,
         fraud ? AFTER_A_WEEK : NO_AGES,
         scores,
-        scores,
+        new short[] {Payment.encodeNumber(index)},
         index,
         (float) index);
   }

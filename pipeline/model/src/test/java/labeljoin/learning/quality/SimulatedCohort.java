@@ -20,6 +20,7 @@ final class SimulatedCohort {
 
   private static final double DECLINE_THRESHOLD = 0.2;
   private static final double REVERSAL_SHARE = 0.1;
+  private static final int FEATURE_COUNT = 20;
   private static final long[] NO_AGES = {};
 
   /**
@@ -122,12 +123,26 @@ final class SimulatedCohort {
                 !approved,
                 flagged ? changeAges : NO_AGES,
                 scores,
-                scores,
+                encodeFeatures(first, second, amount, segment),
                 amount,
                 segment));
       }
     }
     return payments;
+  }
+
+  /** Further features are noise, from a generator that the labels do not share. */
+  private static short[] encodeFeatures(double first, double second, double amount, String segment) {
+    SplittableRandom noise = new SplittableRandom(Double.doubleToLongBits(first));
+    short[] codes = new short[FEATURE_COUNT];
+    for (int index = 0; index < codes.length; index++) {
+      codes[index] = Payment.encodeNumber(noise.nextDouble());
+    }
+    codes[0] = Payment.encodeNumber(first);
+    codes[1] = Payment.encodeNumber(second);
+    codes[2] = Payment.encodeNumber(amount);
+    codes[3] = Payment.encodeString(segment);
+    return codes;
   }
 
   private long[] drawChangeAges(double first, double second, String segment) {

@@ -26,15 +26,15 @@ final class PaymentDecoder {
   private static final int MAX_SEGMENT_CHAR_COUNT = 16 << 20;
 
   private static final float[] NO_SCORES = {};
-
-  private record Scores(float[] scores, float[] delayScores) {}
+  private static final short[] NO_CODES = {};
 
   private final List<Subject> subjects;
   private final long labelTime;
+  private final int featureCount;
   private final PredictionRecord[] records = new PredictionRecord[Model.MAX_BATCH_SIZE];
 
   /** The arrays that the scores of the first {@code records} go to. */
-  private final List<Scores> pending = new ArrayList<>();
+  private final List<float[]> pending = new ArrayList<>();
 
   /** The one of {@code records} that was decoded last. */
   private PredictionRecord record;
@@ -49,6 +49,7 @@ final class PaymentDecoder {
   PaymentDecoder(Schema schema, QualityQuery query, long labelTime) {
     subjects = query.subjects();
     this.labelTime = labelTime;
+    featureCount = schema.features().size();
     Arrays.setAll(records, _ -> new PredictionRecord(schema));
     record = records[0];
     segmentIndex =
@@ -77,11 +78,10 @@ final class PaymentDecoder {
     long[] changeTimes = prediction.labelChangeTimes();
     boolean flagged = changeTimes.length > 0;
     float[] scores = inPeriod ? new float[subjects.size()] : NO_SCORES;
-    float[] delayScores = flagged ? new float[subjects.size()] : NO_SCORES;
     Arrays.fill(scores, record.score);
     hasVersionZero |= inPeriod && record.modelVersion == 0;
-    if (inPeriod || flagged) {
-      pending.add(new Scores(scores, delayScores));
+    if (inPeriod) {
+      pending.add(scores);
     }
     return new Payment(
         labelTime - prediction.eventTime(),
@@ -92,7 +92,7 @@ final class PaymentDecoder {
             ? Arrays.stream(changeTimes).map(time -> time - prediction.eventTime()).toArray()
             : changeTimes,
         scores,
-        delayScores,
+        inPeriod || flagged ? encodeFeatures() : NO_CODES,
         readAmount(),
         inPeriod || flagged ? readSegmentValue() : null);
   }
@@ -100,22 +100,31 @@ final class PaymentDecoder {
   /** Scores the decoded records in one batch, which is several times as fast as one by one. */
   void scorePending() {
     for (int index = 0; index < subjects.size() && !pending.isEmpty(); index++) {
-      Subject subject = subjects.get(index);
-      if (!subject.logged()) {
-        subject.model().scoreBatch(records, pending.size());
-      }
-      for (int row = 0; row < pending.size(); row++) {
-        Scores target = pending.get(row);
-        if (target.scores.length > 0 && !subject.logged()) {
-          target.scores[index] = records[row].score;
-        }
-        if (target.delayScores.length > 0) {
-          target.delayScores[index] =
-              subject.logged() ? subject.model().score(records[row]) : records[row].score;
+      Model model = subjects.get(index).model();
+      if (model != null) {
+        model.scoreBatch(records, pending.size());
+        for (int row = 0; row < pending.size(); row++) {
+          pending.get(row)[index] = records[row].score;
         }
       }
     }
     pending.clear();
+  }
+
+  /** The last code is that of {@code merchant_id}. */
+  private short[] encodeFeatures() {
+    short[] codes = new short[featureCount + 1];
+    for (int index = 0; index < featureCount; index++) {
+      if (!record.isPresent(index)) {
+        codes[index] = Payment.MISSING_CODE;
+      } else if (record.getType(index) == FeatureType.STRING) {
+        codes[index] = Payment.encodeString(record.getString(index));
+      } else {
+        codes[index] = Payment.encodeNumber(record.getNumber(index));
+      }
+    }
+    codes[featureCount] = Payment.encodeString(record.getMerchantId());
+    return codes;
   }
 
   /** A missing or negative amount is 0, and one beyond the range of a float32 is its maximum. */

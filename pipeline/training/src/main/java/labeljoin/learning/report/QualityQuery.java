@@ -24,17 +24,10 @@ public record QualityQuery(
   /**
    * The scores to evaluate.
    *
-   * @param logged whether they are the logged ones. Those come from many versions, so {@code model}
-   *     then stands for them where the delays of different periods are compared
+   * @param model null for the logged scores
    * @param trainedUntil the latest payment that it can have learned from, or {@link Times#NONE}
    */
-  public record Subject(String name, Model model, boolean logged, long trainedUntil) {
-    public static Subject createServed(Model newest) {
-      return new Subject(SERVED, newest, true, Times.NONE);
-    }
-
-    public static Subject createRescored(String name, Model model, long trainedUntil) {
-      return new Subject(name, model, false, trainedUntil);
-    }
+  public record Subject(String name, @Nullable Model model, long trainedUntil) {
+    public static final Subject LOGGED = new Subject(SERVED, null, Times.NONE);
   }
 }

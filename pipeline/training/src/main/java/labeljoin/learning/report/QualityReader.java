@@ -146,7 +146,7 @@ public final class QualityReader {
                     .formatted(subject.name(), Times.formatTime(subject.trainedUntil()))));
       }
     }
-    if (decoder.hasVersionZero() && query.subjects().stream().anyMatch(Subject::logged)) {
+    if (decoder.hasVersionZero() && query.subjects().contains(Subject.LOGGED)) {
       notes.add(
           new Note(
               Code.UNTRAINED_SCORES,

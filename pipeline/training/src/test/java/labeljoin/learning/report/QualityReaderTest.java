@@ -51,7 +51,7 @@ class QualityReaderTest {
   void aLaggingSourceDoesNotLowerTheEstimate() {
     QualityReader reader = createReader(100, NOW, NOW, NOW - 10 * DAY_MILLIS);
 
-    QualityReport report = readReport(reader, 20, Subject.createServed(MODEL));
+    QualityReport report = readReport(reader, 20, Subject.LOGGED);
 
     assertThat(report.total().reportedFraudCount()).isBetween(350, 550);
     assertThat(report.total().fraudRate().estimate()).isCloseTo(0.5, withinPercentage(10));
@@ -67,7 +67,7 @@ class QualityReaderTest {
   @Test
   void manyFraudsAreThinnedAndWeighted() {
     QualityReport report =
-        readReport(createReader(600, NOW, NOW, NOW), 100, Subject.createServed(MODEL));
+        readReport(createReader(600, NOW, NOW, NOW), 100, Subject.LOGGED);
 
     assertThat(report.total().reportedFraudCount()).isBetween(10_000, 20_000);
     assertThat(report.total().paymentCount()).isCloseTo(60_000, withinPercentage(2));
@@ -81,8 +81,8 @@ class QualityReaderTest {
         readReport(
             createReader(100, NOW, NOW, NOW),
             20,
-            Subject.createServed(MODEL),
-            Subject.createRescored("new", MODEL, NOW - DAY_MILLIS));
+            Subject.LOGGED,
+            new Subject("new", MODEL, NOW - DAY_MILLIS));
 
     assertThat(report.total().models().getLast().averagePrecisionGain().low()).isPositive();
     assertThat(report.notes())
@@ -93,7 +93,7 @@ class QualityReaderTest {
   @Test
   void anUnsuitableFeatureIsRefusedByItsField() {
     QualityReader reader = createReader(1, NOW, NOW, NOW);
-    List<Subject> subjects = List.of(Subject.createServed(MODEL));
+    List<Subject> subjects = List.of(Subject.LOGGED);
 
     assertThatThrownBy(
             () -> reader.readReport(new QualityQuery(0, 1, subjects, List.of(), "x", null)))

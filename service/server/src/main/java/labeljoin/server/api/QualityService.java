@@ -108,8 +108,8 @@ public final class QualityService {
               reader.getLabelTime() - periodMillis,
               reader.getLabelTime(),
               List.of(
-                  loadSubject(QualityQuery.SERVED, api.getConfig()),
-                  Subject.createRescored("new", model, Times.NONE)),
+                  Subject.LOGGED,
+                  new Subject("new", model, Times.NONE)),
               List.of(declineRate),
               null,
               null);
@@ -162,16 +162,16 @@ public final class QualityService {
   private Subject loadSubject(String name, PipelineConfig config) {
     ServedModels models = api.services.models();
     if (name.equals(QualityQuery.SERVED)) {
-      return Subject.createServed(models.getNewest().model());
+      return Subject.LOGGED;
     }
     if (VERSION.matcher(name).matches()) {
       int number = new BigInteger(name).min(BigInteger.valueOf(Integer.MAX_VALUE)).intValue();
       ServedModels.Version version = Blocking.await(models.loadVersion(number));
-      return Subject.createRescored(
+      return new Subject(
           name, version.model(), number == 0 ? Times.NONE : version.trainedUntil());
     }
     LoadedCandidate candidate = Blocking.await(api.modelAdmin.loadCandidate(name));
-    return Subject.createRescored(
+    return new Subject(
         name, candidate.getModel(), candidate.computeTrainedUntil(config));
   }
 
