@@ -10,12 +10,13 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * The columns on which the logarithm of a fraud's maturity weight is linear: the functions of single
- * features that predict its delay, the square of their prediction, and that prediction within each
- * of the largest segments. So a model that finds slowly reported fraud gets credit for it.
+ * The columns on which the logarithm of a fraud's maturity weight is linear: the functions of
+ * single features that predict its delay, the square of their prediction, and that prediction
+ * within each of the largest segments. So a model that finds slowly reported fraud gets credit for
+ * it.
  *
- * <p>No column reads a score. A model that was trained on the older frauds scores those that it knew
- * above those that were reported later, which would make all new fraud look slow.
+ * <p>No column reads a score. A model that was trained on the older frauds scores those that it
+ * knew above those that were reported later, which would make all new fraud look slow.
  */
 final class DelayBasis {
   private static final int MAX_SEGMENT_COUNT = 12;
@@ -109,7 +110,9 @@ final class DelayBasis {
       variance += coefficients[index] * coefficients[index];
     }
     double delay =
-        variance == 0 ? 0 : Math.clamp(prediction / Math.sqrt(variance), -MAX_DEVIATION, MAX_DEVIATION);
+        variance == 0
+            ? 0
+            : Math.clamp(prediction / Math.sqrt(variance), -MAX_DEVIATION, MAX_DEVIATION);
     row[1] = delay * delay / 2;
     int segmentIndex = segmentCount == 0 ? Segments.NONE : segments.findIndex(payment);
     if (segmentIndex != Segments.NONE && segmentIndex < segmentCount) {
@@ -124,7 +127,8 @@ final class DelayBasis {
    * reversed label has the lowest, since such frauds need a low weight, as quick ones do.
    */
   private static double[] rankDelays(List<Payment> frauds) {
-    long[] delays = frauds.stream().mapToLong(fraud -> fraud.labelChangeAges()[0]).sorted().toArray();
+    long[] delays =
+        frauds.stream().mapToLong(fraud -> fraud.labelChangeAges()[0]).sorted().toArray();
     double[] ranks =
         frauds.stream()
             .mapToDouble(
@@ -144,7 +148,8 @@ final class DelayBasis {
     long[] sorted =
         frauds.stream().mapToLong(fraud -> fraud.featureCodes()[featureIndex]).sorted().toArray();
     List<IntToDoubleFunction> functions = new ArrayList<>();
-    functions.add(code -> Payment.computeLogit((computeMidrank(sorted, code) + 0.5) / (sorted.length + 1)));
+    functions.add(
+        code -> Payment.computeLogit((computeMidrank(sorted, code) + 0.5) / (sorted.length + 1)));
     for (double quantile : STEP_QUANTILES) {
       long limit = sorted[(int) (quantile * sorted.length)];
       functions.add(code -> code > limit ? 1 : 0);
@@ -156,13 +161,16 @@ final class DelayBasis {
         .limit(MAX_VALUE_COUNT)
         .map(Map.Entry::getKey)
         .forEach(value -> functions.add(code -> code == value ? 1 : 0));
-    return functions.stream().map(function -> createCandidate(frauds, featureIndex, function)).toList();
+    return functions.stream()
+        .map(function -> createCandidate(frauds, featureIndex, function))
+        .toList();
   }
 
   private static Candidate createCandidate(
       List<Payment> frauds, int featureIndex, IntToDoubleFunction function) {
     double[] values = new double[frauds.size()];
-    Arrays.setAll(values, index -> function.applyAsDouble(frauds.get(index).featureCodes()[featureIndex]));
+    Arrays.setAll(
+        values, index -> function.applyAsDouble(frauds.get(index).featureCodes()[featureIndex]));
     double mean = Arrays.stream(values).average().orElseThrow();
     double scale = computeScale(values, mean);
     Arrays.setAll(values, index -> (values[index] - mean) * scale);

@@ -54,7 +54,8 @@ class QualityEstimatorTest {
   @Test
   void aModelsFiguresDoNotDependOnTheOtherModels() {
     Scenario scenario = new Scenario("", 3000, 1, 8, 70, 0.05, 4);
-    var alone = new QualityEstimator.Options(List.of("served"), SimulatedCohort.DECLINE_RATES, true, true);
+    var alone =
+        new QualityEstimator.Options(List.of("served"), SimulatedCohort.DECLINE_RATES, true, true);
 
     assertThat(estimate(scenario, SimulatedCohort.OPTIONS).total().models().getFirst())
         .isEqualTo(estimate(scenario, alone).total().models().getFirst());
@@ -252,7 +253,8 @@ class QualityEstimatorTest {
     for (int index = 0; index < 100; index++) {
       long[] ages = {index % 4 == 0 ? DAY_MILLIS : 10 * DAY_MILLIS};
       float[] scores = {};
-      earlier.add(new Payment(MATURE_AGE, 1, Decisions.NONE, false, ages, scores, new short[0], 0, null));
+      earlier.add(
+          new Payment(MATURE_AGE, 1, Decisions.NONE, false, ages, scores, new short[0], 0, null));
     }
 
     assertThat(

@@ -38,8 +38,16 @@ final class SimulatedCohort {
       int maxAge,
       int historyAge,
       double exploredShare,
-      int sampleWeight, double memorizedLogit) {
-    Scenario(String name, int dailyCount, int minAge, int maxAge, int historyAge, double exploredShare, int sampleWeight) {
+      int sampleWeight,
+      double memorizedLogit) {
+    Scenario(
+        String name,
+        int dailyCount,
+        int minAge,
+        int maxAge,
+        int historyAge,
+        double exploredShare,
+        int sampleWeight) {
       this(name, dailyCount, minAge, maxAge, historyAge, exploredShare, sampleWeight, 0);
     }
   }
@@ -98,8 +106,7 @@ final class SimulatedCohort {
       long[] changeAges = fraudReported ? drawChangeAges(first, second, segment) : NO_AGES;
       double challengerLogit = -4.66 + 1.3 * first + 0.6 * second;
       float[] scores = {
-        (float) toProbability(-4.47 + 1.27 * first),
-        (float) toProbability(challengerLogit)
+        (float) toProbability(-4.47 + 1.27 * first), (float) toProbability(challengerLogit)
       };
       double amount = Math.exp(3.5 + 0.3 * second + 0.8 * random.nextGaussian());
       double probability = scores[0] >= DECLINE_THRESHOLD ? scenario.exploredShare : 1;
@@ -132,7 +139,8 @@ final class SimulatedCohort {
   }
 
   /** Further features are noise, from a generator that the labels do not share. */
-  private static short[] encodeFeatures(double first, double second, double amount, String segment) {
+  private static short[] encodeFeatures(
+      double first, double second, double amount, String segment) {
     SplittableRandom noise = new SplittableRandom(Double.doubleToLongBits(first));
     short[] codes = new short[FEATURE_COUNT];
     for (int index = 0; index < codes.length; index++) {

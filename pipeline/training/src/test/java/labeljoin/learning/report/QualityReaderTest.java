@@ -66,8 +66,7 @@ class QualityReaderTest {
 
   @Test
   void manyFraudsAreThinnedAndWeighted() {
-    QualityReport report =
-        readReport(createReader(600, NOW, NOW, NOW), 100, Subject.LOGGED);
+    QualityReport report = readReport(createReader(600, NOW, NOW, NOW), 100, Subject.LOGGED);
 
     assertThat(report.total().reportedFraudCount()).isBetween(10_000, 20_000);
     assertThat(report.total().paymentCount()).isCloseTo(60_000, withinPercentage(2));

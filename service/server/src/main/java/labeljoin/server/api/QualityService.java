@@ -107,9 +107,7 @@ public final class QualityService {
           new QualityQuery(
               reader.getLabelTime() - periodMillis,
               reader.getLabelTime(),
-              List.of(
-                  Subject.LOGGED,
-                  new Subject("new", model, Times.NONE)),
+              List.of(Subject.LOGGED, new Subject("new", model, Times.NONE)),
               List.of(declineRate),
               null,
               null);
@@ -167,12 +165,10 @@ public final class QualityService {
     if (VERSION.matcher(name).matches()) {
       int number = new BigInteger(name).min(BigInteger.valueOf(Integer.MAX_VALUE)).intValue();
       ServedModels.Version version = Blocking.await(models.loadVersion(number));
-      return new Subject(
-          name, version.model(), number == 0 ? Times.NONE : version.trainedUntil());
+      return new Subject(name, version.model(), number == 0 ? Times.NONE : version.trainedUntil());
     }
     LoadedCandidate candidate = Blocking.await(api.modelAdmin.loadCandidate(name));
-    return new Subject(
-        name, candidate.getModel(), candidate.computeTrainedUntil(config));
+    return new Subject(name, candidate.getModel(), candidate.computeTrainedUntil(config));
   }
 
   /** The correction for delay holds only while the sources report as they did. */
