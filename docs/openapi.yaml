@@ -888,7 +888,6 @@ components:
       properties:
         effective_from: {$ref: "#/components/schemas/Time", readOnly: true}
         threshold: {type: [number, "null"], format: float, minimum: 0, maximum: 1, description: "The lowest declined score. In the status it is the serving version's, or null if that has none."}
-        spared_tie_share: {type: number, readOnly: true, description: "The share of the payments with exactly the threshold's score that count as below it, so that decline_rate is met."}
         decline_rate: {type: [number, "null"], exclusiveMinimum: 0, exclusiveMaximum: 1}
         explore: {type: [number, "null"], format: float, minimum: 0, maximum: 1, default: 0.05}
         explore_limit:

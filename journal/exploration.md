@@ -32,7 +32,8 @@ A day with 400 declines has a standard error of 5% from chance alone, so smaller
 ## Ties, pins and thin days
 
 A model of a few rules has a few distinct scores, and no threshold gives the rate. A lower probability of exploration for the tied payments would have given `approve_probability` a third value.
-So the low half of the request's hash orders the tie, and the high half still explores. A pinned version's threshold is renewed as a new entry of the policy, since a version for it would change `model_version`.
+A first design let a hash of the request order the tie, and renewed a pinned version's threshold as a new entry of the policy. Both broke the contract, by which a version has one threshold and every score from it on is explored.
+They are removed, and the threshold now comes closest to the rate. The table below was measured with them, and its tied and drifting rows show what they gained.
 
 `DeclineRateRuns 100000 0.02 3` then had a day at 0.898 with tied scores. The likely cause was the pooling of seven days: the sample is thin for the days before the import, and adding those raised the standard error from 2.1% to 4.5%.
 The threshold now comes from the number of days with the lowest standard error, and stops at 2%. Both columns have the same seeds, so the second may be flattered.

@@ -18,7 +18,7 @@ A reported fraud gets a pseudo-label, its maturity weight over its chance of app
 | A source that lags | End all ages at the lowest watermark; shift that source's labels | Shift, for old frauds as for new ones. The lowest watermark would let one weekly file, or an unused source, hide a week |
 | Unmeasured payments | Bounds that allow any label; leave them out | Leave them out. With a few percent of other declines, bounds on recall are empty of information. A threshold is null if they hold most of its expected fraud |
 
-Only the chosen options were built. These steps were measured, on seeds 0 to 59 with 20,000 payments a day:
+The weights first depended on the models' scores, and now depend on features; `check-of-reports.md` says why. Otherwise only the chosen options were built. These steps were measured with the scores, on seeds 0 to 59 with 20,000 payments a day:
 
 | Step | Result |
 |---|---|

@@ -5,7 +5,6 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
-import labeljoin.core.join.DailyCount;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
@@ -26,9 +25,7 @@ final class DeclineRateRuns {
                 + (record.getNumber(1) > 1 ? 1 : 0)
                 + (record.getNumber(4) > 0.5 ? 1 : 0)),
     /** It is unrelated to the scores by which the sample was drawn. */
-    UNRELATED(record -> record.getNumber(4)),
-    /** Its log-odds rise by 0.01 standard deviations a day. */
-    DRIFTING(record -> record.getNumber(1) + 0.01 * record.eventTime / DailyCount.DAY_MILLIS);
+    UNRELATED(record -> record.getNumber(4));
 
     @SuppressWarnings("ImmutableEnumChecker") // Each formula is a pure function.
     final @Nullable Model model;

@@ -51,10 +51,15 @@ class PolicyLoopTest {
   }
 
   @Test
-  void keepsTheDeclineRateOfAModelWithFourDistinctScores() {
-    assertThat(
-            DeclineRateRuns.measureRatios(
-                DeclineRateRuns.Served.TIED, new PolicyStream(4, 15_000, 0, 0), 0.1, 2))
-        .allSatisfy(ratio -> assertThat(ratio).isBetween(0.9, 1.1));
+  void aModelWithFourDistinctScoresGetsTheClosestDeclineRate() {
+    // Its thresholds decline about 2%, 19% and 65%.
+    assertThat(measureTiedRate(0.05)).isBetween(0.01, 0.025);
+    assertThat(measureTiedRate(0.15)).isBetween(0.17, 0.21);
+  }
+
+  private static double measureTiedRate(double rate) {
+    var stream = new PolicyStream(4, 15_000, 0, 0);
+    return rate
+        * DeclineRateRuns.measureRatios(DeclineRateRuns.Served.TIED, stream, rate, 1).getFirst();
   }
 }

@@ -118,10 +118,13 @@ final class PolicyRun {
   private void playRound(long endTime, Day day) {
     model = pinnedModel == null ? model : pinnedModel;
     Policy servedPolicy = policy;
-    if (servedPolicy != null && servedPolicy.hasDeclineRate()) {
+    if (servedPolicy != null
+        && servedPolicy.hasDeclineRate()
+        && (pinnedModel == null || servedPolicy.threshold() == Policy.NO_THRESHOLD)) {
       servedPolicy =
           servedPolicy.withThreshold(
               trainer.getRecentPayments().findThreshold(servedPolicy, model, servingSchema));
+      policy = servedPolicy;
     }
     while (servedRecords.size() < stream.countPaymentsUntil(endTime)) {
       servePayment(servedRecords.size(), servedPolicy, day);

@@ -115,19 +115,22 @@ class PolicyScenarioTest {
   }
 
   @Test
-  void aPinnedVersionsThresholdIsRenewedAndRetriesKeepTheirDecisions() {
+  void aPinnedVersionKeepsItsThresholdAndRetriesKeepTheirDecisions() {
     int version = getServingVersion().number();
     int pinned =
         cluster.callUntilAvailable(scorer -> createModelAdmin(scorer).pin(version)).version();
-    cluster.callUntilAvailable(scorer -> scorer.admin().setPolicy(new Policy(1, 0.7, 0.05f, null)));
+    cluster.callUntilAvailable(
+        scorer -> scorer.admin().setPolicy(new Policy(Policy.NO_THRESHOLD, 0.7, 0.05f, null)));
     scorePayments(20);
 
     simulator.waitUntil(
-        "the policy has another threshold",
+        "the policy has a threshold",
         () -> Objects.requireNonNull(getPolicy()).threshold() < 1,
         Scenario.TIMEOUT_MILLIS);
-    scorePayments(20);
+    Policy policy = getPolicy();
+    scorePayments(80);
 
+    assertThat(getPolicy()).isEqualTo(policy);
     assertThat(getServingVersion().number()).isEqualTo(pinned);
     assertRetriesAreEqual();
   }

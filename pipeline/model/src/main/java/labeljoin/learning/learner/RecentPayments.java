@@ -25,9 +25,6 @@ public final class RecentPayments {
   /** In standard errors. */
   private static final double MAX_NEWEST_DAY_DEVIATION = 2.5;
 
-  /** A tie is not split to correct less than this share of the rate. */
-  private static final double MAX_RATE_ERROR = 0.01;
-
   /** With fewer, there is no threshold, and every payment is approved. */
   private static final int MIN_DECLINED_ROW_COUNT = 10;
 
@@ -90,8 +87,8 @@ public final class RecentPayments {
       }
       scored.sort(Comparator.comparingDouble(ScoredPayment::score).reversed());
       Threshold candidate = fitThreshold(scored, policy.declineRate());
-      double declinedRowCount =
-          scored.stream().mapToDouble(payment -> candidate.getReachingShare(payment.score())).sum();
+      long declinedRowCount =
+          scored.stream().filter(payment -> candidate.isReachedBy(payment.score())).count();
       newestDay = day == 0 ? List.copyOf(scored) : newestDay;
       if (declinedRowCount < MIN_DECLINED_ROW_COUNT) {
         continue;
@@ -118,7 +115,7 @@ public final class RecentPayments {
     double variance = 0;
     for (ScoredPayment payment : scored) {
       double declineProbability =
-          threshold.getReachingShare(payment.score()) * payment.declineProbability();
+          threshold.isReachedBy(payment.score()) ? payment.declineProbability() : 0;
       double term = payment.weight() * (declineProbability - declineRate);
       expected += payment.weight() * declineRate;
       excess += term;
@@ -127,7 +124,7 @@ public final class RecentPayments {
     return new Deviation(excess / expected, Math.sqrt(variance) / expected);
   }
 
-  /** {@code scored} is in descending order. */
+  /** Returns the threshold that comes closest to {@code declineRate}. {@code scored} descends. */
   private static Threshold fitThreshold(List<ScoredPayment> scored, double declineRate) {
     double target = declineRate * scored.stream().mapToDouble(ScoredPayment::weight).sum();
     double declined = 0;
@@ -138,12 +135,9 @@ public final class RecentPayments {
       if (count < scored.size() && scored.get(count).score() == payment.score()) {
         continue;
       }
-      if (declined > (1 + MAX_RATE_ERROR) * target) {
-        return new Threshold(
-            payment.score(), (float) ((declined - target) / (declined - declinedAboveTie)));
-      }
       if (declined >= target || count == scored.size()) {
-        return new Threshold(payment.score(), 0);
+        boolean excludesTie = declined - target > target - declinedAboveTie;
+        return new Threshold(excludesTie ? Math.nextUp(payment.score()) : payment.score());
       }
       declinedAboveTie = declined;
     }

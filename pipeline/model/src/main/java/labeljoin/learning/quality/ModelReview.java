@@ -17,6 +17,9 @@ public final class ModelReview {
 
   private static final double MAX_LEVEL_FACTOR = 5;
 
+  /** The highest fraud rate that a young cluster may have without labels that show it. */
+  private static final double MAX_FRAUD_RATE = 0.1;
+
   /** Of the average precision of the served scores. */
   private static final double MAX_LOST_SHARE = 0.5;
 
@@ -30,7 +33,12 @@ public final class ModelReview {
     ModelFigures model = figures.models().get(1);
     List<String> objections = new ArrayList<>();
     Estimate level = model.observedOverExpected();
-    if (level != null && (level.low() > MAX_LEVEL_FACTOR || level.high() < 1 / MAX_LEVEL_FACTOR)) {
+    // There is no gain while the prior supplies much of the fraud. Slower labels than it assumes
+    // then look like scores that are too high.
+    boolean canAwaitLabels = model.logLossGain() == null && model.meanScore() <= MAX_FRAUD_RATE;
+    if (level != null
+        && (level.low() > MAX_LEVEL_FACTOR
+            || (level.high() < 1 / MAX_LEVEL_FACTOR && !canAwaitLabels))) {
       objections.add(
           "level: the fraud is %s times what its scores predict".formatted(formatEstimate(level)));
     }

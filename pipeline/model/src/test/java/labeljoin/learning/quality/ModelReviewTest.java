@@ -1,8 +1,13 @@
 package labeljoin.learning.quality;
 
+import static labeljoin.learning.quality.SimulatedCohort.DAY_MILLIS;
+import static labeljoin.learning.quality.SimulatedCohort.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import labeljoin.core.config.DelayPrior;
+import labeljoin.core.record.Decisions;
 import labeljoin.learning.quality.QualityReport.Figures;
 import labeljoin.learning.quality.QualityReport.ModelFigures;
 import labeljoin.learning.quality.QualityReport.ThresholdFigures;
@@ -41,7 +46,7 @@ class ModelReviewTest {
             null,
             createEstimate(level),
             createEstimate(gain),
-            null,
+            createEstimate(gain),
             List.of(new ThresholdFigures(0.5, 0.01f, 0.5, null, createEstimate(recall), null)),
             List.of());
 
@@ -51,6 +56,36 @@ class ModelReviewTest {
 
     assertThat(String.join(" ", objections.stream().map(text -> text.split(":", 2)[0]).toList()))
         .isEqualTo(expectedCauses);
+  }
+
+  /** Of 20,000 payments in four days, two have been reported, since chargebacks take weeks. */
+  @ParameterizedTest
+  @CsvSource({"0.02, 0", "0.3, 1"})
+  void aYoungClusterWithSlowLabelsObjectsOnlyToAnImplausibleLevel(float score, int expectedCount) {
+    List<Payment> payments = new ArrayList<>();
+    for (int index = 1; index <= 20_000; index++) {
+      long[] changeAges = index > 19_998 ? new long[] {3 * DAY_MILLIS} : new long[0];
+      float[] scores = {0.005f, score};
+      payments.add(
+          new Payment(
+              index * DAY_MILLIS / 5000,
+              1,
+              Decisions.NONE,
+              false,
+              changeAges,
+              scores,
+              new short[0],
+              0,
+              null));
+    }
+    QualityReport report =
+        QualityEstimator.estimateQuality(
+            new QualitySample(payments, List.of(), WINDOW_MILLIS, 0, DelayPrior.CARD_PAYMENTS),
+            new QualityEstimator.Options(
+                List.of("served", "new"), List.of(ModelReview.DECLINE_RATE), false, false));
+
+    assertThat(report.total().models().getLast().observedOverExpected().high()).isLessThan(0.2);
+    assertThat(ModelReview.listObjections(report.total())).hasSize(expectedCount);
   }
 
   private static @Nullable Estimate createEstimate(@Nullable Double value) {

@@ -8,7 +8,6 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Threshold;
@@ -24,13 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class DeclineThresholds {
   private static final long TIMEOUT_MILLIS = 10_000;
 
-  /** Each is an entry of the schema for the retention. */
-  private static final int RENEWALS_PER_RETENTION = 512;
-
   private final ControllerTerm term;
   private final ClusterState state;
   private final Supplier<@Nullable String> trainerNodeId;
-  private boolean renewing;
+  private boolean settingThreshold;
   private long lastAttemptCut;
 
   DeclineThresholds(
@@ -65,29 +61,24 @@ final class DeclineThresholds {
   }
 
   /** While it is true, the newest entry may be replaced, so no version may be committed for it. */
-  boolean isRenewing() {
-    return renewing;
+  boolean isSettingThreshold() {
+    return settingThreshold;
   }
 
   /**
-   * Gives {@code newest} another threshold after a round, if it has none or an old one. A pinned or
-   * held version has no successor that would follow the traffic. Call it between publications.
+   * Gives {@code newest} a threshold after a round, if it has none. A pinned or held version has no
+   * successor that would bring one. Call it between publications.
    */
-  void renewThreshold(@Nullable PublishedVersion newest, long trainedCut) {
-    if (newest == null || renewing || trainedCut == lastAttemptCut) {
+  void setMissingThreshold(@Nullable PublishedVersion newest, long trainedCut) {
+    if (newest == null || settingThreshold || trainedCut == lastAttemptCut) {
       return;
     }
     PolicySchedule.Entry entry = getNewestEntry();
     Policy policy = entry.resolvePolicy(newest.manifest().threshold());
-    long ageMillis =
-        term.getEventTime() - Math.max(entry.effectiveFrom(), newest.getEffectiveFrom());
-    long maxAgeMillis = PipelineConfig.getCurrent(term).retentionMillis() / RENEWALS_PER_RETENTION;
-    if (policy == null
-        || !policy.hasDeclineRate()
-        || (policy.threshold() != Policy.NO_THRESHOLD && ageMillis < maxAgeMillis)) {
+    if (policy == null || !policy.hasDeclineRate() || policy.threshold() != Policy.NO_THRESHOLD) {
       return;
     }
-    renewing = true;
+    settingThreshold = true;
     lastAttemptCut = trainedCut;
     term.getLoop()
         .onComplete(
@@ -95,14 +86,13 @@ final class DeclineThresholds {
                 .thenCompose(
                     threshold ->
                         threshold.equals(Threshold.NONE)
-                                || policy.withThreshold(threshold).equals(policy)
                             ? CompletableFuture.completedFuture(null)
                             : state.callController(
                                 SchemaProtocol.SET_THRESHOLD,
                                 new SchemaProtocol.SetThreshold(entry.number(), threshold),
                                 TIMEOUT_MILLIS,
                                 term.getLoop())),
-            _ -> renewing = false,
-            _ -> renewing = false);
+            _ -> settingThreshold = false,
+            _ -> settingThreshold = false);
   }
 }

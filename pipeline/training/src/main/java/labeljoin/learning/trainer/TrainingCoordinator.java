@@ -432,7 +432,7 @@ public final class TrainingCoordinator implements ControllerModule {
       }
       publisher.commitIfStaged();
       if (publisher.isIdle()) {
-        thresholds.renewThreshold(versions.getSchedule().getNewest(), trainedCut);
+        thresholds.setMissingThreshold(versions.getSchedule().getNewest(), trainedCut);
       }
       retirement.finishRetirements(publisher.listCurrentAndLaterModels());
       rounds.archiveOldRounds();

@@ -269,13 +269,13 @@ final class VersionPublisher {
     boolean resolved =
         publication.threshold != null
             && publication.threshold.policyNumber() == entry.number()
-            && !thresholds.isRenewing();
+            && !thresholds.isSettingThreshold();
     return policy != null && policy.hasDeclineRate() && !resolved ? policy : null;
   }
 
   private void requestThreshold(Publication publication) {
     Policy policy = findUnresolvedPolicy(publication);
-    if (policy == null || publication.thresholdRequested || thresholds.isRenewing()) {
+    if (policy == null || publication.thresholdRequested || thresholds.isSettingThreshold()) {
       return;
     }
     int policyNumber = thresholds.getNewestEntry().number();
@@ -285,8 +285,7 @@ final class VersionPublisher {
             thresholds.findThreshold(policy, publication.candidate.files()),
             threshold -> {
               publication.thresholdRequested = false;
-              publication.threshold =
-                  new VersionThreshold(policyNumber, threshold.score(), threshold.sparedTieShare());
+              publication.threshold = new VersionThreshold(policyNumber, threshold.score());
               commitIfStaged();
             },
             _ -> publication.thresholdRequested = false);

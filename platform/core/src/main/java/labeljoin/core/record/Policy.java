@@ -9,14 +9,9 @@ import org.jspecify.annotations.Nullable;
  *     versions that have none of their own
  * @param declineRate the share of payments to decline, or 0 for a fixed threshold
  * @param exploreShare the probability of approval from the threshold on
- * @param sparedTieShare see {@link Threshold}; 0 without a {@code declineRate}
  */
 public record Policy(
-    float threshold,
-    double declineRate,
-    float exploreShare,
-    @Nullable ExploreLimit exploreLimit,
-    float sparedTieShare) {
+    float threshold, double declineRate, float exploreShare, @Nullable ExploreLimit exploreLimit) {
   public static final float DEFAULT_EXPLORE_SHARE = 0.05f;
 
   /** The threshold that no score reaches. */
@@ -34,14 +29,6 @@ public record Policy(
     }
   }
 
-  public Policy(
-      float threshold,
-      double declineRate,
-      float exploreShare,
-      @Nullable ExploreLimit exploreLimit) {
-    this(threshold, declineRate, exploreShare, exploreLimit, 0);
-  }
-
   /** Returns the hasher of the draws, which are independent of partitions and training samples. */
   public static IdHasher createDrawHasher(long idHashKey) {
     return new IdHasher(idHashKey ^ DRAW_SALT);
@@ -52,12 +39,7 @@ public record Policy(
   }
 
   public Policy withThreshold(Threshold newThreshold) {
-    return new Policy(
-        newThreshold.score(),
-        declineRate,
-        exploreShare,
-        exploreLimit,
-        newThreshold.sparedTieShare());
+    return new Policy(newThreshold.score(), declineRate, exploreShare, exploreLimit);
   }
 
   /** Returns the probability with which {@code record} is approved if it reaches the threshold. */
@@ -71,10 +53,6 @@ public record Policy(
       return Decisions.pack(true, 1);
     }
     long hash = drawHasher.hash(record.requestId, 0, record.requestIdLength);
-    // The low half breaks a tie, and the high half decides the exploration.
-    if (record.score == threshold && (hash & 0xFFFF_FFFFL) * 0x1p-32 < sparedTieShare) {
-      return Decisions.pack(true, 1);
-    }
     float probability = getExploreProbability(record);
     return Decisions.pack((hash >>> 11) * 0x1p-53 < probability, probability);
   }

@@ -24,7 +24,7 @@ public record PolicySchedule(List<Entry> entries, int changeCount) {
     /** Returns the policy of a version that has {@code threshold}. */
     public @Nullable Policy resolvePolicy(@Nullable VersionThreshold threshold) {
       return policy != null && threshold != null && threshold.policyNumber() == number
-          ? policy.withThreshold(new Threshold(threshold.score(), threshold.sparedTieShare()))
+          ? policy.withThreshold(new Threshold(threshold.score()))
           : policy;
     }
   }
@@ -32,7 +32,7 @@ public record PolicySchedule(List<Entry> entries, int changeCount) {
   /**
    * The {@link Threshold} at which one model version gives the decline rate of an {@link Entry}.
    */
-  public record VersionThreshold(int policyNumber, float score, float sparedTieShare) {}
+  public record VersionThreshold(int policyNumber, float score) {}
 
   private static final Entry NO_POLICY = new Entry(0, Long.MIN_VALUE, null);
 

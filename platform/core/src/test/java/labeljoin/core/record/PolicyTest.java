@@ -2,9 +2,7 @@ package labeljoin.core.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,14 +54,13 @@ class PolicyTest {
             .appendPolicy(byRate, 100)
             .appendPolicy(POLICY, 200)
             .appendPolicy(null, 300);
-    var threshold =
-        new PolicySchedule.VersionThreshold(schedule.findEntry(100).number(), 0.7f, 0.25f);
+    var threshold = new PolicySchedule.VersionThreshold(schedule.findEntry(100).number(), 0.7f);
 
     for (PolicySchedule pruned : List.of(schedule, schedule.dropSupersededAt(199))) {
       assertThat(pruned.findEntry(99).resolvePolicy(threshold)).isNull();
       assertThat(pruned.findEntry(199).resolvePolicy(null)).isEqualTo(byRate);
       assertThat(pruned.findEntry(199).resolvePolicy(threshold))
-          .isEqualTo(byRate.withThreshold(new Threshold(0.7f, 0.25f)));
+          .isEqualTo(byRate.withThreshold(new Threshold(0.7f)));
       assertThat(pruned.findEntry(200).resolvePolicy(threshold)).isEqualTo(POLICY);
       assertThat(pruned.findEntry(300).resolvePolicy(threshold)).isNull();
     }
@@ -71,19 +68,17 @@ class PolicyTest {
   }
 
   @Test
-  void sparesItsShareOfATieAndExploresTheRestAsUsual() {
-    Policy policy = new Policy(0, 0.1, 0.05f, null).withThreshold(new Threshold(0.3f, 0.75f));
+  void everyPaymentWithTheThresholdsScoreReachesIt() {
+    Policy policy = new Policy(0, 0.1, 0.05f, null).withThreshold(new Threshold(0.3f));
     PredictionRecord record = new PredictionRecord(new FeatureType[0]);
-    Map<Float, Integer> countsByDecision = new HashMap<>();
-    for (int id = 0; id < 100_000; id++) {
+    for (int id = 0; id < 1000; id++) {
       record.setRequestId("pay-" + id);
       record.score = 0.3f;
-      countsByDecision.merge(policy.decidePayment(record, DRAW_HASHER), 1, Integer::sum);
-      record.score = Math.nextUp(0.3f);
-      assertThat(Math.abs(policy.decidePayment(record, DRAW_HASHER))).isEqualTo(0.05f);
+      assertThat(Decisions.getApproveProbability(policy.decidePayment(record, DRAW_HASHER)))
+          .isEqualTo(0.05f);
+      record.score = Math.nextDown(0.3f);
+      assertThat(policy.decidePayment(record, DRAW_HASHER)).isEqualTo(Decisions.pack(true, 1));
     }
-    assertThat(countsByDecision.get(Decisions.pack(true, 1))).isBetween(74_500, 75_500);
-    assertThat(countsByDecision.get(Decisions.pack(true, 0.05f))).isBetween(1130, 1370);
   }
 
   private float decidePayment(String requestId, float score) {

@@ -158,6 +158,15 @@ public final class QualityService {
   }
 
   private Subject loadSubject(String name, PipelineConfig config) {
+    try {
+      return loadModel(name, config);
+    } catch (ServiceException failure) {
+      throw new ServiceException(
+          failure.getCode(), "model " + RequestRules.quoteName(name) + ": " + failure.getMessage());
+    }
+  }
+
+  private Subject loadModel(String name, PipelineConfig config) {
     ServedModels models = api.services.models();
     if (name.equals(QualityQuery.SERVED)) {
       return Subject.LOGGED;

@@ -59,7 +59,6 @@ public final class PolicyJson {
     json.writeObjectFieldStart("policy");
     JsonOutput.writeTime(json, "effective_from", entry.effectiveFrom());
     writeThreshold(json, policy.threshold());
-    json.writeNumberField("spared_tie_share", policy.sparedTieShare());
     JsonOutput.writeOptionalNumber(
         json, "decline_rate", policy.hasDeclineRate() ? policy.declineRate() : Double.NaN);
     json.writeNumberField("explore", policy.exploreShare());
