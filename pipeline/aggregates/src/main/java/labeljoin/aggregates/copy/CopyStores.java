@@ -55,7 +55,7 @@ final class CopyStores {
                 _ ->
                     disk.openStore(
                         DIRECTORY + "/" + name,
-                        new KeyValueStore.Settings(memoryBytes, getMaxFileAge()))));
+                        new KeyValueStore.Settings(memoryBytes, this::getMaxFileAge))));
   }
 
   /** A record must leave every file within an eighth of the retention after it expires. */

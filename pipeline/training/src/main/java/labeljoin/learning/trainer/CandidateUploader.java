@@ -165,12 +165,10 @@ final class CandidateUploader {
   }
 
   private long choosePeriod(long cutTime) {
-    long origin =
-        context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis());
     ModelSchedule schedule = state.get(ServingProtocol.SCHEDULE);
     PublishedVersion newest = schedule == null ? null : schedule.getNewest();
     return Math.max(
-        (cutTime - origin) / VersionLedger.getPeriodLength(context),
+        VersionLedger.computePeriod(context, state.getSchema().configChanges(), cutTime),
         newest == null ? 0 : newest.files().period());
   }
 

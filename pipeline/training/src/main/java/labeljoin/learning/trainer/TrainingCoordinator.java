@@ -99,7 +99,7 @@ public final class TrainingCoordinator implements ControllerModule {
     /** Until then a command may still publish, and a version with new tables would refuse it. */
     private long commandEndMillis;
 
-    private long nextExpiryTime = Times.NONE;
+    private long lastExpiryTime = Times.NONE;
 
     ActiveTerm(
         ControllerTerm term, ClusterState state, Archive archive, Map<String, byte[]> stored) {
@@ -444,10 +444,11 @@ public final class TrainingCoordinator implements ControllerModule {
     private void expireIfDue() {
       CutSummary newest = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
       long now = newest.time();
-      if (newest.number() > 0 && now >= nextExpiryTime) {
-        nextExpiryTime = now + VersionLedger.getPeriodLength(term.getContext());
-        long expiryTime = PipelineConfig.getCurrent(term).getRetainedTime(now);
-        runInBackground(versions.expireBefore(expiryTime));
+      PipelineConfig config = PipelineConfig.getCurrent(term);
+      long stepMillis = VersionLedger.getPeriodLength(term.getContext(), config.retentionMillis());
+      if (newest.number() > 0 && now >= lastExpiryTime + stepMillis) {
+        lastExpiryTime = now;
+        runInBackground(versions.expireBefore(config.getRetainedTime(now)));
         candidates.deleteUnusedFiles();
       }
       if (newest.number() > 0) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
 import labeljoin.core.model.ServedModels;
@@ -126,12 +127,33 @@ final class VersionLedger {
   }
 
   /**
-   * Returns the event time between two steps of expiry, which is the length of a {@link
-   * ModelFiles#period}. Files are named by their period, so it follows the initial retention.
+   * Returns the {@link ModelFiles#period} of {@code time}. Each change of the retention in {@code
+   * changes} starts a period, and sets the length of the later ones.
    */
-  static long getPeriodLength(NodeContext context) {
+  static long computePeriod(NodeContext context, List<ConfigChange> changes, long time) {
+    long period = 0;
+    long startTime =
+        context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis());
+    long length = getPeriodLength(context, context.getCluster().config().retentionMillis());
+    for (ConfigChange change : changes) {
+      ConfigChange.Retention retention = change.retention();
+      if (retention != null && retention.deletionTime() < time) {
+        long endTime = Math.max(startTime, retention.deletionTime());
+        period += (endTime - startTime) / length + 1;
+        startTime = endTime;
+        length = getPeriodLength(context, retention.lengthMillis());
+      }
+    }
+    return period + (time - startTime) / length;
+  }
+
+  /**
+   * Returns the event time between two steps of expiry, which is the length of a {@link
+   * ModelFiles#period}. Each step stores a mark, so a retention has a bounded number of them.
+   */
+  static long getPeriodLength(NodeContext context, long retentionMillis) {
     return Math.max(
-        context.getCluster().config().retentionMillis() / PERIODS_PER_RETENTION,
+        retentionMillis / PERIODS_PER_RETENTION,
         context
             .getClusterClock()
             .toEventDuration(context.getLimits().training().minExpiryPeriodMillis()));

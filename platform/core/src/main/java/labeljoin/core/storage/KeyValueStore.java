@@ -2,6 +2,7 @@ package labeljoin.core.storage;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +16,14 @@ public interface KeyValueStore extends AutoCloseable {
    * The resources of a store.
    *
    * @param memoryBytes for its buffers and caches, outside the heap
-   * @param maxFileAge files are rewritten at this age, so that deleted values leave the disk
+   * @param maxFileAge files are rewritten at this age, so that deleted values leave the disk. Each
+   *     {@link KeyValueStore#startSync} reads it again
    */
-  record Settings(long memoryBytes, Duration maxFileAge) {
+  record Settings(long memoryBytes, Supplier<Duration> maxFileAge) {
     public static final Duration MAX_FILE_AGE = Duration.ofDays(1);
 
     public Settings(long memoryBytes) {
-      this(memoryBytes, MAX_FILE_AGE);
+      this(memoryBytes, () -> MAX_FILE_AGE);
     }
   }
 

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -41,9 +44,13 @@ final class RocksStore implements KeyValueStore {
   private final RocksDB database;
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
+  private final Supplier<Duration> maxFileAge;
+  private long maxFileAgeSeconds;
 
   RocksStore(Path directory, Settings settings) {
     long memoryBytes = settings.memoryBytes();
+    maxFileAge = settings.maxFileAge();
+    maxFileAgeSeconds = maxFileAge.get().toSeconds();
     damageMarker = directory.resolve(DAMAGE_MARKER);
     try {
       Files.createDirectories(directory);
@@ -57,8 +64,8 @@ final class RocksStore implements KeyValueStore {
               .setKeepLogFileNum(2)
               .setCompressionType(CompressionType.LZ4_COMPRESSION)
               .setWriteBufferSize(memoryBytes / 4)
-              .setPeriodicCompactionSeconds(settings.maxFileAge().toSeconds())
-              .setTtl(settings.maxFileAge().toSeconds())
+              .setPeriodicCompactionSeconds(maxFileAgeSeconds)
+              .setTtl(maxFileAgeSeconds)
               .setTableFormatConfig(
                   new BlockBasedTableConfig()
                       .setBlockCache(register(new LRUCache(memoryBytes / 2)))
@@ -156,7 +163,20 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public void startSync() {
+    run(this::updateMaxFileAge);
     run(() -> database.flush(flushOptions));
+  }
+
+  private void updateMaxFileAge() throws RocksDBException {
+    long seconds = maxFileAge.get().toSeconds();
+    if (seconds != maxFileAgeSeconds) {
+      database.setOptions(
+          MutableColumnFamilyOptions.builder()
+              .setPeriodicCompactionSeconds(seconds)
+              .setTtl(seconds)
+              .build());
+      maxFileAgeSeconds = seconds;
+    }
   }
 
   @Override

@@ -7,11 +7,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import labeljoin.core.storage.KeyValueStore;
 import labeljoin.core.storage.KeyValueStore.Entry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStoreTest {
@@ -65,6 +69,34 @@ class RocksStoreTest {
     store.close();
 
     assertThatThrownBy(() -> store.get(LOW_KEY)).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  @Timeout(120)
+  void aShorterMaxFileAgeAppliesToAnOpenStore() throws Exception {
+    writeEntries();
+    Path table;
+    try (Stream<Path> files = Files.list(directory)) {
+      table = files.filter(file -> file.toString().endsWith(".sst")).findAny().orElseThrow();
+    }
+    var maxFileAge = new AtomicReference<>(Duration.ofDays(1));
+    try (KeyValueStore store =
+        new RocksStore(directory, new KeyValueStore.Settings(1 << 20, maxFileAge::get))) {
+      // RocksDB looks for old files when its options or files change, so the table must be old now.
+      Instant dueTime = Files.getLastModifiedTime(table).toInstant().plusSeconds(3);
+      while (Instant.now().isBefore(dueTime)) {
+        Thread.sleep(50);
+      }
+      assertThat(table).exists();
+
+      maxFileAge.set(Duration.ofSeconds(1));
+      store.startSync();
+
+      while (Files.exists(table)) {
+        Thread.sleep(50);
+      }
+      assertThat(store.get(HIGH_KEY)).containsExactly(8);
+    }
   }
 
   private void writeEntries() {

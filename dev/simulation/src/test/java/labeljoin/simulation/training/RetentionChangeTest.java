@@ -1,0 +1,127 @@
+package labeljoin.simulation.training;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import labeljoin.learning.serving.ModelFiles;
+import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.workload.api.Label;
+import labeljoin.workload.api.LabelBatch;
+import labeljoin.workload.api.ScoreRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What is on the disks after {@code retention set}. */
+class RetentionChangeTest {
+  private static final long HOUR = 3_600_000;
+  private static final long DAY = 24 * HOUR;
+  private static final long TIMEOUT_MILLIS = 5000;
+  private static final int SPEED = 7200;
+  private static final String MARKER = "CardFingerprint/Zq";
+
+  private TrainingFixture fixture;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordLeavesEveryFileByTheDeadlineOfAShorterRetention(boolean isPaused) {
+    startCluster("3650d");
+    long eventTime = fixture.simulator.getEventTime() - 20 * DAY;
+    sendPayments("old", eventTime, MARKER);
+    sendPayments("live", eventTime + 19 * DAY, "kept");
+    runUntil(fixture.simulator.getEventTime() + DAY / 2);
+    assertThat(fixture.listFilesContaining(MARKER))
+        .anyMatch(path -> path.contains("join"))
+        .anyMatch(path -> path.contains("trainer-"));
+    if (isPaused) {
+      fixture.runAdminCommand(ModelAdmin::pause);
+    }
+
+    setRetention(16 * DAY);
+    runUntil(fixture.simulator.getEventTime() + 16 * DAY / 8);
+
+    assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
+    assertThat(fixture.reader.getPrediction("live0").records()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "config-2: erasure follows the expiry time, which a longer retention stops",
+      withExceptions = AssertionError.class)
+  void anExpiredRecordLeavesEveryFileByTheDeadlineOfALongerRetention() {
+    startCluster("8d");
+    runUntil(fixture.simulator.getEventTime() + DAY);
+    long eventTime = fixture.simulator.getEventTime() - 7 * DAY;
+    sendPayments("old", eventTime, MARKER);
+    while (!fixture.reader.getPrediction("old0").records().isEmpty()) {
+      fixture.simulator.runForMillis(HOUR / SPEED);
+    }
+    long deadline = fixture.simulator.getEventTime() + 16 * DAY / 8;
+
+    setRetention(16 * DAY);
+    runUntil(deadline);
+
+    assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
+  }
+
+  @Test
+  void modelFilesExpireInStepsOfAShorterRetention() {
+    startCluster("3650d");
+    setRetention(DAY);
+    fixture.waitForVersions(3, TrainingFixture.TIMEOUT_MILLIS);
+    String artifactHash = fixture.reader.getManifests(0).getFirst().sha256();
+    assertThat(listArchivedFiles(artifactHash)).isNotEmpty();
+
+    runUntil(fixture.simulator.getEventTime() + 2 * DAY);
+
+    assertThat(listArchivedFiles(artifactHash)).isEmpty();
+  }
+
+  private void startCluster(String retention) {
+    fixture =
+        new TrainingFixture(
+            3,
+            3,
+            SteadyTraffic.CONFIG_YAML
+                .replace("retention: 20d", "retention: " + retention)
+                .replace("speed: 3600", "speed: " + SPEED)
+                .replace("type: float32}", "type: float32}, {name: card, type: string}"));
+    fixture.waitForVersions(1, TrainingFixture.TIMEOUT_MILLIS);
+  }
+
+  private void setRetention(long retentionMillis) {
+    fixture.cluster.callUntilAvailable(
+        scorer -> scorer.admin().setRetention(retentionMillis).thenApply(_ -> true));
+  }
+
+  private void runUntil(long eventTime) {
+    fixture.simulator.runForMillis((eventTime - fixture.simulator.getEventTime()) / SPEED);
+  }
+
+  private List<String> listArchivedFiles(String hash) {
+    return fixture.simulator.getMachines().stream()
+        .flatMap(machine -> machine.getDisk().takeSnapshot().keySet().stream())
+        .filter(path -> path.startsWith("archive/" + ModelFiles.ARCHIVE_DIRECTORY))
+        .filter(path -> path.contains(hash))
+        .toList();
+  }
+
+  /** The payments are labelled and retried, so they reach the trainer and the attempts' table. */
+  private void sendPayments(String idPrefix, long eventTime, String card) {
+    for (int index = 0; index < 8; index++) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        var request =
+            new ScoreRequest(idPrefix + index, eventTime, "m", Map.of("card", card), attempt);
+        fixture.simulator.await(
+            fixture.cluster.score("n1", request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+      }
+      var label = new Label(idPrefix + index, eventTime, Label.Value.FRAUD, 0);
+      fixture.simulator.await(
+          fixture.cluster.sendLabels(
+              "n1", new LabelBatch("customer", 1, List.of(label), null), TIMEOUT_MILLIS),
+          TIMEOUT_MILLIS);
+    }
+  }
+}
