@@ -25,7 +25,7 @@ retention exactly. With the command's time instead, a scorer would have acknowle
 ## Retention
 
 The retained time is `max(time - retention, what the earlier version had reached)`, so it never decreases. Held labels are stored with an expiry that includes the retention. They keep using
-the initial one, and the threshold that it is compared with is translated, so a longer retention loses no label. Files that were merged under a longer retention keep their span until they expire.
+the initial one, and the threshold that it is compared with is translated, so a longer retention loses no label. Label and index files that were merged under a longer retention keep their span until they expire. Files with records are rewritten by the new one.
 
 A scorer that has missed a change must not answer 400. It confirms its state with another zone before it refuses an expired time, an unknown source or an unknown window.
 

@@ -12,6 +12,8 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import labeljoin.cli.CommandRunner;
 import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.cli.cluster.LocalNode;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.learning.learner.Learner;
 import labeljoin.server.identity.JsonFiles;
 import org.junit.jupiter.api.AfterAll;
@@ -99,6 +102,7 @@ class CompatibilityTest {
           "the newest version is reproduced",
           () -> reproducesVersion(api, api.get("/v1/status").get("model_version").asInt()));
       assertOldRetriesKeepTheirScores(api);
+      assertConfigChangesApply(api);
       for (LocalNode node : cluster.getNodes()) {
         assertThat(Files.readString(cluster.getLogFile(node.id())))
             .doesNotContainIgnoringCase("suspect", "damaged", "corrupt");
@@ -153,6 +157,29 @@ class CompatibilityTest {
       versions.add(record.get("model_version").asInt());
     }
     assertThat(versions).hasSizeGreaterThan(1);
+  }
+
+  /** A new source revises a stored example, and stored payments that have expired stay expired. */
+  private static void assertConfigChangesApply(ApiCaller api) {
+    api.post("/v1/admin/sources", Map.of("name", "review"));
+    api.post("/v1/admin/windows", Map.of("window", "1d"));
+    Instant paymentTime = StoredCluster.START.plus(Duration.ofHours(101));
+    api.sendLabels("review", List.of(ApiCaller.createLabel("r101", paymentTime, "fraud", 0)));
+    // The retention ends half an hour before r101, and so half an hour after r100.
+    Instant now = Instant.parse(api.get("/v1/status").get("now").asText());
+    long retentionMinutes = Duration.between(paymentTime, now).toMinutes() + 30;
+    api.post("/v1/admin/retention", Map.of("retention", retentionMinutes + "m"));
+    ApiCaller.waitUntil(
+        "r100 expires", () -> api.getLines("/v1/examples?window=1h").size() == 370 - 101);
+    api.post("/v1/admin/retention", Map.of("retention", "36500d"));
+    api.flush();
+
+    assertThat(api.getLines("/v1/examples?window=1h")).hasSize(370 - 101);
+    assertThat(api.getLines("/v1/examples?window=1d")).isEmpty();
+    assertThat(api.get("/v1/predictions/r101").get("examples").findValuesAsText("label_source"))
+        .containsExactly("review", "review");
+    assertThat(api.post("/v1/admin/upgrade/finalize", Map.of()).get("protocol_version").asInt())
+        .isEqualTo(ProtocolVersions.SUPPORTED.max());
   }
 
   private static boolean reproducesVersion(ApiCaller api, int version) {

@@ -68,7 +68,7 @@ class KafkaConnectorTest {
       """
       clock: {origin: 2026-01-01T02:00:00Z}
       features: []
-      label_sources: [{name: rewind, partitions: 2}, {name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: grown, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: rejected, partitions: 2}, {name: mapped, partitions: 2}, {name: deposed}, {name: compacted}, {name: frozen}, {name: reference, partitions: 2}, {name: marked, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: transactional}, {name: refilled, partitions: 2}, {name: unread}, {name: grouped, partitions: 2}, {name: oversized, partitions: 2}]
+      label_sources: [{name: malformed, partitions: 2}, {name: idle, partitions: 2}, {name: deleted, partitions: 2}, {name: aborted, partitions: 2}, {name: grown, partitions: 2}, {name: removed, partitions: 2}, {name: restored, partitions: 2}, {name: deposed}, {name: compacted}, {name: frozen}, {name: reference, partitions: 2}, {name: marked, partitions: 2}, {name: epoch, partitions: 2}, {name: lagging, partitions: 2}, {name: delayed}, {name: ordered}, {name: transactional}, {name: refilled, partitions: 2}, {name: unread}, {name: grouped, partitions: 2}, {name: oversized, partitions: 2}]
       """;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
 
@@ -100,6 +100,10 @@ class KafkaConnectorTest {
     cluster = TestCluster.start(CONFIG, 3);
     api = new ApiCaller(cluster.get());
     client = LabeljoinClient.builder(List.of(cluster.get().getNode("n1").grpcAddress())).connect();
+    // Connectors must treat added sources like those of the file.
+    for (String name : List.of("rewind", "rejected", "mapped")) {
+      api.post("/v1/admin/sources", Map.of("name", name, "partitions", 2));
+    }
     admin = Admin.create(broker.getProperties());
     admin
         .createTopics(
