@@ -17,11 +17,30 @@ SCHEME = "grpc://"
 
 # The inverse of the error table in docs/api.md, by gRPC status code.
 _HTTP_STATUSES = {3: 400, 16: 401, 7: 403, 5: 404, 9: 409, 11: 410, 8: 413, 14: 503, 4: NO_REPLY, 1: NO_REPLY}
-_CHANNEL_OPTIONS = [
+_SINGLE_SCORER_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 250),
 ]
+# The service config that docs/api.md gives to stock clients.
+_RETRY_POLICY = {
+    "maxAttempts": 3,
+    "initialBackoff": "0.001s",
+    "maxBackoff": "0.01s",
+    "backoffMultiplier": 2,
+    "retryableStatusCodes": ["UNAVAILABLE"],
+}
+_SERVICE_CONFIG = {
+    "loadBalancingConfig": [{"round_robin": {}}],
+    "methodConfig": [{"name": [{"service": "labeljoin.v1.Labeljoin"}], "retryPolicy": _RETRY_POLICY}],
+}
+_BALANCED_OPTIONS = [("grpc.enable_http_proxy", 0), ("grpc.service_config", json.dumps(_SERVICE_CONFIG))]
+_ADDRESS_LIST_PREFIX = "ipv4:"
+
+
+def create_balanced_url(addresses: list[str]) -> str:
+    """Returns the URL of a stock client's channel to all `addresses`, each of which is IP:PORT."""
+    return SCHEME + _ADDRESS_LIST_PREFIX + ",".join(addresses)
 
 
 class GrpcTransport:
@@ -78,9 +97,10 @@ class GrpcTransport:
 
     def _create_stub(self, url: str) -> Any:
         address = url.removeprefix(SCHEME)
+        options = _BALANCED_OPTIONS if address.startswith(_ADDRESS_LIST_PREFIX) else _SINGLE_SCORER_OPTIONS
         if self._credentials:
-            return services.LabeljoinStub(grpc.secure_channel(address, self._credentials, _CHANNEL_OPTIONS))
-        return services.LabeljoinStub(grpc.insecure_channel(address, _CHANNEL_OPTIONS))
+            return services.LabeljoinStub(grpc.secure_channel(address, self._credentials, options))
+        return services.LabeljoinStub(grpc.insecure_channel(address, options))
 
 
 def _encode_score(score: float, model_version: int) -> bytes:

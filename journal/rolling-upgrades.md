@@ -27,4 +27,4 @@ Three checks keep an earlier release out afterwards, because each misses a case:
 
 No later release exists. `-Dlabeljoin.protocol.maxVersion=6` makes this one act as one, with the same formats. So the checks cover the negotiation, the command, the rollback
 and the refusals, and not that a later release keeps the earlier formats until it is finalized. Its own tests must show that. `RollingUpgradeTest` runs on three processes, and the check
-`rolling-upgrade` restarts every node three times under audited load.
+`rolling-upgrade` restarts every node three times under audited load, beside a stock gRPC client that must see no failure.

@@ -24,6 +24,7 @@ from checks.scenarios import (
     operations,
     overload,
     paused_feed,
+    rolling,
     upgrade,
 )
 from checks.scenarios.change_shards import run_change_shards
@@ -85,9 +86,9 @@ run_power_loss = disks.create_volume_run([disks.cut_power_repeatedly, disks.lose
 
 run_failover = faults.create_fault_run([latency.fail_over_joiners, latency.fail_over_trainers])
 run_operations = faults.create_fault_run(
-    [operations.add_feature, operations.restart_node_by_node, operations.roll_back_model]
+    [operations.add_feature, rolling.restart_node_by_node, operations.roll_back_model]
 )
-run_rolling_upgrade = faults.create_fault_run([operations.upgrade_node_by_node])
+run_rolling_upgrade = faults.create_fault_run([rolling.upgrade_node_by_node])
 run_membership = faults.create_fault_run([operations.replace_nodes])
 run_bulk = bulk.create_bulk_run(
     [bulk.wait_until_checkpointed, bulk.crash_every_node, bulk.wipe_zone, bulk.crash_every_node]

@@ -1,18 +1,14 @@
 """The runbook's operations under load."""
 
 import random
-import signal
 import time
 
 from checks.client import require_success, wait_until
-from checks.cluster import Node
 from checks.history import Payment
 from checks.scenarios.faults import (
     RECOVERY_SECONDS,
     expect_progress,
-    expect_refusal,
     expect_scoring,
-    restart,
     wait_for_new_model,
     wait_until_replicated,
 )
@@ -21,56 +17,6 @@ from checks.values import Json
 
 # Longer than the lead of a version's `effective_from`, and than several training rounds.
 SETTLING_SECONDS = 4
-
-
-def restart_node_by_node(session: Session, _: random.Random) -> None:
-    for node in session.cluster.nodes:
-        restart_gracefully(session, node)
-
-
-def restart_gracefully(session: Session, node: Node) -> None:
-    """A scorer answers its open requests before it stops, and the others fail none."""
-    history = session.client.history
-    first_index = len(history.scores)
-    session.cluster.kill([node], signal.SIGTERM)
-    restart(session, [node])
-    wait_until_replicated(session)
-    calls = [call for call in history.scores[first_index:] if call.url not in (node.http_url, node.grpc_url)]
-    failed = [call for call in calls if call.status != 200]
-    session.expect("a rolling restart fails no request", calls and not failed, f"{node.id}: {failed[:2]}")
-    # A call that was sent to this node may still be in flight.
-    time.sleep(1)
-
-
-def upgrade_node_by_node(session: Session, _: random.Random) -> None:
-    """Upgrades every node to the next protocol version, rolls every node back, upgrades again and finalizes."""
-    cluster, client = session.cluster, session.client
-    old_version = client.get_status()["protocol_version"]
-    for max_version in (old_version + 1, old_version, old_version + 1):
-        for node in cluster.nodes:
-            set_max_protocol_version(session, node, max_version)
-            restart_gracefully(session, node)
-            if node is cluster.nodes[0]:
-                reply = client.call("POST", "/v1/admin/upgrade/finalize")
-                session.expect_error("mixed releases are not finalized", reply, 409, "runs an earlier release")
-                expect_progress(session, [])
-        session.expect_equal("a restart keeps the version", client.get_status()["protocol_version"], old_version)
-    finalized_version = call_admin(session, "/upgrade/finalize")["protocol_version"]
-    session.expect_equal("finalize raises the version", finalized_version, old_version + 1)
-    node = cluster.nodes[-1]
-    for is_wiped in (False, True):
-        cluster.kill([node], signal.SIGTERM)
-        if is_wiped:
-            cluster.wipe([node])
-        set_max_protocol_version(session, node, old_version)
-        expect_refusal(session, node, "labeljoin upgrade finalize")
-    set_max_protocol_version(session, node, old_version + 1)
-    restart(session, [node])
-
-
-def set_max_protocol_version(session: Session, node: Node, version: int) -> None:
-    """Makes the node's next process act as a release whose highest protocol version is `version`."""
-    session.cluster.environments[node.id] = {"JAVA_TOOL_OPTIONS": f"-Dlabeljoin.protocol.maxVersion={version}"}
 
 
 def replace_nodes(session: Session, generator: random.Random) -> None:
