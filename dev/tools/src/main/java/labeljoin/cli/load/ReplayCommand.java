@@ -2,15 +2,16 @@ package labeljoin.cli.load;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
-import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Set;
 import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.PaymentOptions;
 import labeljoin.cli.ProgressLine;
@@ -28,6 +29,7 @@ import labeljoin.core.record.LabelValue;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
+import labeljoin.workload.audit.AuditReport;
 import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.client.ImportClient;
 import labeljoin.workload.replay.PastPayment;
@@ -121,32 +123,37 @@ public final class ReplayCommand extends LoadCommand {
     if ((labelDelay != null) == columns.hasLabelTimes()) {
       throw new UsageException("give either --label-delay or --label-time-column");
     }
-    return connection.isGiven() && !printsConfig ? runOnGivenCluster() : runOnOwnCluster();
-  }
-
-  private ReplayFile readTable(@Nullable List<Pipeline.Feature> clusterFeatures)
-      throws IOException {
-    try (Table table = columns.getTableOptions().openTable(file)) {
-      return ReplayFile.read(
-          table,
-          columns.createReplayMapping(),
-          clusterFeatures,
-          labelDelay == null ? null : Times.parseDuration("--label-delay", labelDelay));
+    try (TemporaryStores stores = new TemporaryStores()) {
+      return connection.isGiven() && !printsConfig
+          ? runOnGivenCluster(stores)
+          : runOnOwnCluster(stores);
     }
   }
 
-  private int runOnGivenCluster() throws IOException, InterruptedException {
+  private ReplayFile readTable(
+      @Nullable List<Pipeline.Feature> clusterFeatures, TemporaryStores stores) throws IOException {
+    try (Table table = columns.getTableOptions().openTable(file)) {
+      return new ReplayFile(
+          table,
+          columns.createReplayMapping(),
+          clusterFeatures,
+          labelDelay == null ? null : Times.parseDuration("--label-delay", labelDelay),
+          stores.openStore("replay"));
+    }
+  }
+
+  private int runOnGivenCluster(TemporaryStores stores) throws IOException, InterruptedException {
     try (HttpCluster cluster = new HttpCluster(connection.getEndpoints())) {
-      ReplayFile table = readTable(cluster.getPipeline().features());
+      ReplayFile table = readTable(cluster.getPipeline().features(), stores);
       String sourceName = chooseSource(cluster.getPipeline(), table);
       return replay(cluster, table, createSettings(table, sourceName));
     }
   }
 
-  private int runOnOwnCluster() throws IOException, InterruptedException {
-    ReplayFile table = readTable(null);
+  private int runOnOwnCluster(TemporaryStores stores) throws IOException, InterruptedException {
+    ReplayFile table = readTable(null, stores);
     Replay.Settings settings = createSettings(table, source == null ? "file" : source);
-    String config = Replay.formatConfig(table.features(), table.payments(), settings);
+    String config = Replay.formatConfig(table.getFeatures(), table, settings);
     if (printsConfig) {
       printConfig(config);
       return 0;
@@ -157,7 +164,7 @@ public final class ReplayCommand extends LoadCommand {
   }
 
   private String chooseSource(Pipeline pipeline, ReplayFile table) {
-    long delay = table.minDelayMillis();
+    long delay = table.getMinDelayMillis();
     if (delay > pipeline.getLongestWindow().lengthMillis()) {
       throw new UsageException(
           "the labels' delay exceeds the cluster's longest window, "
@@ -177,8 +184,7 @@ public final class ReplayCommand extends LoadCommand {
   }
 
   private Replay.Settings createSettings(ReplayFile table, String sourceName) {
-    List<PastPayment> payments = table.payments();
-    long span = payments.getLast().getEventTime() - payments.getFirst().getEventTime();
+    long span = table.getLastEventTime() - table.getFirstEventTime();
     long batchMillis =
         batch != null
             ? Times.parseDuration("--batch", batch)
@@ -190,44 +196,44 @@ public final class ReplayCommand extends LoadCommand {
       throw new UsageException("--batch must be longer than 0");
     }
     return new Replay.Settings(
-        sourceName, table.minDelayMillis(), table.maxDelayMillis(), batchMillis);
+        sourceName, table.getMinDelayMillis(), table.getMaxDelayMillis(), batchMillis);
   }
 
   private int replay(HttpCluster cluster, ReplayFile table, Replay.Settings settings)
       throws IOException, InterruptedException {
     long from = parseBound("--from", fromTime, Long.MIN_VALUE);
     long to = parseBound("--to", toTime, Long.MAX_VALUE);
-    List<PastPayment> payments = table.payments();
-    Replay replay = new Replay(cluster, settings, payments, progress::update);
-    describeReplay(table, settings, replay);
-    Replay.Result result;
-    try (BufferedWriter output = outputFile == null ? null : Files.newBufferedWriter(outputFile)) {
-      result =
+    Set<Integer> modelVersions = new HashSet<>();
+    AuditReport audit;
+    try (Writer output =
+            outputFile == null ? Writer.nullWriter() : Files.newBufferedWriter(outputFile);
+        CsvWriter scores = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output)) {
+      scores.writeRecord("request_id", "event_time", "label", "score", "model_version");
+      Replay replay =
+          new Replay(
+              cluster,
+              settings,
+              table,
+              Runtime.getRuntime().maxMemory() / 3,
+              (payment, reply) -> {
+                writeScore(scores, payment, reply);
+                modelVersions.add(reply.modelVersion());
+                if (!payment.isDeclined()
+                    && payment.getEventTime() >= from
+                    && payment.getEventTime() < to) {
+                  table.addScore(reply.score(), payment.isFraud());
+                }
+              },
+              progress::update);
+      describeReplay(table, settings, replay);
+      audit =
           cluster.getPipeline().aggregates().isEmpty()
               ? replay.run()
-              : replayWithAggregates(cluster, payments, replay);
-      if (output != null) {
-        writeScores(output, payments, result.replies());
-      }
+              : replayWithAggregates(cluster, table, replay);
     }
-    progress.printMessage(
-        "Scored by "
-            + result.replies().stream().map(ScoreReply::modelVersion).distinct().count()
-            + " model versions");
-    System.out.print(result.audit());
-    RankingQuality quality =
-        RankingQuality.measure(
-            IntStream.range(0, payments.size())
-                .filter(row -> !payments.get(row).isDeclined())
-                .filter(
-                    row ->
-                        payments.get(row).getEventTime() >= from
-                            && payments.get(row).getEventTime() < to)
-                .mapToObj(
-                    row ->
-                        new RankingQuality.Scored(
-                            result.replies().get(row).score(), payments.get(row).isFraud()))
-                .toList());
+    progress.printMessage("Scored by " + modelVersions.size() + " model versions");
+    System.out.print(audit);
+    RankingQuality quality = table.measureQuality();
     System.out.printf(
         Locale.ROOT,
         "%,d rows, %,d fraud: ROC AUC %.4f, average precision %.4f%n",
@@ -235,11 +241,10 @@ public final class ReplayCommand extends LoadCommand {
         quality.fraudCount(),
         quality.rocAuc(),
         quality.averagePrecision());
-    return result.audit().isPassed() ? 0 : 1;
+    return audit.isPassed() ? 0 : 1;
   }
 
-  private Replay.Result replayWithAggregates(
-      HttpCluster cluster, List<PastPayment> payments, Replay replay)
+  private AuditReport replayWithAggregates(HttpCluster cluster, ReplayFile table, Replay replay)
       throws IOException, InterruptedException {
     try (ImportClient client = new ImportClient(cluster);
         TemporaryStores stores = new TemporaryStores()) {
@@ -250,24 +255,26 @@ public final class ReplayCommand extends LoadCommand {
               LabelSink.await(client.getClient().getDiscovery()),
               stores::openStore);
       long shift = replay.getTimeShift();
-      for (PastPayment payment : payments) {
-        aggregates.addRow(
-            toRow(payment.request(), shift),
-            payment.isFraud()
-                ? FileAggregates.createLabelEvent(
-                    payment.request().requestId(),
-                    payment.labelTime() + shift,
-                    LabelValue.FRAUD,
-                    0,
-                    payment.dateOnly())
-                : null);
-      }
+      table
+          .readPayments()
+          .forEach(
+              payment ->
+                  aggregates.addRow(
+                      toRow(payment.request(), shift),
+                      payment.isFraud()
+                          ? FileAggregates.createLabelEvent(
+                              payment.request().requestId(),
+                              payment.labelTime() + shift,
+                              LabelValue.FRAUD,
+                              0,
+                              payment.dateOnly())
+                          : null));
       aggregates.computeValues(cluster.flush());
-      Replay.Result result =
+      AuditReport audit =
           replay.run(
               client, request -> Objects.requireNonNull(aggregates.findValues(toRow(request, 0))));
       aggregates.waitUntilApplied(cluster.flush());
-      return result;
+      return audit;
     }
   }
 
@@ -280,17 +287,16 @@ public final class ReplayCommand extends LoadCommand {
   }
 
   private void describeReplay(ReplayFile table, Replay.Settings settings, Replay replay) {
-    List<PastPayment> payments = table.payments();
     progress.printMessage(
         String.format(
             Locale.ROOT,
             "%,d rows from %s to %s, in batches of %s; %d features, of which strings: %s",
-            payments.size(),
-            Times.formatTime(payments.getFirst().getEventTime()),
-            Times.formatTime(payments.getLast().getEventTime()),
+            table.getCount(),
+            Times.formatTime(table.getFirstEventTime()),
+            Times.formatTime(table.getLastEventTime()),
             Pipeline.formatDuration(settings.batchMillis()),
-            table.features().size(),
-            table.features().stream()
+            table.getFeatures().size(),
+            table.getFeatures().stream()
                 .filter(f -> f.type().equals("string"))
                 .map(Pipeline.Feature::name)
                 .toList()));
@@ -321,20 +327,12 @@ public final class ReplayCommand extends LoadCommand {
     }
   }
 
-  private static void writeScores(
-      BufferedWriter output, List<PastPayment> payments, List<ScoreReply> replies)
-      throws IOException {
-    CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
-    writer.writeRecord("request_id", "event_time", "label", "score", "model_version");
-    for (int row = 0; row < payments.size(); row++) {
-      PastPayment payment = payments.get(row);
-      writer.writeRecord(
-          SpreadsheetText.escapeFormula(payment.request().requestId()),
-          Times.formatTime(payment.getEventTime()),
-          payment.isDeclined() ? "declined" : payment.isFraud() ? "1" : "0",
-          String.valueOf(replies.get(row).score()),
-          String.valueOf(replies.get(row).modelVersion()));
-    }
-    writer.flush();
+  private static void writeScore(CsvWriter writer, PastPayment payment, ScoreReply reply) {
+    writer.writeRecord(
+        SpreadsheetText.escapeFormula(payment.request().requestId()),
+        Times.formatTime(payment.getEventTime()),
+        payment.isDeclined() ? "declined" : payment.isFraud() ? "1" : "0",
+        String.valueOf(reply.score()),
+        String.valueOf(reply.modelVersion()));
   }
 }

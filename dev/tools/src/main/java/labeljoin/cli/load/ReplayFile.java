@@ -1,48 +1,83 @@
 package labeljoin.cli.load;
 
+import static labeljoin.connectors.payment.ExternalSorter.appendLong;
+import static labeljoin.connectors.payment.ExternalSorter.createKey;
+
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
+import java.util.stream.Stream;
 import labeljoin.api.v1.LabelValue;
+import labeljoin.connectors.payment.ExternalSorter;
 import labeljoin.connectors.payment.PaymentTable;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableException;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.storage.KeyValueStore;
 import labeljoin.workload.api.FeatureMap;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.replay.PastPayment;
+import labeljoin.workload.replay.PastPayments;
+import labeljoin.workload.replay.RankingQuality;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The payments of a replay, in memory and in event-time order.
+ * The payments of a replay and their scores, sorted on disk. Not thread-safe.
  *
- * @param minDelayMillis the shortest delay of a fraud label
+ * <pre>
+ * PAYMENTS | event time | row index  = payment
+ * FRAUDS   | label time | row index  = payment
+ * IDS      | id | row index          = line number | file
+ * SCORES   | -score | score index    = score | whether it is fraud
+ * </pre>
  */
-record ReplayFile(
-    List<Pipeline.Feature> features,
-    List<PastPayment> payments,
-    long minDelayMillis,
-    long maxDelayMillis) {
+final class ReplayFile implements PastPayments {
+  private static final int PAYMENTS = 0;
+  private static final int FRAUDS = 1;
+  private static final int IDS = 2;
+  private static final int SCORES = 3;
+
+  /** Bounds the parsed chunks in memory. */
+  private static final int MAX_PARSER_COUNT = 8;
+
+  private static final int FRAUD_BIT = 1;
+  private static final int DECLINED_BIT = 2;
+  private static final int DATE_ONLY_BIT = 4;
+
+  private final ExternalSorter sorter;
+  private final @Nullable Long delayMillis;
+  private final List<Pipeline.Feature> features;
+  private final PredictionRecord record;
+  private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
+  private final LongSummaryStatistics fraudDelays = new LongSummaryStatistics();
+  private boolean hasLabelDates;
+  private long scoreCount;
+
   /**
-   * Reads the table, whose ids must be unique.
+   * Reads the table, whose ids must be unique, into the empty {@code store}.
    *
    * @param clusterFeatures null to infer the features
    * @param delayMillis the delay of every label; null if the table has label times
    */
-  static ReplayFile read(
+  ReplayFile(
       Table table,
       PaymentTable.Mapping mapping,
       @Nullable List<Pipeline.Feature> clusterFeatures,
-      @Nullable Long delayMillis)
+      @Nullable Long delayMillis,
+      KeyValueStore store)
       throws IOException {
+    sorter = new ExternalSorter(store);
+    this.delayMillis = delayMillis;
     PaymentTable rows =
         new PaymentTable(
             table,
@@ -60,63 +95,165 @@ record ReplayFile(
             _ -> {});
     // A replay has no range of plausible times that would expose a wrong order.
     mapping.times().checkYearOrder(table.getPath());
-    List<Pipeline.Feature> features =
+    features =
         rows.getFeatures().stream()
             .map(feature -> new Pipeline.Feature(feature.name(), feature.type().getPublicName()))
             .toList();
-    List<PastPayment> payments = new ArrayList<>();
-    Map<String, Long> linesById = new HashMap<>();
+    record =
+        new PredictionRecord(
+            rows.getFeatures().stream().map(Schema.Feature::type).toArray(FeatureType[]::new));
+    String idColumn = mapping.idColumn();
     rows.readPayments(
-        Runtime.getRuntime().availableProcessors(),
+        Math.min(MAX_PARSER_COUNT, Runtime.getRuntime().availableProcessors()),
         chunk -> chunk,
-        chunk -> {
-          for (PaymentTable.Payment payment : chunk) {
-            checkUniqueId(payment, mapping.idColumn(), linesById);
-            payments.add(toPastPayment(payment, features, delayMillis));
-          }
-        });
-    payments.sort(Comparator.comparingLong(PastPayment::getEventTime));
-    if (delayMillis != null) {
-      return new ReplayFile(features, payments, delayMillis, delayMillis);
+        chunk -> chunk.forEach(payment -> addPayment(payment, idColumn)));
+    if (idColumn != null) {
+      checkUniqueIds(idColumn);
     }
-    LongSummaryStatistics delays =
-        payments.stream()
-            .filter(PastPayment::isFraud)
-            .mapToLong(fraud -> fraud.labelTime() - fraud.getEventTime())
-            .summaryStatistics();
-    if (delays.getCount() == 0) {
+    if (delayMillis == null && fraudDelays.getCount() == 0) {
       throw new TableException(table.getPath() + " has no fraud label");
     }
-    // A date alone enters no window that is shorter than a day.
-    long minLongestWindow = payments.stream().anyMatch(PastPayment::dateOnly) ? Pipeline.DAY : 0;
-    return new ReplayFile(
-        features, payments, delays.getMin(), Math.max(delays.getMax(), minLongestWindow));
   }
 
-  private static void checkUniqueId(
-      PaymentTable.Payment payment, @Nullable String idColumn, Map<String, Long> linesById) {
+  List<Pipeline.Feature> getFeatures() {
+    return features;
+  }
+
+  /** Returns the shortest delay of a fraud label. */
+  long getMinDelayMillis() {
+    return delayMillis == null ? fraudDelays.getMin() : delayMillis;
+  }
+
+  long getMaxDelayMillis() {
+    // A date alone enters no window that is shorter than a day.
+    return delayMillis == null
+        ? Math.max(fraudDelays.getMax(), hasLabelDates ? Pipeline.DAY : 0)
+        : delayMillis;
+  }
+
+  @Override
+  public long getCount() {
+    return eventTimes.getCount();
+  }
+
+  @Override
+  public long getFirstEventTime() {
+    return eventTimes.getMin();
+  }
+
+  @Override
+  public long getLastEventTime() {
+    return eventTimes.getMax();
+  }
+
+  @Override
+  public Stream<PastPayment> readPayments() {
+    return sorter.readTable(PAYMENTS).map(entry -> decodePayment(entry.value()));
+  }
+
+  @Override
+  public Stream<PastPayment> readFrauds() {
+    return sorter.readTable(FRAUDS).map(entry -> decodePayment(entry.value()));
+  }
+
+  /** Adds a row to {@link #measureQuality}. The bits of a probability have its order. */
+  void addScore(float score, boolean isFraud) {
+    ByteWriter value = new ByteWriter(Float.BYTES + 1);
+    value.writeFloat(score);
+    value.writeByte(isFraud ? 1 : 0);
+    sorter.putEntry(
+        appendLong(appendLong(createKey(SCORES), -Float.floatToIntBits(score)), scoreCount++),
+        value.toByteArray());
+  }
+
+  RankingQuality measureQuality() {
+    return RankingQuality.measure(
+        sorter
+            .readTable(SCORES)
+            .map(entry -> new ByteReader(entry.value()))
+            .map(row -> new RankingQuality.Scored(row.readFloat(), row.readUnsignedByte() == 1))
+            .iterator());
+  }
+
+  private void addPayment(PaymentTable.Payment payment, @Nullable String idColumn) {
+    long rowIndex = getCount();
+    long labelTime = delayMillis == null ? payment.labelTime() : payment.eventTime() + delayMillis;
+    byte[] encoded = encodePayment(payment, labelTime);
+    sorter.putEntry(
+        appendLong(appendLong(createKey(PAYMENTS), payment.eventTime()), rowIndex), encoded);
+    eventTimes.accept(payment.eventTime());
+    hasLabelDates |= payment.dateOnly();
+    if (payment.label() == LabelValue.LABEL_VALUE_FRAUD) {
+      sorter.putEntry(appendLong(appendLong(createKey(FRAUDS), labelTime), rowIndex), encoded);
+      fraudDelays.accept(labelTime - payment.eventTime());
+    }
     if (idColumn != null) {
+      ByteWriter key = createKey(IDS);
+      LabelEvent.writeId(key, payment.id());
       Cell id = payment.row().getCell(idColumn);
-      Long earlierLine = linesById.put(payment.id(), id.lineNumber());
-      if (earlierLine != null) {
-        throw id.createError("is also the id on line " + earlierLine);
-      }
+      ByteWriter value = new ByteWriter(64);
+      value.writeLong(id.lineNumber());
+      value.writeBytes(id.file().toString().getBytes(StandardCharsets.UTF_8));
+      sorter.putEntry(appendLong(key, rowIndex), value.toByteArray());
     }
   }
 
-  private static PastPayment toPastPayment(
-      PaymentTable.Payment payment, List<Pipeline.Feature> features, @Nullable Long delayMillis) {
-    @Nullable Object[] values = payment.values();
+  private void checkUniqueIds(String idColumn) {
+    Cell previous = null;
+    for (var entries = sorter.readTable(IDS).iterator(); entries.hasNext(); ) {
+      ExternalSorter.Entry entry = entries.next();
+      byte[] value = entry.value();
+      Cell id =
+          new Cell(
+              LabelEvent.readId(new ByteReader(entry.key(), 1, entry.key().length - 1)),
+              Path.of(
+                  new String(value, Long.BYTES, value.length - Long.BYTES, StandardCharsets.UTF_8)),
+              ByteReader.getLong(value, 0),
+              idColumn);
+      if (previous != null && previous.text().equals(id.text())) {
+        throw id.createError("is also the id on line " + previous.lineNumber());
+      }
+      previous = id;
+    }
+  }
+
+  private byte[] encodePayment(PaymentTable.Payment payment, long labelTime) {
+    record.setRequestId(payment.id());
+    record.setMerchantId(payment.merchantId());
+    record.eventTime = payment.eventTime();
+    record.clearFeatures();
+    for (int index = 0; index < features.size(); index++) {
+      PaymentTable.setValue(record, index, payment.values()[index]);
+    }
+    ByteWriter writer = new ByteWriter(256);
+    writer.writeByte(
+        (payment.label() == LabelValue.LABEL_VALUE_FRAUD ? FRAUD_BIT : 0)
+            | (payment.label() == LabelValue.LABEL_VALUE_DECLINED ? DECLINED_BIT : 0)
+            | (payment.dateOnly() ? DATE_ONLY_BIT : 0));
+    writer.writeLong(labelTime);
+    record.encode(writer);
+    return writer.toByteArray();
+  }
+
+  private PastPayment decodePayment(byte[] encoded) {
+    ByteReader reader = new ByteReader(encoded);
+    int flags = reader.readUnsignedByte();
+    long labelTime = reader.readLong();
+    record.decode(reader);
+    @Nullable Object[] values = new Object[features.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = PaymentTable.getValue(record, index);
+    }
     return new PastPayment(
         new ScoreRequest(
-            payment.id(),
-            payment.eventTime(),
-            payment.merchantId(),
+            record.getRequestId(),
+            record.eventTime,
+            record.getMerchantId(),
             new FeatureMap(features, index -> values[index]),
             0),
-        payment.label() == LabelValue.LABEL_VALUE_FRAUD,
-        payment.label() == LabelValue.LABEL_VALUE_DECLINED,
-        delayMillis == null ? payment.labelTime() : payment.eventTime() + delayMillis,
-        payment.dateOnly());
+        (flags & FRAUD_BIT) != 0,
+        (flags & DECLINED_BIT) != 0,
+        labelTime,
+        (flags & DATE_ONLY_BIT) != 0);
   }
 }

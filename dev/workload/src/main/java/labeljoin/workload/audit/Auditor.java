@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import labeljoin.workload.api.ClusterReader;
 import labeljoin.workload.api.CutInfo;
 import labeljoin.workload.api.Example;
@@ -33,7 +34,8 @@ import labeljoin.workload.audit.IdHistory.ExampleSummary;
  * <p>A look-up costs far more than a row of a scan. An id whose examples already prove its only
  * record is therefore looked up only if it falls in a sample.
  *
- * <p>Memory is about 1 kB per payment. {@link StreamingAuditor} audits larger runs.
+ * <p>Memory is about 1 kB per payment of the history, which may be a sample. {@link
+ * StreamingAuditor} audits every payment of a larger generated run.
  */
 public final class Auditor {
   private static final int MAX_FLUSH_COUNT = 10;
@@ -92,11 +94,16 @@ public final class Auditor {
       minHeldCount += heldCounts.getMin();
       maxHeldCount += heldCounts.getMax();
     }
-    if (!hasExpiry && !options.allowsOtherClients()) {
+    if (history.getSampleStride() > 1) {
+      report.addNote(
+          "one in " + history.getSampleStride() + " ids was audited; the totals were skipped");
+    }
+    boolean hasAllIds = !hasExpiry && history.getSampleStride() == 1;
+    if (hasAllIds && !options.allowsOtherClients()) {
       checkHeldLabelCount(heldLabelCount, Math.clamp(heldLabelCount, minHeldCount, maxHeldCount));
     }
     if (timeline.isComplete()) {
-      checkChangeFeed(timeline, hasExpiry ? List.of() : models.getManifests());
+      checkChangeFeed(timeline, hasAllIds ? models.getManifests() : List.of());
     } else {
       report.addNote("the change feed and the manifests' counts were skipped: cuts have expired");
     }
@@ -149,15 +156,17 @@ public final class Auditor {
     for (String window : windowNames) {
       reader.readExamples(
           new ClusterReader.ExampleQuery(window, cut, null, null),
-          example -> {
-            IdHistory id = getId(example.record().request().requestId());
-            id.examples.add(summarize(id, example));
-            aggregates.addExample(example.record());
-            if (ids.containsKey(id.requestId)
-                && Math.floorMod((id.requestId + window).hashCode() * 0x9E3779B1, stride) == 0) {
-              rescoringSample.add(example.record());
-            }
-          });
+          selectSample(
+              example -> {
+                IdHistory id = getId(example.record().request().requestId());
+                id.examples.add(summarize(id, example));
+                aggregates.addExample(example.record());
+                if (ids.containsKey(id.requestId)
+                    && Math.floorMod((id.requestId + window).hashCode() * 0x9E3779B1, stride)
+                        == 0) {
+                  rescoringSample.add(example.record());
+                }
+              }));
     }
   }
 
@@ -166,16 +175,17 @@ public final class Auditor {
     reader.readExampleChanges(
         0,
         cut,
-        example -> {
-          IdHistory id = getId(example.record().request().requestId());
-          long previousCut = lastCut.getAndSet(example.cut());
-          if (report.expect(
-              Check.REVISIONS,
-              example.cut() >= previousCut && example.cut() <= cut,
-              () -> "the change feed has cut " + example.cut() + " after " + previousCut)) {
-            id.changes.add(summarize(id, example));
-          }
-        });
+        selectSample(
+            example -> {
+              IdHistory id = getId(example.record().request().requestId());
+              long previousCut = lastCut.getAndSet(example.cut());
+              if (report.expect(
+                  Check.REVISIONS,
+                  example.cut() >= previousCut && example.cut() <= cut,
+                  () -> "the change feed has cut " + example.cut() + " after " + previousCut)) {
+                id.changes.add(summarize(id, example));
+              }
+            }));
   }
 
   /** Checks that the shortest window, read as of {@code cut}, is the change feed up to there. */
@@ -183,10 +193,13 @@ public final class Auditor {
     Map<String, Set<ExampleSummary>> actual = new HashMap<>();
     reader.readExamples(
         new ClusterReader.ExampleQuery(windowNames.getFirst(), cut, null, null),
-        example -> {
-          IdHistory id = getId(example.record().request().requestId());
-          actual.computeIfAbsent(id.requestId, _ -> new HashSet<>(2)).add(summarize(id, example));
-        });
+        selectSample(
+            example -> {
+              IdHistory id = getId(example.record().request().requestId());
+              actual
+                  .computeIfAbsent(id.requestId, _ -> new HashSet<>(2))
+                  .add(summarize(id, example));
+            }));
     long expiryTime =
         reader.getClusterTime() + options.getEventTimeTolerance() - pipeline.retentionMillis();
     for (IdHistory id : ids.values()) {
@@ -236,6 +249,7 @@ public final class Auditor {
   private void readUnmatchedLabels() {
     List<SourcedLabel> events = new ArrayList<>();
     reader.readUnmatchedLabels(events::add);
+    events.removeIf(event -> !history.isSampled(event.label().requestId()));
     long now = reader.getClusterTime() + options.getEventTimeTolerance();
     for (SourcedLabel event : events) {
       IdHistory id = getId(event.label().requestId());
@@ -294,6 +308,14 @@ public final class Auditor {
     if (options.checksCompleteness()) {
       changeFeed.checkCompleteness();
     }
+  }
+
+  private Consumer<Example> selectSample(Consumer<Example> consumer) {
+    return example -> {
+      if (history.isSampled(example.record().request().requestId())) {
+        consumer.accept(example);
+      }
+    };
   }
 
   private IdHistory getId(String requestId) {

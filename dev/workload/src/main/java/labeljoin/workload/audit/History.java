@@ -1,5 +1,6 @@
 package labeljoin.workload.audit;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import labeljoin.workload.api.CutInfo;
+import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.ScoreReply;
@@ -28,6 +30,7 @@ public final class History {
   static final long NEVER = Long.MAX_VALUE;
 
   private final LongSupplier clusterClock;
+  private final long sampleStride;
   private final AtomicLong ticks = new AtomicLong();
   private final Queue<ScoreCall> scoreCalls = new ConcurrentLinkedQueue<>();
   private final Queue<LabelCall> labelCalls = new ConcurrentLinkedQueue<>();
@@ -37,7 +40,13 @@ public final class History {
 
   /** {@code clusterClock} is the client's estimate of the cluster's time. */
   public History(LongSupplier clusterClock) {
+    this(clusterClock, 1);
+  }
+
+  /** Records the writes of one in {@code sampleStride} request ids, and every watermark. */
+  public History(LongSupplier clusterClock, long sampleStride) {
     this.clusterClock = clusterClock;
+    this.sampleStride = sampleStride;
   }
 
   /** One transmission of a write. */
@@ -114,16 +123,22 @@ public final class History {
   }
 
   public ScoreCall beginScore(ScoreRequest request, @Nullable Integer namedVersion) {
-    return append(scoreCalls, new ScoreCall(request, namedVersion, null));
+    return appendScore(new ScoreCall(request, namedVersion, null));
   }
 
   public ScoreCall beginImport(
       ScoreRequest request, int namedVersion, Map<String, Number> aggregates) {
-    return append(scoreCalls, new ScoreCall(request, namedVersion, aggregates));
+    return appendScore(new ScoreCall(request, namedVersion, aggregates));
   }
 
   public LabelCall beginLabels(LabelBatch batch) {
-    return append(labelCalls, new LabelCall(batch));
+    List<Label> labels =
+        batch.labels().stream().filter(label -> isSampled(label.requestId())).toList();
+    return append(
+        labelCalls,
+        new LabelCall(
+            new LabelBatch(
+                batch.source(), batch.partition(), labels, batch.watermark(), batch.attributed())));
   }
 
   public FlushCall beginFlush() {
@@ -138,6 +153,14 @@ public final class History {
   /** Records a manifest as it was seen during the run; the audit checks that it has not changed. */
   public void observeManifest(ModelManifest manifest) {
     observedManifests.add(manifest);
+  }
+
+  long getSampleStride() {
+    return sampleStride;
+  }
+
+  boolean isSampled(String requestId) {
+    return HashCommon.mix((long) requestId.hashCode()) % sampleStride == 0;
   }
 
   List<ScoreCall> getScoreCalls() {
@@ -160,6 +183,10 @@ public final class History {
     return observedManifests.stream()
         .sorted(Comparator.comparingInt(ModelManifest::version))
         .toList();
+  }
+
+  private ScoreCall appendScore(ScoreCall call) {
+    return isSampled(call.request.requestId()) ? append(scoreCalls, call) : call;
   }
 
   private static <T extends Call> T append(Queue<T> calls, T call) {

@@ -8,17 +8,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
@@ -54,6 +55,11 @@ public final class Replay {
 
   private static final int MAX_OUTSTANDING_COUNT = 4096;
   private static final int MAX_LABEL_BATCH_SIZE = 10_000;
+
+  /** Upper estimates of the audit's heap for a payment, and for each of its values. */
+  private static final long AUDIT_BYTES_PER_PAYMENT = 2048;
+
+  private static final long AUDIT_BYTES_PER_VALUE = 96;
   private static final Duration TRAINING_TIMEOUT = Duration.ofSeconds(30);
 
   /** A round's model is published within this time, unless it is refused. */
@@ -68,8 +74,22 @@ public final class Replay {
   public record Settings(
       String source, long minDelayMillis, long maxDelayMillis, long batchMillis) {}
 
-  /** The reply to each payment, in their order, and the audit of the replay. */
-  public record Result(List<ScoreReply> replies, AuditReport audit) {}
+  private record PendingReply(PastPayment payment, CompletableFuture<ScoreReply> reply) {}
+
+  /** Reads a stream, whose next payment it can inspect. */
+  private static final class Cursor {
+    private final Iterator<PastPayment> payments;
+    @Nullable PastPayment current;
+
+    Cursor(Stream<PastPayment> payments) {
+      this.payments = payments.iterator();
+      advance();
+    }
+
+    void advance() {
+      current = payments.hasNext() ? payments.next() : null;
+    }
+  }
 
   private interface Scorer {
     CompletableFuture<ScoreReply> score(ScoreRequest request, int modelVersion);
@@ -77,37 +97,51 @@ public final class Replay {
 
   private final HttpCluster cluster;
   private final Settings settings;
-  private final List<PastPayment> payments;
+  private final PastPayments payments;
   private final Consumer<String> progress;
   private final ClusterClock clock;
   private final History history;
   private final long timeShift;
-  private final ScoreReply[] replies;
-  private int scoredCount;
-  private final ArrayDeque<Label> unsentLabels;
-  private int maturingCount;
+  private final BiConsumer<PastPayment, ScoreReply> onReply;
+  private final Cursor unscoredPayments;
+
+  /** The payments whose shortest delay has not passed. */
+  private final Cursor immaturePayments;
+
+  private final Cursor unreportedFrauds;
+  private final List<Label> unsentLabels = new ArrayList<>();
+  private long scoredCount;
   private int modelVersion;
 
-  /** {@code payments} must be in event-time order, and not empty. */
+  /**
+   * Prepares a replay.
+   *
+   * @param auditBytes the heap for the audit, which covers a sample of the ids unless all fit
+   * @param onReply is called in the order of the payments, on the thread that runs the replay
+   */
   public Replay(
       HttpCluster cluster,
       Settings settings,
-      List<PastPayment> payments,
+      PastPayments payments,
+      long auditBytes,
+      BiConsumer<PastPayment, ScoreReply> onReply,
       Consumer<String> progress) {
     this.cluster = cluster;
     this.settings = settings;
     this.payments = payments;
+    this.onReply = onReply;
     this.progress = progress;
     clock = ClusterClock.synchronize(cluster);
-    history = new History(clock::getTime);
+    Pipeline pipeline = cluster.getPipeline();
+    long paymentBytes =
+        AUDIT_BYTES_PER_PAYMENT
+            + AUDIT_BYTES_PER_VALUE * (pipeline.features().size() + pipeline.aggregates().size());
+    history =
+        new History(clock::getTime, Math.ceilDiv(payments.getCount() * paymentBytes, auditBytes));
     timeShift = chooseTimeShift();
-    replies = new ScoreReply[payments.size()];
-    unsentLabels =
-        payments.stream()
-            .filter(payment -> payment.isFraud() || payment.isDeclined())
-            .map(this::createLabel)
-            .sorted(Comparator.comparingLong(Label::labelTime))
-            .collect(Collectors.toCollection(ArrayDeque::new));
+    unscoredPayments = new Cursor(payments.readPayments());
+    immaturePayments = new Cursor(payments.readPayments());
+    unreportedFrauds = new Cursor(payments.readFrauds());
   }
 
   /** A decline is known at once, so it takes the shortest delay that the source allows. */
@@ -128,14 +162,14 @@ public final class Replay {
 
   /** Returns a configuration under which {@code payments} need no shift in time. */
   public static String formatConfig(
-      List<Pipeline.Feature> features, List<PastPayment> payments, Settings settings) {
+      List<Pipeline.Feature> features, PastPayments payments, Settings settings) {
     long window = settings.maxDelayMillis() + MINUTE;
     LongStream shorterWindows =
         LongStream.of(HOUR, DAY, 7 * DAY, 30 * DAY)
             .filter(
                 length -> length > settings.minDelayMillis() && length < settings.maxDelayMillis());
-    long origin = (Math.floorDiv(payments.getLast().getEventTime() + window, DAY) + 2) * DAY;
-    long historyDays = Math.ceilDiv(origin - payments.getFirst().getEventTime(), DAY);
+    long origin = (Math.floorDiv(payments.getLastEventTime() + window, DAY) + 2) * DAY;
+    long historyDays = Math.ceilDiv(origin - payments.getFirstEventTime(), DAY);
     return new Pipeline(
             features,
             List.of(new Pipeline.Source(settings.source(), 1, settings.minDelayMillis())),
@@ -163,7 +197,7 @@ public final class Replay {
   }
 
   /** Plays the payments without aggregates. */
-  public Result run() throws InterruptedException {
+  public AuditReport run() throws InterruptedException {
     var clientSettings = SingleCallClient.Settings.forThroughput(2);
     try (SingleCallClient client =
         new SingleCallClient(cluster.getEndpoints(), clientSettings, history)) {
@@ -172,16 +206,17 @@ public final class Replay {
   }
 
   /** {@code findAggregates} returns the values of a request, whose time is shifted. */
-  public Result run(ImportClient client, Function<ScoreRequest, Map<String, Number>> findAggregates)
+  public AuditReport run(
+      ImportClient client, Function<ScoreRequest, Map<String, Number>> findAggregates)
       throws InterruptedException {
     return playPayments(
         (request, version) ->
             client.importPayment(request, version, findAggregates.apply(request), history));
   }
 
-  private Result playPayments(Scorer client) throws InterruptedException {
-    while (scoredCount < payments.size()) {
-      long nextTime = payments.get(scoredCount).getEventTime();
+  private AuditReport playPayments(Scorer client) throws InterruptedException {
+    while (unscoredPayments.current != null) {
+      long nextTime = unscoredPayments.current.getEventTime();
       long batchStart = Math.floorDiv(nextTime, settings.batchMillis()) * settings.batchMillis();
       if (sendLabels(batchStart - 1) && waitsForModels()) {
         waitForModel();
@@ -194,7 +229,7 @@ public final class Replay {
               "%s | %,d of %,d rows | model %d",
               Instant.ofEpochMilli(batchStart),
               scoredCount,
-              payments.size(),
+              payments.getCount(),
               modelVersion));
     }
     sendLabels(getEndTime());
@@ -203,14 +238,13 @@ public final class Replay {
         AuditOptions.createStrict(clock.speed())
             .withOtherClients(hasOtherData)
             .withCompletenessCheck(!hasOtherData);
-    return new Result(
-        List.of(replies), Auditor.audit(cluster.getPipeline(), history, cluster, options));
+    return Auditor.audit(cluster.getPipeline(), history, cluster, options);
   }
 
   /** Returns the file's time by which every label is in and every window has ended. */
   private long getEndTime() {
     Pipeline pipeline = cluster.getPipeline();
-    return payments.getLast().getEventTime()
+    return payments.getLastEventTime()
         + Math.max(settings.maxDelayMillis(), pipeline.getLongestWindow().lengthMillis())
         + pipeline.trainingIntervalMillis();
   }
@@ -220,7 +254,7 @@ public final class Replay {
     long latest = now - Math.max(HOUR, clock.toEventMillis(10));
     long earliest =
         now - cluster.getPipeline().retentionMillis() + clock.toEventMillis(MIN_WALL_SECONDS);
-    long startTime = payments.getFirst().getEventTime();
+    long startTime = payments.getFirstEventTime();
     if (startTime >= earliest && getEndTime() <= latest) {
       return 0;
     }
@@ -232,68 +266,81 @@ public final class Replay {
     return shift;
   }
 
-  private void scoreBatch(Scorer client, long endTime) throws InterruptedException {
-    Semaphore permits = new Semaphore(MAX_OUTSTANDING_COUNT);
-    AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-    while (scoredCount < payments.size()
-        && payments.get(scoredCount).getEventTime() < endTime
-        && firstFailure.get() == null) {
-      int index = scoredCount++;
-      ScoreRequest row = payments.get(index).request();
-      permits.acquire();
-      client
-          .score(
-              new ScoreRequest(
-                  row.requestId(),
-                  row.eventTime() + timeShift,
-                  row.merchantId(),
-                  row.features(),
-                  0),
-              modelVersion)
-          .whenComplete(
-              (reply, failure) -> {
-                replies[index] = reply;
-                if (failure != null) {
-                  firstFailure.compareAndSet(
-                      null,
-                      new ClusterException(
-                          "id " + row.requestId() + ": " + failure.getMessage(), failure));
-                }
-                permits.release();
-              });
+  private void scoreBatch(Scorer client, long endTime) {
+    ArrayDeque<PendingReply> pending = new ArrayDeque<>();
+    for (;
+        unscoredPayments.current instanceof PastPayment payment && payment.getEventTime() < endTime;
+        unscoredPayments.advance()) {
+      if (pending.size() == MAX_OUTSTANDING_COUNT) {
+        awaitReply(pending.removeFirst());
+      }
+      ScoreRequest row = payment.request();
+      ScoreRequest shifted =
+          new ScoreRequest(
+              row.requestId(), row.eventTime() + timeShift, row.merchantId(), row.features(), 0);
+      pending.addLast(new PendingReply(payment, client.score(shifted, modelVersion)));
     }
-    permits.acquire(MAX_OUTSTANDING_COUNT);
-    if (firstFailure.get() instanceof ClusterException failure) {
-      throw failure;
+    pending.forEach(this::awaitReply);
+  }
+
+  private void awaitReply(PendingReply pending) {
+    ScoreReply reply;
+    try {
+      reply = pending.reply.join();
+    } catch (CompletionException e) {
+      Throwable failure = Objects.requireNonNullElse(e.getCause(), e);
+      throw new ClusterException(
+          "id " + pending.payment.request().requestId() + ": " + failure.getMessage(), failure);
     }
+    scoredCount++;
+    onReply.accept(pending.payment, reply);
   }
 
   /**
    * Sends the labels and watermarks up to {@code time}; returns whether any outcome became known.
    */
   private boolean sendLabels(long time) {
-    int previousCount = maturingCount;
-    while (maturingCount < scoredCount
-        && payments.get(maturingCount).getEventTime() + settings.minDelayMillis() <= time) {
-      maturingCount++;
+    boolean hasOutcomes = false;
+    for (;
+        immaturePayments.current instanceof PastPayment payment
+            && payment.getEventTime() + Math.max(0, settings.minDelayMillis()) <= time;
+        immaturePayments.advance()) {
+      hasOutcomes = true;
+      if (payment.isDeclined()) {
+        addLabel(payment);
+      }
     }
-    List<Label> labels = new ArrayList<>();
-    while (!unsentLabels.isEmpty() && unsentLabels.getFirst().labelTime() <= time + timeShift) {
-      labels.add(unsentLabels.removeFirst());
+    for (;
+        unreportedFrauds.current instanceof PastPayment fraud && fraud.labelTime() <= time;
+        unreportedFrauds.advance()) {
+      hasOutcomes = true;
+      addLabel(fraud);
     }
-    for (int start = 0; start < labels.size(); start += MAX_LABEL_BATCH_SIZE) {
-      List<Label> part =
-          labels.subList(start, Math.min(labels.size(), start + MAX_LABEL_BATCH_SIZE));
-      cluster.sendLabels(
-          new LabelBatch(settings.source(), 0, part, null, /* attributed= */ false), history);
-    }
+    sendLabelBatch();
     for (Pipeline.Source source : cluster.getPipeline().sources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
         cluster.sendLabels(
             new LabelBatch(source.name(), partition, List.of(), time + timeShift), history);
       }
     }
-    return maturingCount > previousCount || !labels.isEmpty();
+    return hasOutcomes;
+  }
+
+  private void addLabel(PastPayment payment) {
+    unsentLabels.add(createLabel(payment));
+    if (unsentLabels.size() == MAX_LABEL_BATCH_SIZE) {
+      sendLabelBatch();
+    }
+  }
+
+  private void sendLabelBatch() {
+    if (!unsentLabels.isEmpty()) {
+      cluster.sendLabels(
+          new LabelBatch(
+              settings.source(), 0, List.copyOf(unsentLabels), null, /* attributed= */ false),
+          history);
+      unsentLabels.clear();
+    }
   }
 
   /**

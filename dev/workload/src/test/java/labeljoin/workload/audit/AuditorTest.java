@@ -43,7 +43,7 @@ class AuditorTest {
   private static final AuditOptions OPTIONS = AuditOptions.createStrict(86_400);
 
   private FakeCluster cluster = new FakeCluster(PIPELINE, START);
-  private final History history = new History(() -> cluster.now);
+  private History history = new History(() -> cluster.now);
   private final List<GeneratedRun.SampledReply> replies = new ArrayList<>();
 
   private void runTraffic() {
@@ -140,6 +140,21 @@ class AuditorTest {
         .allMatch(check -> report.getCheckedCount(check) > 0);
     assertThat(streaming.getCheckedCount(Check.LABELS))
         .isEqualTo(report.getCheckedCount(Check.LABELS) + 1);
+  }
+
+  @Test
+  void aSampledHistoryAuditsItsOwnIdsAlone() {
+    history = new History(() -> cluster.now, 4);
+    runTraffic();
+    AuditReport report = audit();
+    assertThat(report.isPassed()).as(report.toString()).isTrue();
+    assertThat(report.toString()).contains("one in 4 ids was audited");
+    assertThat(history.getScoreCalls()).hasSizeBetween(PAYMENT_COUNT / 6, PAYMENT_COUNT / 3);
+
+    String requestId = history.getScoreCalls().getFirst().request.requestId();
+    cluster.records.remove(requestId);
+    cluster.changes.removeIf(change -> change.record().request().requestId().equals(requestId));
+    assertThat(audit().isPassed()).isFalse();
   }
 
   @Test

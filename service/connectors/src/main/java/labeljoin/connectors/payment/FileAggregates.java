@@ -126,13 +126,8 @@ public final class FileAggregates {
     record.eventTime = row.eventTime;
     for (int index = 0; index < schema.features().size(); index++) {
       Schema.Feature feature = schema.features().get(index);
-      switch (feature.isAggregate() ? null : row.features.apply(feature.name())) {
-        case null -> {}
-        case Float value -> record.setFloat32(index, value);
-        case Double value -> record.setFloat64(index, value);
-        case Long value -> record.setBits(index, value);
-        case Boolean value -> record.setBits(index, value ? 1 : 0);
-        case Object text -> record.setString(index, text.toString());
+      if (!feature.isAggregate()) {
+        PaymentTable.setValue(record, index, row.features.apply(feature.name()));
       }
     }
     return record;

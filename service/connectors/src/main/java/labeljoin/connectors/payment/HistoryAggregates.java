@@ -1,13 +1,14 @@
 package labeljoin.connectors.payment;
 
+import static labeljoin.connectors.payment.ExternalSorter.appendLong;
+import static labeljoin.connectors.payment.ExternalSorter.createKey;
+
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.core.aggregate.Declaration;
@@ -45,15 +46,14 @@ public final class HistoryAggregates {
   private static final int CHANGES = 1;
   private static final int TIMES = 2;
   private static final int VALUES = 3;
-  private static final int BATCH_ENTRY_COUNT = 4096;
   private static final long CUT = 1;
 
   private final Schema schema;
   private final long dedupeWindowMillis;
   private final KeyValueStore sortStore;
+  private final ExternalSorter sorter;
   private final List<Series> allSeries;
   private final SeriesIndex index;
-  private final List<KeyValueStore.Entry> unwrittenEntries = new ArrayList<>();
   private final List<LabelEvent> groupLabels = new ArrayList<>();
 
   /** The first row of the prediction whose rows are being read. */
@@ -74,6 +74,7 @@ public final class HistoryAggregates {
     this.schema = schema;
     this.dedupeWindowMillis = dedupeWindowMillis;
     this.sortStore = sortStore;
+    sorter = new ExternalSorter(sortStore);
     allSeries = Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(0));
     index =
         new SeriesIndex(
@@ -87,7 +88,7 @@ public final class HistoryAggregates {
     if (label != null) {
       label.encode(key);
     }
-    putEntry(key, encoded);
+    sorter.putEntry(key, encoded);
     hasUnwrittenRows = true;
     minTime = Math.min(minTime, record.eventTime);
     maxTime = Math.max(maxTime, record.eventTime);
@@ -106,13 +107,14 @@ public final class HistoryAggregates {
   /** Unless the file has this prediction, each value whose window contains it is missing. */
   public void addClusterPrediction(String requestId, long eventTime) {
     if (hasUnwrittenRows) {
-      writeEntries();
+      sorter.writeEntries();
+      hasUnwrittenRows = false;
     }
     byte[] firstKey = createIdKey(ROWS, requestId, eventTime - dedupeWindowMillis).toByteArray();
     byte[] endKey = createIdKey(ROWS, requestId, eventTime + dedupeWindowMillis + 1).toByteArray();
     if (sortStore.listEntries(firstKey, 1).stream()
         .noneMatch(entry -> Arrays.compareUnsigned(entry.key(), endKey) < 0)) {
-      putEntry(createTimeKey(eventTime), new byte[0]);
+      sorter.putEntry(createTimeKey(eventTime), new byte[0]);
     }
   }
 
@@ -126,13 +128,13 @@ public final class HistoryAggregates {
         TIMES,
         (key, encoded) -> {
           if (encoded.length == 0) {
-            lastOtherTime = ByteBuffer.wrap(key).getLong(1) ^ Long.MIN_VALUE;
+            lastOtherTime = ExternalSorter.readLong(key, 1);
           } else {
             computeRow(record.decode(encoded), result);
-            putEntry(createRowKey(VALUES, record, encoded), result.encode());
+            sorter.putEntry(createRowKey(VALUES, record, encoded), result.encode());
           }
         });
-    writeEntries();
+    sorter.writeEntries();
   }
 
   /**
@@ -147,14 +149,8 @@ public final class HistoryAggregates {
     PredictionRecord result = new PredictionRecord(schema).decode(encoded);
     Map<String, Number> values = new LinkedHashMap<>();
     for (int featureIndex = 0; featureIndex < result.getFeatureCount(); featureIndex++) {
-      if (result.isPresent(featureIndex)) {
-        values.put(
-            schema.features().get(featureIndex).name(),
-            switch (result.getType(featureIndex)) {
-              case FLOAT32 -> (Number) (float) result.getNumber(featureIndex);
-              case FLOAT64 -> (Number) result.getNumber(featureIndex);
-              default -> (Number) result.getBits(featureIndex);
-            });
+      if (PaymentTable.getValue(result, featureIndex) instanceof Number value) {
+        values.put(schema.features().get(featureIndex).name(), value);
       }
     }
     return values;
@@ -199,7 +195,7 @@ public final class HistoryAggregates {
     }
     ByteWriter key = createTimeKey(record.eventTime);
     LabelEvent.writeId(key, record.getRequestId());
-    putEntry(key, record.encode());
+    sorter.putEntry(key, record.encode());
     groupLabels.clear();
   }
 
@@ -209,11 +205,11 @@ public final class HistoryAggregates {
     key.writeShort(change.seriesIndex());
     key.writeLong(change.key().high());
     key.writeLong(change.key().low());
-    writeTime(key, change.rows().getTime(0));
+    appendLong(key, change.rows().getTime(0));
     key.writeLong(change.rows().getId(0));
     ByteWriter value = new ByteWriter(128);
     change.encode(value);
-    putEntry(key, value.toByteArray());
+    sorter.putEntry(key, value.toByteArray());
   }
 
   private void computeRow(PredictionRecord record, PredictionRecord result) {
@@ -232,35 +228,8 @@ public final class HistoryAggregates {
     }
   }
 
-  private void scanEntries(int prefix, BiConsumer<byte[], byte[]> consumer) {
-    writeEntries();
-    byte[] fromKey = {(byte) prefix};
-    while (true) {
-      List<KeyValueStore.Entry> entries = sortStore.listEntries(fromKey, BATCH_ENTRY_COUNT);
-      for (KeyValueStore.Entry entry : entries) {
-        if (entry.key()[0] != prefix) {
-          return;
-        }
-        consumer.accept(entry.key(), Objects.requireNonNull(entry.value()));
-      }
-      if (entries.isEmpty()) {
-        return;
-      }
-      fromKey = Arrays.copyOf(entries.getLast().key(), entries.getLast().key().length + 1);
-    }
-  }
-
-  private void putEntry(ByteWriter key, byte[] value) {
-    unwrittenEntries.add(new KeyValueStore.Entry(key.toByteArray(), value));
-    if (unwrittenEntries.size() == BATCH_ENTRY_COUNT) {
-      writeEntries();
-    }
-  }
-
-  private void writeEntries() {
-    sortStore.write(List.copyOf(unwrittenEntries));
-    unwrittenEntries.clear();
-    hasUnwrittenRows = false;
+  private void scanEntries(int table, BiConsumer<byte[], byte[]> consumer) {
+    sorter.readTable(table).forEach(entry -> consumer.accept(entry.key(), entry.value()));
   }
 
   private static ByteWriter createRowKey(int prefix, PredictionRecord record, byte[] encoded) {
@@ -272,24 +241,10 @@ public final class HistoryAggregates {
   private static ByteWriter createIdKey(int prefix, String requestId, long time) {
     ByteWriter key = createKey(prefix);
     LabelEvent.writeId(key, requestId);
-    writeTime(key, time);
-    return key;
+    return appendLong(key, time);
   }
 
   private static ByteWriter createTimeKey(long time) {
-    ByteWriter key = createKey(TIMES);
-    writeTime(key, time);
-    return key;
-  }
-
-  private static ByteWriter createKey(int prefix) {
-    ByteWriter key = new ByteWriter(64);
-    key.writeByte(prefix);
-    return key;
-  }
-
-  /** Writes bytes whose unsigned order is that of {@code time}. */
-  private static void writeTime(ByteWriter key, long time) {
-    key.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(time ^ Long.MIN_VALUE).array());
+    return appendLong(createKey(TIMES), time);
   }
 }

@@ -28,6 +28,7 @@ import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TimeColumns;
 import labeljoin.core.config.Times;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,32 @@ public final class PaymentTable {
           .gather(Gatherers.mapConcurrent(concurrency, chunk -> processor.apply(parseChunk(chunk))))
           .forEachOrdered(consumer);
     }
+  }
+
+  /** Sets a feature to one of a {@link Payment}'s values, unless that is null. */
+  public static void setValue(PredictionRecord record, int index, @Nullable Object value) {
+    switch (value) {
+      case null -> {}
+      case Float number -> record.setFloat32(index, number);
+      case Double number -> record.setFloat64(index, number);
+      case Long number -> record.setBits(index, number);
+      case Boolean flag -> record.setBits(index, flag ? 1 : 0);
+      case Object text -> record.setString(index, text.toString());
+    }
+  }
+
+  /** The inverse of {@link #setValue}. */
+  public static @Nullable Object getValue(PredictionRecord record, int index) {
+    if (!record.isPresent(index)) {
+      return null;
+    }
+    return switch (record.getType(index)) {
+      case FLOAT32 -> Float.valueOf((float) record.getNumber(index));
+      case FLOAT64 -> Double.valueOf(record.getNumber(index));
+      case INT64 -> Long.valueOf(record.getBits(index));
+      case BOOL -> Boolean.valueOf(record.getBits(index) != 0);
+      case STRING -> record.getString(index);
+    };
   }
 
   private boolean mayBePayment(NamedRow row) {
