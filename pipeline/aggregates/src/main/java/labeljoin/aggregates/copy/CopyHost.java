@@ -53,6 +53,13 @@ public final class CopyHost {
       storeName = CopyStores.getStoreName(layout, slot);
     }
 
+    void stopCopy() {
+      scope.close();
+      if (copy != null) {
+        copy.closeScan();
+      }
+    }
+
     long getAppliedCut() {
       return copy == null ? 0 : copy.getAppliedCut();
     }
@@ -155,7 +162,7 @@ public final class CopyHost {
             slot.id(), _ -> openCopy(new Assignment(layout, slot), slots.size()));
       }
     }
-    dropped.values().forEach(assignment -> assignment.scope.close());
+    dropped.values().forEach(Assignment::stopCopy);
     assignmentsBySlotId.keySet().removeAll(dropped.keySet());
     assignmentsBySlotId.values().forEach(assignment -> configureCopy(assignment, placement));
     if (epoch > 0) {

@@ -17,6 +17,7 @@ import labeljoin.core.model.ServedModels;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the join's changes to a copy, one range of cuts at a time. An empty copy's first range
@@ -46,6 +47,7 @@ final class CutFollower {
   private final SeriesIndex index;
   private final Runnable onObsolete;
   private Progress progress;
+  private @Nullable Pages<KeyRows> openScan;
   private long joinedCut;
   private boolean isBusy = true;
   private boolean isVerified;
@@ -92,6 +94,13 @@ final class CutFollower {
         failure -> handleFailure(failure, this::start));
   }
 
+  /** Releases the cursors of an unfinished range, once the loop is closed. */
+  void closeScan() {
+    if (openScan != null) {
+      openScan.close();
+    }
+  }
+
   /** Returns 0 until the stored cut is known to be of this cluster's history. */
   long getAppliedCut() {
     return isVerified ? progress.appliedCut : 0;
@@ -121,7 +130,7 @@ final class CutFollower {
       finishRange();
       return;
     }
-    readPage(
+    openScan =
         join.readAggregateChanges(
             new JoinReader.AggregateQuery(
                 layout.declarations(),
@@ -129,7 +138,8 @@ final class CutFollower {
                 progress.targetCut,
                 slot.fromPosition(),
                 slot.toPosition(),
-                progress.minRequestTime)));
+                progress.minRequestTime));
+    readPage(openScan);
   }
 
   private void readPage(Pages<KeyRows> pages) {

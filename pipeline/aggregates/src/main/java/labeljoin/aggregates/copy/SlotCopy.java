@@ -83,6 +83,10 @@ final class SlotCopy {
     sweep.start();
   }
 
+  void closeScan() {
+    follower.closeScan();
+  }
+
   void setMemoryBytes(long memoryBytes) {
     index.setMaxCacheBytes(memoryBytes / 4 * 3);
     history.setMaxBytes(memoryBytes / 4);

@@ -25,7 +25,23 @@ import org.jspecify.annotations.Nullable;
  * store loop.
  */
 final class ScanCursors {
-  /** Cursors beyond the limit for exports, so that those cannot delay training. */
+  /** Each pool has a limit of its own, so long scans cannot delay those of another pool. */
+  private enum Pool {
+    EXPORTS,
+    /** Scans from cut 0 for new copies of the aggregates, of which a move starts three a slot. */
+    AGGREGATE_BUILDS,
+    /** The scans that follow the cuts, for training and for the aggregates. */
+    INTERNAL;
+
+    static Pool of(QueryProtocol.ScanQuery query) {
+      if (query.kind() == QueryProtocol.ScanKind.AGGREGATE_CHANGES && query.afterCut() == 0) {
+        return AGGREGATE_BUILDS;
+      }
+      return query.kind().isExport() ? EXPORTS : INTERNAL;
+    }
+  }
+
+  /** The cluster's own scans get this many cursors of a pool, whatever the budget. */
   private static final int RESERVED_CURSOR_COUNT = 16;
 
   private static final long FINISHED_IDLE_TIMEOUT_MILLIS = 5000;
@@ -121,21 +137,27 @@ final class ScanCursors {
     // The minimum above assumes that most cursors stay small, which those of large records do not.
     long largeCursorCount =
         Math.max(1, nodeBudgetBytes / storeCount / Math.max(1, cursorBytes - fixedBytes));
+    long exportLimit = Math.min(Math.ceilDiv(budgetBytes, cursorBytes), largeCursorCount);
+    Pool pool = Pool.of(query);
     long limit =
-        Math.min(Math.ceilDiv(budgetBytes, cursorBytes), largeCursorCount)
-            + (query.kind().isExport() ? 0 : RESERVED_CURSOR_COUNT);
-    if (cursorsByScan.size() >= limit) {
+        switch (pool) {
+          case EXPORTS -> exportLimit;
+          case AGGREGATE_BUILDS -> RESERVED_CURSOR_COUNT;
+          case INTERNAL -> exportLimit + RESERVED_CURSOR_COUNT;
+        };
+    if (countCursors(pool) >= limit) {
       long nowMillis = clock.getMonotonicMillis();
       cursorsByScan
           .values()
           .removeIf(
               cursor ->
-                  nowMillis - cursor.lastUseMillis
-                      > (cursor.isFinished()
-                          ? FINISHED_IDLE_TIMEOUT_MILLIS
-                          : FULL_IDLE_TIMEOUT_MILLIS));
+                  Pool.of(cursor.request.query()) == pool
+                      && nowMillis - cursor.lastUseMillis
+                          > (cursor.isFinished()
+                              ? FINISHED_IDLE_TIMEOUT_MILLIS
+                              : FULL_IDLE_TIMEOUT_MILLIS));
     }
-    if (cursorsByScan.size() >= limit) {
+    if (countCursors(pool) >= limit) {
       throw ServiceException.unavailable(
           "join partition "
               + PartitionTable.formatRange(runner.getRange())
@@ -143,6 +165,12 @@ final class ScanCursors {
               + limit
               + " open scans");
     }
+  }
+
+  private long countCursors(Pool pool) {
+    return cursorsByScan.values().stream()
+        .filter(cursor -> Pool.of(cursor.request.query()) == pool)
+        .count();
   }
 
   void removeIdleCursors() {

@@ -293,7 +293,15 @@ final class ScanReader<T> implements Pages<T> {
           }
           advance();
         },
-        cause -> retryLater(batch, cause));
+        cause -> {
+          // The owner may have opened cursors all the same, as for its other partitions.
+          nodesWithCursors.add(ownerId);
+          if (failure == null) {
+            retryLater(batch, cause);
+          } else {
+            closeCursors();
+          }
+        });
   }
 
   private void acceptPage(String ownerId, RangeReader reader, QueryProtocol.Page page) {

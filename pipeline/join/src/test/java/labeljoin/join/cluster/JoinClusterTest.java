@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.Declaration;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -25,6 +28,7 @@ import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.Shard;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
@@ -273,6 +277,53 @@ class JoinClusterTest {
           .isEqualTo(expectedCount);
     }
     cluster.assertReadMatches(0, 0, cut);
+  }
+
+  /** A move of 14 slots builds this many copies of the aggregates. */
+  @Test
+  void buildsOfAggregatesBlockNoOtherScan() {
+    cluster.log.predictionsPerSegment = 100;
+    simulator.runForMillis(5000);
+    cluster.log.predictionsPerSegment = 1;
+    long cut = cluster.getJoinedCut();
+    for (int count = 0; count < 42; count++) {
+      CompletableFuture<?> _ = readAggregateChanges(0, cut).readNext();
+    }
+    simulator.runForMillis(500);
+
+    cluster.assertReadMatches(0, 0, cut);
+    cluster.assertReadMatches(2, 0, cut);
+    assertThat(cluster.readAll(readAggregateChanges(1, cut))).isNotEmpty();
+  }
+
+  /** Each export opens cursors, but gets no reply. */
+  @Test
+  void aScanThatFailsBeforeItsFirstPageClosesItsCursors() {
+    cluster.log.predictionsPerSegment = 100;
+    simulator.runForMillis(5000);
+    cluster.log.predictionsPerSegment = 1;
+    long cut = cluster.getJoinedCut();
+    List<Pages<ExampleColumns>> scans =
+        IntStream.range(0, 16)
+            .mapToObj(_ -> cluster.client.readExampleChanges(0, cut, ChangeFilter.ALL, false))
+            .toList();
+    simulator.getNetwork().block(joiner.getId(), cluster.reader.getSelf().id());
+    scans.forEach(Pages::readNext);
+    simulator.runForMillis(500);
+    simulator.getNetwork().heal();
+    scans.forEach(Pages::close);
+    simulator.runForMillis(4000);
+
+    cluster.assertReadMatches(0, 0, cut);
+  }
+
+  private Pages<KeyRows> readAggregateChanges(long afterCut, long cut) {
+    Aggregate count =
+        new Aggregate(
+            Aggregate.MERCHANT_ID, Aggregate.Function.COUNT, Aggregate.NO_INPUT, "1h", 3_600_000);
+    return cluster.client.readAggregateChanges(
+        new JoinReader.AggregateQuery(
+            List.of(new Declaration(0, count)), afterCut, cut, 0, SeriesKey.POSITION_COUNT, 0));
   }
 
   @Test

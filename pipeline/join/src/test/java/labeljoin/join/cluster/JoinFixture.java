@@ -65,7 +65,7 @@ final class JoinFixture {
   long checkPeriodMillis = CUT_PERIOD_MILLIS;
 
   private final Map<String, CheckpointCatalog> catalogs = new HashMap<>();
-  private final SimulatedProcess reader;
+  final SimulatedProcess reader;
   private final ClusterState readerState;
   private JoinProgress lastProgress = new JoinProgress(0, 0, 0, 0, 0);
 
