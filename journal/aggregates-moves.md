@@ -33,7 +33,7 @@ One test blocked only a scorer's heartbeats. The standbys could then reach more 
 | Switch without the fence's cut | None at first, since the new copies follow the cuts anyway. 1 after adding a case that blocks their scans |
 
 Of the simulator's seeds 3,000,000 to 3,000,199, which now remove nodes too, 199 passed. In 3,000,079, the audit's export from cold storage outlasted that seed's retention of 20 s, and got a 410.
-No cut was made meanwhile, so no copy read the join. Why the export was slow is not known.
+It had waited for a cursor, since the new copies' scans [counted against the limit of exports](check-0.4-aggregate-moves.md#fixed-a-move-blocked-exports-and-training).
 
 ## On real processes
 

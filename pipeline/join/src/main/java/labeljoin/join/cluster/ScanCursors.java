@@ -41,7 +41,7 @@ final class ScanCursors {
     }
   }
 
-  /** The cluster's own scans get this many cursors of a pool, whatever the budget. */
+  /** What the pools of the cluster's own scans have beyond the limit for exports. */
   private static final int RESERVED_CURSOR_COUNT = 16;
 
   private static final long FINISHED_IDLE_TIMEOUT_MILLIS = 5000;
@@ -137,14 +137,10 @@ final class ScanCursors {
     // The minimum above assumes that most cursors stay small, which those of large records do not.
     long largeCursorCount =
         Math.max(1, nodeBudgetBytes / storeCount / Math.max(1, cursorBytes - fixedBytes));
-    long exportLimit = Math.min(Math.ceilDiv(budgetBytes, cursorBytes), largeCursorCount);
     Pool pool = Pool.of(query);
     long limit =
-        switch (pool) {
-          case EXPORTS -> exportLimit;
-          case AGGREGATE_BUILDS -> RESERVED_CURSOR_COUNT;
-          case INTERNAL -> exportLimit + RESERVED_CURSOR_COUNT;
-        };
+        Math.min(Math.ceilDiv(budgetBytes, cursorBytes), largeCursorCount)
+            + (pool == Pool.EXPORTS ? 0 : RESERVED_CURSOR_COUNT);
     if (countCursors(pool) >= limit) {
       long nowMillis = clock.getMonotonicMillis();
       cursorsByScan
