@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import labeljoin.adminclient.ClusterException;
@@ -86,7 +87,17 @@ public final class Replay {
       advance();
     }
 
-    void advance() {
+    /** Consumes the payments while they meet {@code condition}; returns whether there was any. */
+    boolean consumeWhile(Predicate<PastPayment> condition, Consumer<PastPayment> consumer) {
+      boolean hasConsumed = false;
+      for (; current != null && condition.test(current); advance()) {
+        consumer.accept(current);
+        hasConsumed = true;
+      }
+      return hasConsumed;
+    }
+
+    private void advance() {
       current = payments.hasNext() ? payments.next() : null;
     }
   }
@@ -268,18 +279,22 @@ public final class Replay {
 
   private void scoreBatch(Scorer client, long endTime) {
     ArrayDeque<PendingReply> pending = new ArrayDeque<>();
-    for (;
-        unscoredPayments.current instanceof PastPayment payment && payment.getEventTime() < endTime;
-        unscoredPayments.advance()) {
-      if (pending.size() == MAX_OUTSTANDING_COUNT) {
-        awaitReply(pending.removeFirst());
-      }
-      ScoreRequest row = payment.request();
-      ScoreRequest shifted =
-          new ScoreRequest(
-              row.requestId(), row.eventTime() + timeShift, row.merchantId(), row.features(), 0);
-      pending.addLast(new PendingReply(payment, client.score(shifted, modelVersion)));
-    }
+    unscoredPayments.consumeWhile(
+        payment -> payment.getEventTime() < endTime,
+        payment -> {
+          if (pending.size() == MAX_OUTSTANDING_COUNT) {
+            awaitReply(pending.removeFirst());
+          }
+          ScoreRequest row = payment.request();
+          ScoreRequest shifted =
+              new ScoreRequest(
+                  row.requestId(),
+                  row.eventTime() + timeShift,
+                  row.merchantId(),
+                  row.features(),
+                  0);
+          pending.addLast(new PendingReply(payment, client.score(shifted, modelVersion)));
+        });
     pending.forEach(this::awaitReply);
   }
 
@@ -300,22 +315,16 @@ public final class Replay {
    * Sends the labels and watermarks up to {@code time}; returns whether any outcome became known.
    */
   private boolean sendLabels(long time) {
-    boolean hasOutcomes = false;
-    for (;
-        immaturePayments.current instanceof PastPayment payment
-            && payment.getEventTime() + Math.max(0, settings.minDelayMillis()) <= time;
-        immaturePayments.advance()) {
-      hasOutcomes = true;
-      if (payment.isDeclined()) {
-        addLabel(payment);
-      }
-    }
-    for (;
-        unreportedFrauds.current instanceof PastPayment fraud && fraud.labelTime() <= time;
-        unreportedFrauds.advance()) {
-      hasOutcomes = true;
-      addLabel(fraud);
-    }
+    boolean hasMatured =
+        immaturePayments.consumeWhile(
+            payment -> payment.getEventTime() + Math.max(0, settings.minDelayMillis()) <= time,
+            payment -> {
+              if (payment.isDeclined()) {
+                addLabel(payment);
+              }
+            });
+    boolean hasFrauds =
+        unreportedFrauds.consumeWhile(fraud -> fraud.labelTime() <= time, this::addLabel);
     sendLabelBatch();
     for (Pipeline.Source source : cluster.getPipeline().sources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
@@ -323,7 +332,7 @@ public final class Replay {
             new LabelBatch(source.name(), partition, List.of(), time + timeShift), history);
       }
     }
-    return hasOutcomes;
+    return hasMatured || hasFrauds;
   }
 
   private void addLabel(PastPayment payment) {
