@@ -20,6 +20,7 @@ final class SimulatedCohort {
 
   private static final double DECLINE_THRESHOLD = 0.2;
   private static final double REVERSAL_SHARE = 0.1;
+  private static final int FEATURE_COUNT = 20;
   private static final long[] NO_AGES = {};
 
   /**
@@ -27,6 +28,8 @@ final class SimulatedCohort {
    *
    * @param exploredShare 1 if nothing is declined, and 0 for declines without a policy
    * @param sampleWeight of the payments without a fraud label
+   * @param memorizedLogit what the challenger, which was trained at the period's start, adds for a
+   *     fraud that had been reported by then
    */
   record Scenario(
       String name,
@@ -35,7 +38,19 @@ final class SimulatedCohort {
       int maxAge,
       int historyAge,
       double exploredShare,
-      int sampleWeight) {}
+      int sampleWeight,
+      double memorizedLogit) {
+    Scenario(
+        String name,
+        int dailyCount,
+        int minAge,
+        int maxAge,
+        int historyAge,
+        double exploredShare,
+        int sampleWeight) {
+      this(name, dailyCount, minAge, maxAge, historyAge, exploredShare, sampleWeight, 0);
+    }
+  }
 
   /** A measured payment of the period, with the label that it would get if it were approved. */
   record Truth(float[] scores, boolean fraud, double amount, String segment) {}
@@ -89,9 +104,9 @@ final class SimulatedCohort {
       }
       String segment = random.nextDouble() < 0.25 ? "slow" : "usual";
       long[] changeAges = fraudReported ? drawChangeAges(first, second, segment) : NO_AGES;
+      double challengerLogit = -4.66 + 1.3 * first + 0.6 * second;
       float[] scores = {
-        (float) toProbability(-4.47 + 1.27 * first),
-        (float) toProbability(-4.66 + 1.3 * first + 0.6 * second)
+        (float) toProbability(-4.47 + 1.27 * first), (float) toProbability(challengerLogit)
       };
       double amount = Math.exp(3.5 + 0.3 * second + 0.8 * random.nextGaussian());
       double probability = scores[0] >= DECLINE_THRESHOLD ? scenario.exploredShare : 1;
@@ -101,6 +116,9 @@ final class SimulatedCohort {
       }
       long age = random.nextLong(minAge * DAY_MILLIS, maxAge * DAY_MILLIS);
       boolean flagged = approved && changeAges.length > 0 && changeAges[0] <= age;
+      if (flagged && age - changeAges[0] > scenario.maxAge * DAY_MILLIS) {
+        scores[1] = (float) toProbability(challengerLogit + scenario.memorizedLogit);
+      }
       if (flagged || (inPeriod ? random.nextInt(weight) : index % weight) == 0) {
         payments.add(
             new Payment(
@@ -112,12 +130,27 @@ final class SimulatedCohort {
                 !approved,
                 flagged ? changeAges : NO_AGES,
                 scores,
-                scores,
+                encodeFeatures(first, second, amount, segment),
                 amount,
                 segment));
       }
     }
     return payments;
+  }
+
+  /** Further features are noise, from a generator that the labels do not share. */
+  private static short[] encodeFeatures(
+      double first, double second, double amount, String segment) {
+    SplittableRandom noise = new SplittableRandom(Double.doubleToLongBits(first));
+    short[] codes = new short[FEATURE_COUNT];
+    for (int index = 0; index < codes.length; index++) {
+      codes[index] = Payment.encodeNumber(noise.nextDouble());
+    }
+    codes[0] = Payment.encodeNumber(first);
+    codes[1] = Payment.encodeNumber(second);
+    codes[2] = Payment.encodeNumber(amount);
+    codes[3] = Payment.encodeString(segment);
+    return codes;
   }
 
   private long[] drawChangeAges(double first, double second, String segment) {

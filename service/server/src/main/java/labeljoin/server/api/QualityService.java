@@ -107,9 +107,7 @@ public final class QualityService {
           new QualityQuery(
               reader.getLabelTime() - periodMillis,
               reader.getLabelTime(),
-              List.of(
-                  loadSubject(QualityQuery.SERVED, api.getConfig()),
-                  Subject.createRescored("new", model, Times.NONE)),
+              List.of(Subject.LOGGED, new Subject("new", model, Times.NONE)),
               List.of(declineRate),
               null,
               null);
@@ -160,19 +158,26 @@ public final class QualityService {
   }
 
   private Subject loadSubject(String name, PipelineConfig config) {
+    try {
+      return loadModel(name, config);
+    } catch (ServiceException failure) {
+      throw new ServiceException(
+          failure.getCode(), "model " + RequestRules.quoteName(name) + ": " + failure.getMessage());
+    }
+  }
+
+  private Subject loadModel(String name, PipelineConfig config) {
     ServedModels models = api.services.models();
     if (name.equals(QualityQuery.SERVED)) {
-      return Subject.createServed(models.getNewest().model());
+      return Subject.LOGGED;
     }
     if (VERSION.matcher(name).matches()) {
       int number = new BigInteger(name).min(BigInteger.valueOf(Integer.MAX_VALUE)).intValue();
       ServedModels.Version version = Blocking.await(models.loadVersion(number));
-      return Subject.createRescored(
-          name, version.model(), number == 0 ? Times.NONE : version.trainedUntil());
+      return new Subject(name, version.model(), number == 0 ? Times.NONE : version.trainedUntil());
     }
     LoadedCandidate candidate = Blocking.await(api.modelAdmin.loadCandidate(name));
-    return Subject.createRescored(
-        name, candidate.getModel(), candidate.computeTrainedUntil(config));
+    return new Subject(name, candidate.getModel(), candidate.computeTrainedUntil(config));
   }
 
   /** The correction for delay holds only while the sources report as they did. */
