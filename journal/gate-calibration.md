@@ -49,7 +49,7 @@ The matrix now also has one source, a policy, a null feature and a signal that o
 ## Open
 
 - The targets with declarations, 5% and no run above 1.6, are missed. Most skewed runs are pilots.
-- After an import, a pilot's unmatched labels are a finding for weeks. Against its frozen anchor, the segment checks held 16 days of a surge at 0.43 (seed 2047), and 19 days of seed 2039.
+- After an import, a pilot's unmatched labels were a finding for weeks, which held 16 days of seed 2047 and 19 of seed 2039. A [later check](check-0.4-gate-plain-traffic.md) fixed that.
 - Seeds 2026 and 2050 have a false `feed_changed` for 24 and 12 days. Both have a large merchant and repeated reports.
 - With one source, a real change without a statement is held where the learner follows it. In seed 2025, a statement during a pilot did not end that.
 - Where a policy declines overfitted scores, the learner's ratio stays near 1.3 (seed 39). The gate measures approved payments only.

@@ -209,4 +209,24 @@ class CalendarTrafficTest {
                 .isLessThan(Math.abs(day.ungatedRatio() - 1) + 0.05),
         new Case("HISTORY GRADUAL_DROP", 9213, 19, 22, 22, false));
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-16: a source's exposure omits a merchant whose frauds it only repeats",
+      withExceptions = AssertionError.class)
+  void namesNoSourceThatRepeatsTheReportsOfANewMerchant() {
+    assertDays(
+        day -> assertThat(day.warnings()).noneMatch(warning -> warning.startsWith("feed_changed")),
+        new Case("HISTORY WEEKLY_CYCLE MERCHANT_JOINS REPEATED_REPORTS", 2026, 32, 33, 33, false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-17: a cold pilot's level rests on fewer than 30 fraud labels",
+      withExceptions = AssertionError.class)
+  void isCalibratedDuringAColdPilot() {
+    assertDays(
+        day -> assertThat(day.overallRatio()).isBetween(0.6, 1.6),
+        new Case("WEEKLY_CYCLE WORKING_DAYS PILOT MERCHANT_LEAVES POLICY", 2021, 14, 17, 17, true));
+  }
 }

@@ -1,5 +1,6 @@
 package labeljoin.learning.gate;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -68,17 +69,60 @@ record FeedChecks(
     MatchCounts recent =
         history.countMatches(
             index, endDay, Math.max(endDay, completeDays[index]), MATCH_EVENT_COUNT);
-    double error = Math.sqrt((usualRate * (1 - usualRate) + 0.01) / recent.eventCount());
-    if (!hasFallen(recent.getMatchRate(), usualRate, error)) {
+    double expectedRate = usualRate * estimateLoggedShare(index, endDay);
+    double error = Math.sqrt((expectedRate * (1 - expectedRate) + 0.01) / recent.eventCount());
+    if (!hasFallen(recent.getMatchRate(), expectedRate, error)) {
       return Optional.empty();
     }
     return Optional.of(
         new SourceFinding(
             index,
             SourceFinding.Kind.UNMATCHED,
-            recent.getMatchRate() / usualRate,
+            recent.getMatchRate() / expectedRate,
             describeMatches(config, index, recent)
                 + String.format(Locale.ROOT, "; %.0f%% used to", 100 * usualRate)));
+  }
+
+  /**
+   * Returns the logged payments that the source's newest events are due for, over those of the
+   * baseline's events, and at most 1. Labels of payments that were never logged, as outside a
+   * pilot, lower the match rate by this factor, although no logged payment lacks its label.
+   */
+  private double estimateLoggedShare(int index, int endDay) {
+    // By delay: the baseline's fraud labels, and its payments summed over its events.
+    double[] fraudCounts = new double[history.getMaxDelay() + 1];
+    double[] paymentSums = new double[fraudCounts.length];
+    for (int day = baselineStartDay; day < endDay; day++) {
+      long[] counts = history.getFraudCounts(index, day);
+      double count = (double) countEvents(index, day, day + 1);
+      for (int delay = 0; delay < fraudCounts.length; delay++) {
+        fraudCounts[delay] += (double) counts[delay];
+        paymentSums[delay] += count * (double) history.getPaymentCount(day - delay);
+      }
+    }
+    double eventsPerFraud =
+        (double) countEvents(index, baselineStartDay, endDay) / Arrays.stream(fraudCounts).sum();
+    long eventCount = 0;
+    double loggedCount = 0;
+    for (int day = completeDays[index] - 1;
+        day >= endDay && eventCount < MATCH_EVENT_COUNT;
+        day--) {
+      double share = 0;
+      for (int delay = 0; delay < fraudCounts.length; delay++) {
+        share +=
+            fraudCounts[delay]
+                * (double) history.getPaymentCount(day - delay)
+                / Math.max(1, paymentSums[delay]);
+      }
+      long count = countEvents(index, day, day + 1);
+      eventCount += count;
+      loggedCount += (double) count * Math.min(1, share * eventsPerFraud);
+    }
+    return loggedCount / Math.max(1, eventCount);
+  }
+
+  private long countEvents(int index, int fromDay, int endDay) {
+    return history.countMatches(index, fromDay, endDay, Long.MAX_VALUE).eventCount();
   }
 
   private Optional<SourceFinding> checkOtherLabels(int index, int endDay) {

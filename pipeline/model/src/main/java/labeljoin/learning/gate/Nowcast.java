@@ -507,17 +507,17 @@ final class Nowcast {
   }
 
   /**
-   * Returns the highest level at which some week's payments since the suspect's onset already have
-   * all the labels that they would ever get. No change of delays explains that.
+   * Returns the highest level at which some week's payments since the suspect's onset, or those of
+   * its first days, already have all the labels that they would ever get. No change of delays
+   * explains that.
    */
   private double computeProvenLevel(int source, int today) {
     double totalRate = Arrays.stream(curves.get(source).getUsualRates()).sum();
     var cellsByDay =
         triangles.get(source).cells.stream().collect(Collectors.groupingBy(cell -> cell.eventDay));
     double level = 0;
-    for (int firstDay = Objects.requireNonNull(suspect).onset().day();
-        firstDay + 7 <= today;
-        firstDay++) {
+    int onsetDay = Objects.requireNonNull(suspect).onset().day();
+    for (int firstDay = onsetDay; firstDay <= Math.max(onsetDay, today - 7); firstDay++) {
       List<List<Cell>> days =
           IntStream.range(firstDay, firstDay + 7)
               .mapToObj(cellsByDay::get)

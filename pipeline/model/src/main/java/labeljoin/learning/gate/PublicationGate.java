@@ -325,7 +325,10 @@ public final class PublicationGate {
               history.countRetractions(today - FeedChecks.BASELINE_DAY_COUNT, today),
               schema.features().size(),
               interval == null ? 1 : interval.priorShare());
-      if (refitted && interval != null && (findings.isEmpty() || level.getAnchors().isEmpty())) {
+      if (refitted
+          && interval != null
+          && hasTrainedOnFrauds(today)
+          && (findings.isEmpty() || level.getAnchors().isEmpty())) {
         level.addAnchor(passed);
       }
     }
@@ -343,6 +346,16 @@ public final class PublicationGate {
         matchRates,
         declines.finishRound(today),
         declines.listAdditiveSources());
+  }
+
+  /**
+   * Returns whether the examples have enough frauds to learn segments from, or a day has passed the
+   * longest window. The counts show frauds earlier, while the candidates still score all payments
+   * alike; against such an anchor, every later model would seem to move its segments apart.
+   */
+  private boolean hasTrainedOnFrauds(int today) {
+    return fraudSample.getRows().size() >= Nowcast.MIN_FRAUD_COUNT
+        || history.countPayments(Integer.MIN_VALUE, today - history.getMaxDelay()) > 0;
   }
 
   /**
