@@ -264,12 +264,11 @@ final class DelayCorrection {
   }
 
   private void fitStratum(List<Fraud> stratum, int start, int end, double maxWeight) {
-    WeightFit fit = new WeightFit(references, censorReferences(start, end), lastFit);
+    WeightFit fit = new WeightFit(references, censorReferences(start, end), lastFit, maxWeight);
     lastFit = fit;
-    ToDoubleFunction<double[]> weights = row -> Math.min(maxWeight, fit.computeWeight(row));
-    weightsByAge.put(ages[end - 1], weights);
+    weightsByAge.put(ages[end - 1], fit::computeWeight);
     for (Fraud fraud : stratum) {
-      setPseudoLabel(fraud, weights.applyAsDouble(fraud.basis), fit.computeDeviations(fraud.basis));
+      setPseudoLabel(fraud, fit.computeWeight(fraud.basis), fit.computeDeviations(fraud.basis));
     }
   }
 

@@ -22,10 +22,18 @@ final class WeightFit {
 
   private final double[] coefficients;
 
+  /** It bounds the references' weights too, so that no single one makes the equations singular. */
+  private final double maxWeight;
+
   /** By column and replicate. */
   private final double[][] deviations;
 
-  WeightFit(List<Fraud> references, double[] censoredLabels, @Nullable WeightFit older) {
+  WeightFit(
+      List<Fraud> references,
+      double[] censoredLabels,
+      @Nullable WeightFit older,
+      double maxWeight) {
+    this.maxWeight = maxWeight;
     int size = references.getFirst().basis.length;
     double[] center = older == null ? new double[size] : older.coefficients;
     coefficients = center.clone();
@@ -62,7 +70,7 @@ final class WeightFit {
     for (int column = 0; column < basis.length; column++) {
       sum += coefficients[column] * basis[column];
     }
-    return StrictMath.exp(sum);
+    return Math.min(maxWeight, StrictMath.exp(sum));
   }
 
   /** Returns the deviations of the weight's logarithm. */

@@ -86,6 +86,15 @@ class QualityEstimatorTest {
   }
 
   @Test
+  void aReferenceWithAnExtremeWeightKeepsTheFitFinite() {
+    var cohort = new SimulatedCohort(new Scenario("", 8000, 1, 8, 8, 0.05, 1), 5052);
+
+    QualityReport report = QualityEstimator.estimateQuality(cohort.sample, SimulatedCohort.OPTIONS);
+
+    assertThat(report.total().fraudRate().estimate()).isBetween(0.01, 0.1);
+  }
+
+  @Test
   void matureLabelsGiveTheExactFigures() {
     // The 100 highest scores hold the frauds 0, 10, ..., 90, and 90 more follow.
     QualityReport report =
