@@ -24,3 +24,6 @@ The system tests now run on the packaged jars, as a release does. That broke one
 | `LoadCommandsTest.chaosRunPassesItsAudit`, on 2 cores | `LocalCluster` took a killed process for gone once it had no executable. Linux frees the memory before it closes the sockets, so the restart found the port in use | A model of both checks, with 100 kills each: the port was open once with the old one, and never with the new | It waits until the last thread is a zombie |
 
 Tests of aggregates also depended on their 200 ms deadline, and so asserted a speed. Their clusters now have a deadline of 10 s.
+
+`TrainerLimitsTest.anExpiredRecordLeavesTheCheckpointsWithinAnEighthOfTheRetention` began to fail when an unrelated change shifted the simulator's trace: the version that had just taken effect could not be reproduced.
+The product was wrong. A base checkpoint was kept for 3/64 of the retention, which assumes one every 1/64; with a longer training interval, a version was reproducible for less than the promised 1/32. That interval now counts.

@@ -183,10 +183,13 @@ final class RoundLedger {
   }
 
   private boolean isOverdue(CheckpointPointer base, long expiryTime) {
-    long retentionMillis = PipelineConfig.getCurrent(term).retentionMillis();
+    PipelineConfig config = PipelineConfig.getCurrent(term);
+    long retentionMillis = config.retentionMillis();
     // Versions can be reproduced for about this long. The sample may keep an expired record for as
     // long. That leaves 1/32 of the retention for the rounds, so that a record is gone within 1/8.
-    long graceMillis = retentionMillis / 64 * 3;
+    // A version's base precedes it by up to 1/64 of the retention, or by a round if that is longer.
+    long graceMillis =
+        retentionMillis / 32 + Math.max(retentionMillis / 64, config.trainingIntervalMillis());
     boolean precedesErasure =
         base.cut() < Objects.requireNonNullElse(term.get(StateKeys.ERASURE_CUT), 0L);
     return (base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime)
