@@ -29,17 +29,13 @@ import org.jspecify.annotations.Nullable;
  *       reply wins. Scoring is idempotent, so both log the same record.
  *   <li>A scorer that has reconnected may have a cold JVM. Its batches are hedged at once until it
  *       answers promptly, so it warms up on real requests without delaying them.
- *   <li>The threshold is the configured delay or twice the recent latency, whichever is greater. If
- *       the whole cluster is slow, the threshold rises and no scorer has a low delay, so hedging
- *       does not add to an overload.
+ *   <li>The threshold is the {@link HedgeDelay}. If the whole cluster is slow, the threshold rises
+ *       and no scorer has a low delay, so hedging does not add to an overload.
  *   <li>While every stream's window is full, batches wait here. The newest is sent first, since the
  *       oldest would expire on its way.
  * </ul>
  */
 final class BatchDispatcher implements ScorerStream.Listener {
-  /** Weight of one reply in the recent latency, as a shift. */
-  private static final int LATENCY_SMOOTHING_SHIFT = 5;
-
   /**
    * Bounds the extra load of one slow batch: further sends wait {@link #BACKOFF_FACTOR} times as
    * long.
@@ -53,7 +49,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
 
   private static final long MAX_ROW_RETRY_DELAY_NANOS = 100_000_000;
 
-  private final long minHedgeDelayNanos;
+  private final HedgeDelay hedgeDelay;
   private final ClientCounters counters;
   private final LongSupplier nanoClock;
   private final List<ScorerStream> streams = new ArrayList<>();
@@ -64,13 +60,12 @@ final class BatchDispatcher implements ScorerStream.Listener {
 
   private final CompletableFuture<Boolean> firstReady = new CompletableFuture<>();
   private volatile CompletableFuture<Boolean> backlogEnd = CompletableFuture.completedFuture(true);
-  private long recentLatencyNanos;
   private int nextStreamIndex;
   private int nextWarmStreamIndex;
 
-  BatchDispatcher(Duration hedgeDelay, ClientCounters counters, LongSupplier nanoClock) {
+  BatchDispatcher(Duration minHedgeDelay, ClientCounters counters, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    minHedgeDelayNanos = hedgeDelay.toNanos();
+    hedgeDelay = new HedgeDelay(minHedgeDelay);
     this.counters = counters;
   }
 
@@ -120,7 +115,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
 
   /** Expires, retries and hedges the pending batches. */
   void checkPendingBatches(long nowNanos) {
-    long thresholdNanos = getHedgeThresholdNanos();
+    long thresholdNanos = hedgeDelay.getNanos();
     List.copyOf(refused).forEach(batch -> settleRefusals(batch, nowNanos));
     List<PendingBatch> batches = List.copyOf(pending);
     for (int index = batches.size() - 1; index >= 0; index--) {
@@ -156,10 +151,10 @@ final class BatchDispatcher implements ScorerStream.Listener {
   @Override
   public void onFinalReply(
       ScorerStream stream, PendingBatch batch, ScoreBatch reply, long latencyNanos) {
-    stream.coldStart.recordReply(latencyNanos <= getHedgeThresholdNanos());
+    stream.coldStart.recordReply(latencyNanos <= hedgeDelay.getNanos());
     batch.outstandingCount--;
     if (pending.remove(batch)) {
-      recentLatencyNanos += (latencyNanos - recentLatencyNanos) >> LATENCY_SMOOTHING_SHIFT;
+      hedgeDelay.recordReply(latencyNanos);
       List<PendingBatch.Row> retryableRows = batch.listRetryableRows(reply);
       counters.pendingSlots.release(batch.getRowCount() - retryableRows.size());
       if (!retryableRows.isEmpty()) {
@@ -230,7 +225,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
    * Sends to the next stream without a delay, or else to the least delayed one within the limit.
    */
   private boolean sendToBestStream(PendingBatch batch, long nowNanos, long maxDelayNanos) {
-    long thresholdNanos = getHedgeThresholdNanos();
+    long thresholdNanos = hedgeDelay.getNanos();
     ScorerStream best = null;
     long bestDelayNanos = maxDelayNanos;
     for (int count = 0;
@@ -260,7 +255,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
       ScorerStream stream = streams.get(nextWarmStreamIndex);
       if (!stream.coldStart.isCold()
           && stream.canSend(batch)
-          && stream.getDelayNanos(nowNanos) <= getHedgeThresholdNanos()) {
+          && stream.getDelayNanos(nowNanos) <= hedgeDelay.getNanos()) {
         send(stream, batch, nowNanos);
         countHedge(batch);
         return;
@@ -285,10 +280,6 @@ final class BatchDispatcher implements ScorerStream.Listener {
   /** Hedging never stops, since every send so far may have gone to one lost zone. */
   private static int getHedgeDelayFactor(PendingBatch batch) {
     return batch.outstandingCount < MAX_PROMPT_SEND_COUNT ? 1 : BACKOFF_FACTOR;
-  }
-
-  private long getHedgeThresholdNanos() {
-    return Math.max(minHedgeDelayNanos, 2 * recentLatencyNanos);
   }
 
   private @Nullable LabeljoinException findStreamFailure() {

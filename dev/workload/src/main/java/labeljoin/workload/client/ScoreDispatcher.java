@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.Endpoints;
+import labeljoin.client.HedgeDelay;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.audit.History;
@@ -46,7 +47,7 @@ final class ScoreDispatcher {
     }
   }
 
-  private record HedgeTimer(Pending pending, long dueNanos) {}
+  private record HedgeTimer(Pending pending, long sentNanos) {}
 
   final LongAdder requestCount = new LongAdder();
   final LongAdder hedgedCount = new LongAdder();
@@ -55,6 +56,7 @@ final class ScoreDispatcher {
   private final EventLoop loop;
   private final SingleCallClient.Settings settings;
   private final @Nullable History history;
+  private final HedgeDelay hedgeDelay;
   private final List<ScorerPool> scorers;
   private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
   private final ArrayDeque<Pending> byStartTime = new ArrayDeque<>();
@@ -71,6 +73,7 @@ final class ScoreDispatcher {
     this.loop = loop;
     this.settings = settings;
     this.history = history;
+    hedgeDelay = new HedgeDelay(settings.hedgeDelay());
     List<URI> urls = endpoints.scorerUrls();
     int poolCount = urls.size() * settings.threadCount();
     scorers =
@@ -117,8 +120,7 @@ final class ScoreDispatcher {
           return;
         }
         transmit(pending, scorer);
-        hedgeTimers.add(
-            new HedgeTimer(pending, System.nanoTime() + settings.hedgeDelay().toNanos()));
+        hedgeTimers.add(new HedgeTimer(pending, System.nanoTime()));
       }
       waiting.remove();
     }
@@ -127,7 +129,7 @@ final class ScoreDispatcher {
   private void runTimers() {
     long now = System.nanoTime();
     while (!hedgeTimers.isEmpty()
-        && (hedgeTimers.element().dueNanos() <= now
+        && (now - hedgeTimers.element().sentNanos() >= hedgeDelay.getNanos()
             || hedgeTimers.element().pending().result.isDone())) {
       Pending pending = hedgeTimers.element().pending();
       if (!pending.result.isDone() && pending.outstandingCount == 1) {
@@ -158,7 +160,7 @@ final class ScoreDispatcher {
     for (int count = 0; count < scorers.size(); count++) {
       nextScorerIndex = (nextScorerIndex + 1) % scorers.size();
       ScorerPool scorer = scorers.get(nextScorerIndex);
-      if (!scorer.equals(excluded) && scorer.isAvailable(now)) {
+      if (!scorer.equals(excluded) && scorer.isAvailable(now, hedgeDelay.getNanos())) {
         return scorer;
       }
     }
@@ -173,9 +175,15 @@ final class ScoreDispatcher {
     pending.outstandingCount++;
     History.ScoreCall call =
         history == null ? null : history.beginScore(pending.request, pending.modelVersion);
+    long sentNanos = System.nanoTime();
     scorer.send(
         pending.body,
-        (status, reply, failure) -> handleResponse(pending, call, status, reply, failure));
+        (status, reply, failure) -> {
+          if (reply != null && !pending.result.isDone()) {
+            hedgeDelay.recordReply(System.nanoTime() - sentNanos);
+          }
+          handleResponse(pending, call, status, reply, failure);
+        });
   }
 
   private void handleResponse(

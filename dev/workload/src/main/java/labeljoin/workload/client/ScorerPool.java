@@ -77,9 +77,8 @@ final class ScorerPool {
             : null;
   }
 
-  boolean isAvailable(long nowNanos) {
-    boolean isExcluded =
-        outstandingCount > 0 && nowNanos - silentSinceNanos > settings.hedgeDelay().toNanos();
+  boolean isAvailable(long nowNanos, long hedgeDelayNanos) {
+    boolean isExcluded = outstandingCount > 0 && nowNanos - silentSinceNanos > hedgeDelayNanos;
     return !freeConnections.isEmpty() && !isExcluded;
   }
 

@@ -31,7 +31,8 @@ public final class SingleCallClient implements ScoreClient {
    *     those of separate callers do
    * @param pipelineDepth the requests that one connection carries at once; 1 is what most HTTP
    *     clients do
-   * @param hedgeDelay after this long without a reply, a request also goes to a second scorer
+   * @param hedgeDelay the least time without a reply after which a request also goes to a second
+   *     scorer
    * @param timeout after this long, a request fails
    */
   public record Settings(
