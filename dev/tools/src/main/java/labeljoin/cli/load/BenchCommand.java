@@ -21,6 +21,7 @@ import labeljoin.workload.audit.AuditReport;
 import labeljoin.workload.bench.Benchmark;
 import labeljoin.workload.bench.BenchmarkResult;
 import labeljoin.workload.bench.BenchmarkSettings;
+import labeljoin.workload.bench.BenchmarkSteps;
 import labeljoin.workload.bench.CpuMeter;
 import labeljoin.workload.bench.Fault;
 import labeljoin.workload.bench.Stall;
@@ -306,7 +307,8 @@ public final class BenchCommand extends LoadCommand {
               + " label partitions; see --partitions");
     }
     BenchmarkResult result =
-        new Benchmark(settings, cluster, cpu, stalls, System.err::println).run(injectFault);
+        new Benchmark(new BenchmarkSteps(settings, cluster, cpu, stalls, System.err::println))
+            .run(injectFault);
     result.add("fault", getFaultName());
     result.getAudit().ifPresent(System.out::print);
     System.out.println(result.formatJson());

@@ -68,6 +68,7 @@ final class RecordedRun implements AutoCloseable {
                 cluster,
                 clock,
                 ClientShare.ALL,
+                0,
                 1,
                 MAX_OUTSTANDING_COUNT,
                 history,

@@ -63,7 +63,7 @@ final class PaymentSender {
     nextSequences =
         new AtomicLongArray(
             LongStream.range(0, settings.threadCount())
-                .map(thread -> share.index() + thread * share.count())
+                .map(thread -> settings.firstSequence() + share.index() + thread * share.count())
                 .toArray());
   }
 

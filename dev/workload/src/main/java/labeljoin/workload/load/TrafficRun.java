@@ -47,6 +47,7 @@ public final class TrafficRun implements AutoCloseable {
   /**
    * What to send, and how.
    *
+   * @param firstSequence the first payment to send; the earlier ones have been loaded
    * @param history records the label calls; give the same one to the score client
    * @param feedFaults they must end before the run does
    */
@@ -55,6 +56,7 @@ public final class TrafficRun implements AutoCloseable {
       HttpCluster cluster,
       ClusterClock clock,
       ClientShare share,
+      long firstSequence,
       int threadCount,
       int maxOutstandingCount,
       @Nullable History history,
@@ -99,6 +101,10 @@ public final class TrafficRun implements AutoCloseable {
   /** Sends the later payments through {@code client}. */
   public void setClient(ScoreClient client) {
     payments.setClient(client);
+  }
+
+  public TrafficGenerator getGenerator() {
+    return settings.generator();
   }
 
   public long getAcknowledgedCount() {

@@ -11,8 +11,12 @@ import labeljoin.workload.api.Pipeline;
 public final class ArrivalSchedule {
   private static final int PEAK_HOUR = 18;
 
-  /** From {@code startTime} on, a day has {@code paymentsPerDay} payments. */
-  private record RateChange(long startTime, double paymentsPerDay) {}
+  /**
+   * From {@code startTime} on, a day has {@code paymentsPerDay} payments.
+   *
+   * @param firstSequence the payment at {@code startTime}, or NaN if no gap precedes it
+   */
+  private record RateChange(long startTime, double paymentsPerDay, double firstSequence) {}
 
   private final List<RateChange> changes;
   private final double dailyAmplitude;
@@ -36,13 +40,15 @@ public final class ArrivalSchedule {
     for (int index = 1; index < changes.size(); index++) {
       double dayCount = startPhases[index] - startPhases[index - 1];
       firstSequences[index] =
-          firstSequences[index - 1] + dayCount * changes.get(index - 1).paymentsPerDay();
+          Double.isNaN(changes.get(index).firstSequence())
+              ? firstSequences[index - 1] + dayCount * changes.get(index - 1).paymentsPerDay()
+              : changes.get(index).firstSequence();
     }
   }
 
   /** Returns a constant rate, with payment 0 at {@code startTime}. */
   public static ArrivalSchedule of(long startTime, double paymentsPerDay) {
-    return new ArrivalSchedule(List.of(createChange(startTime, paymentsPerDay)), 0);
+    return new ArrivalSchedule(List.of(createChange(startTime, paymentsPerDay, 0)), 0);
   }
 
   /** Makes the rate 1.6 times the mean at 18:00 UTC, and 0.4 times at 06:00. */
@@ -52,11 +58,24 @@ public final class ArrivalSchedule {
 
   /** Sets the rate from {@code time} on, which must not precede an earlier change. */
   public ArrivalSchedule withRateFrom(long time, double paymentsPerDay) {
+    return withChange(createChange(time, paymentsPerDay, Double.NaN));
+  }
+
+  /** Delays {@code sequence} to {@code time}, and sets the rate from then on. */
+  public ArrivalSchedule withGapBefore(long sequence, long time, double paymentsPerDay) {
+    if (time < getEventTime(sequence)) {
+      throw new IllegalArgumentException("time " + time + " precedes that of payment " + sequence);
+    }
+    return withChange(createChange(time, paymentsPerDay, (double) sequence));
+  }
+
+  private ArrivalSchedule withChange(RateChange change) {
+    long time = change.startTime();
     if (time < changes.getLast().startTime()) {
       throw new IllegalArgumentException("time " + time + " precedes the last rate change");
     }
     List<RateChange> extended = new ArrayList<>(changes);
-    extended.add(createChange(time, paymentsPerDay));
+    extended.add(change);
     return new ArrivalSchedule(List.copyOf(extended), dailyAmplitude);
   }
 
@@ -72,14 +91,19 @@ public final class ArrivalSchedule {
 
   /** Returns the event time of {@code sequence}; it never decreases with the sequence. */
   public long getEventTime(long sequence) {
-    int index = firstSequences.length - 1;
-    while (index > 0 && sequence < firstSequences[index]) {
-      index--;
-    }
-    RateChange change = changes.get(index);
-    double phase =
-        startPhases[index] + (sequence - firstSequences[index]) / change.paymentsPerDay();
-    return Math.max(change.startTime(), toTime(phase));
+    int index = findChange(sequence);
+    double phase = getPhase(index, sequence);
+    long time = (long) Math.floor(phase) * Pipeline.DAY + Math.round(toMillisOfDay(phase));
+    return Math.max(changes.get(index).startTime(), time);
+  }
+
+  /**
+   * Returns how far into the millisecond of its event time {@code sequence} is due, so that the
+   * payments of one millisecond are evenly spaced on a clock of speed 1.
+   */
+  public int getSubMillisNanos(long sequence) {
+    double millis = toMillisOfDay(getPhase(findChange(sequence), sequence)) + 0.5;
+    return (int) ((millis - Math.floor(millis)) * 1e6);
   }
 
   /** Returns the number of payments with an event time of at most {@code time}. */
@@ -109,9 +133,21 @@ public final class ArrivalSchedule {
     return Math.floorDiv(time, Pipeline.DAY) + cumulativeShares[hour] + fraction * hourShare;
   }
 
-  private long toTime(double phase) {
-    double day = Math.floor(phase);
-    double share = phase - day;
+  private int findChange(long sequence) {
+    int index = firstSequences.length - 1;
+    while (index > 0 && sequence < firstSequences[index]) {
+      index--;
+    }
+    return index;
+  }
+
+  private double getPhase(int changeIndex, long sequence) {
+    return startPhases[changeIndex]
+        + (sequence - firstSequences[changeIndex]) / changes.get(changeIndex).paymentsPerDay();
+  }
+
+  private double toMillisOfDay(double phase) {
+    double share = phase - Math.floor(phase);
     int hour = Math.min(23, (int) (share * 24));
     while (share < cumulativeShares[hour]) {
       hour--;
@@ -121,13 +157,13 @@ public final class ArrivalSchedule {
     }
     double hourShare = cumulativeShares[hour + 1] - cumulativeShares[hour];
     double hours = hour + (share - cumulativeShares[hour]) / hourShare;
-    return ((long) day) * Pipeline.DAY + Math.round(hours * Pipeline.HOUR);
+    return hours * Pipeline.HOUR;
   }
 
-  private static RateChange createChange(long time, double paymentsPerDay) {
+  private static RateChange createChange(long time, double paymentsPerDay, double firstSequence) {
     if (!(paymentsPerDay > 0)) {
       throw new IllegalArgumentException("paymentsPerDay must be positive: " + paymentsPerDay);
     }
-    return new RateChange(time, paymentsPerDay);
+    return new RateChange(time, paymentsPerDay, firstSequence);
   }
 }
