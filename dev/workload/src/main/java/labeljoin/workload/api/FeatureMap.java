@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,18 +15,39 @@ import org.jspecify.annotations.Nullable;
  * feature and has no entry. Iteration is in schema order; {@code get} takes linear time.
  */
 public final class FeatureMap extends AbstractMap<String, Object> {
-  private final List<Pipeline.Feature> features;
-  private final IntFunction<@Nullable Object> valuesByIndex;
+  /** The values, by index in the schema. */
+  public interface Values {
+    /** Returns null for a missing feature. */
+    @Nullable Object getValue(int index);
 
-  public FeatureMap(List<Pipeline.Feature> features, IntFunction<@Nullable Object> valuesByIndex) {
+    /**
+     * Returns a float32 without boxing it. NaN means that the caller must use {@link #getValue}.
+     */
+    default float getFloat(int index) {
+      return Float.NaN;
+    }
+  }
+
+  private final List<Pipeline.Feature> features;
+  private final Values values;
+
+  public FeatureMap(List<Pipeline.Feature> features, Values values) {
     this.features = features;
-    this.valuesByIndex = valuesByIndex;
+    this.values = values;
+  }
+
+  public List<Pipeline.Feature> getFeatures() {
+    return features;
+  }
+
+  public Values getValuesByIndex() {
+    return values;
   }
 
   @Override
   public void forEach(BiConsumer<? super String, ? super Object> action) {
     for (int index = 0; index < features.size(); index++) {
-      Object value = valuesByIndex.apply(index);
+      Object value = values.getValue(index);
       if (value != null) {
         action.accept(features.get(index).name(), value);
       }

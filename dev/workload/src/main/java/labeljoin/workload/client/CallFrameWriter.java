@@ -159,7 +159,7 @@ final class CallFrameWriter {
   }
 
   private ByteBuf writeFrameHeader(int length, byte type, int flags, int streamId) {
-    return getOutput().writeMedium(length).writeByte(type).writeByte(flags).writeInt(streamId);
+    return getOutput().writeInt(length << 8 | type).writeByte(flags).writeInt(streamId);
   }
 
   private ByteBuf getOutput() {

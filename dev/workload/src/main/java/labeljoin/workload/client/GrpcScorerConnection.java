@@ -10,6 +10,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -41,9 +43,45 @@ import org.jspecify.annotations.Nullable;
 final class GrpcScorerConnection extends Http2FrameAdapter implements ScorerConnection {
   private static final int PREFIX_BYTES = CallFrameWriter.PREFIX_BYTES;
   private static final AsciiString STATUS = AsciiString.of("grpc-status");
+  private static final AsciiString MESSAGE = AsciiString.of("grpc-message");
   private static final byte[] NO_BYTES = {};
 
   private record UnaryCall(CallFrameWriter.Stream stream, ResponseHandler handler, ByteBuf reply) {}
+
+  /** Keeps only the fields of a status, in one reused object. */
+  private static final class StatusDecoder extends DefaultHttp2HeadersDecoder {
+    private final StatusFields fields = new StatusFields();
+
+    StatusDecoder() {
+      super(/* validateHeaders= */ false);
+    }
+
+    @Override
+    protected Http2Headers newHeaders() {
+      fields.code = Status.Code.UNKNOWN.value();
+      fields.message = "";
+      return fields;
+    }
+  }
+
+  private static final class StatusFields extends DefaultHttp2Headers {
+    int code;
+    String message = "";
+
+    StatusFields() {
+      super(/* validate= */ false, /* arraySizeHint= */ 2);
+    }
+
+    @Override
+    public Http2Headers add(CharSequence name, CharSequence value) {
+      if (STATUS.contentEquals(name)) {
+        code = AsciiString.of(value).parseInt();
+      } else if (MESSAGE.contentEquals(name)) {
+        message = value.toString();
+      }
+      return this;
+    }
+  }
 
   private final URI url;
   private final boolean unary;
@@ -78,7 +116,8 @@ final class GrpcScorerConnection extends Http2FrameAdapter implements ScorerConn
     writer = new CallFrameWriter(pipeline.channel(), headers);
     pipeline.addLast(
         new ByteToMessageDecoder() {
-          private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(false);
+          private final DefaultHttp2FrameReader reader =
+              new DefaultHttp2FrameReader(new StatusDecoder());
 
           @Override
           public void channelActive(ChannelHandlerContext ignored) {
@@ -169,13 +208,13 @@ final class GrpcScorerConnection extends Http2FrameAdapter implements ScorerConn
       context.close();
       return;
     }
-    int code = fields.getInt(STATUS, Status.Code.UNKNOWN.value());
+    int code = ((StatusFields) fields).code;
     PaymentScore reply =
         code == Status.Code.OK.value() ? readMessage(call.reply, PaymentScore.parser()) : null;
     callsByStream.remove(streamId);
     getWriter().dropMessages(call.stream);
     if (reply == null) {
-      call.handler.handle(toHttpStatus(code), null, String.valueOf(fields.get("grpc-message")));
+      call.handler.handle(toHttpStatus(code), null, ((StatusFields) fields).message);
     } else {
       call.handler.handle(200, new ScoreReply(reply.getScore(), reply.getModelVersion()), "");
     }
@@ -232,7 +271,9 @@ final class GrpcScorerConnection extends Http2FrameAdapter implements ScorerConn
 
   private static <T> T readMessage(ByteBuf input, Parser<T> parser) {
     try {
-      return parser.parseFrom(input.readSlice(input.skipBytes(1).readInt()).nioBuffer());
+      int length = input.skipBytes(1).readInt();
+      int offset = input.arrayOffset() + input.readerIndex();
+      return parser.parseFrom(input.skipBytes(length).array(), offset, length);
     } catch (InvalidProtocolBufferException e) {
       throw new ClusterException("a gRPC reply is malformed", e);
     }

@@ -1,20 +1,14 @@
 package labeljoin.workload.client;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -27,7 +21,8 @@ final class HttpScorerConnection extends SimpleChannelInboundHandler<FullHttpRes
   private static final int MAX_RESPONSE_BYTES = 1 << 16;
 
   private final URI url;
-  private final @Nullable String authorization;
+  private final byte[] scoreHead;
+  private final byte[] readinessHead;
   private final ArrayDeque<ResponseHandler> handlers = new ArrayDeque<>();
   private @Nullable Channel channel;
   private boolean probed;
@@ -35,25 +30,26 @@ final class HttpScorerConnection extends SimpleChannelInboundHandler<FullHttpRes
 
   HttpScorerConnection(URI url, @Nullable String authorization) {
     this.url = url;
-    this.authorization = authorization;
+    scoreHead = encodeHead("POST /v1/score", url, authorization);
+    readinessHead = encodeHead("GET /readyz", url, authorization);
   }
 
   @Override
   public void attach(ChannelPipeline pipeline, ResponseHandler onReadiness) {
     channel = pipeline.channel();
     handlers.add(onReadiness);
-    pipeline.addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), this);
+    pipeline.addLast(new HttpResponseDecoder(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), this);
   }
 
   @Override
   public void send(byte[] request, ResponseHandler handler) {
     handlers.add(handler);
-    writeRequest(HttpMethod.POST, "/v1/score", request);
+    writeRequest(scoreHead, request);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    writeRequest(HttpMethod.GET, "/readyz", new byte[0]);
+    writeRequest(readinessHead, new byte[0]);
   }
 
   @Override
@@ -83,19 +79,23 @@ final class HttpScorerConnection extends SimpleChannelInboundHandler<FullHttpRes
     context.close();
   }
 
-  private void writeRequest(HttpMethod method, String path, byte[] body) {
-    FullHttpRequest request =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(body));
-    request
-        .headers()
-        .set(HttpHeaderNames.HOST, url.getAuthority())
-        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    if (authorization != null) {
-      request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
-    }
+  /** Returns a request's head, up to the value of its content length. */
+  private static byte[] encodeHead(String target, URI url, @Nullable String authorization) {
+    String head =
+        target
+            + " HTTP/1.1\r\nhost: "
+            + url.getAuthority()
+            + "\r\ncontent-type: application/json"
+            + (authorization == null ? "" : "\r\nauthorization: " + authorization)
+            + "\r\ncontent-length: ";
+    return head.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private void writeRequest(byte[] head, byte[] body) {
     Channel open = Objects.requireNonNull(channel);
-    open.writeAndFlush(request, open.voidPromise());
+    String headEnd = body.length + "\r\n\r\n";
+    ByteBuf request = open.alloc().ioBuffer(head.length + headEnd.length() + body.length);
+    request.writeBytes(head).writeCharSequence(headEnd, StandardCharsets.US_ASCII);
+    open.writeAndFlush(request.writeBytes(body), open.voidPromise());
   }
 }

@@ -1,8 +1,6 @@
 package labeljoin.workload.client;
 
 import java.util.Locale;
-import labeljoin.workload.api.ScoreRequest;
-import org.jspecify.annotations.Nullable;
 
 /** The protocol that carries writes and bulk reads. */
 public enum Protocol {
@@ -12,14 +10,11 @@ public enum Protocol {
   /** Like {@link #GRPC}, but each payment is a call of {@code Score}. */
   GRPC_UNARY;
 
-  byte[] encodeRequest(ScoreRequest request, @Nullable Integer modelVersion) {
-    if (modelVersion != null && this != HTTP) {
-      throw new IllegalArgumentException("modelVersion is sent over HTTP only, not " + this);
-    }
+  RequestEncoder createEncoder() {
     return switch (this) {
-      case HTTP -> RequestJson.encodeScore(request, modelVersion);
-      case GRPC -> RequestProtobuf.encodeBatch(request);
-      case GRPC_UNARY -> RequestProtobuf.encodePayment(request);
+      case HTTP -> new JsonRequestEncoder();
+      case GRPC -> new ProtobufRequestEncoder.OneRowBatch();
+      case GRPC_UNARY -> new ProtobufRequestEncoder.UnaryPayment();
     };
   }
 

@@ -10,11 +10,9 @@ import java.time.Instant;
 import java.util.Map;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
-import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.ServedRecord;
-import org.jspecify.annotations.Nullable;
 
-/** Encodes request bodies. */
+/** Encodes the bodies of the requests other than scoring. */
 final class RequestJson {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
@@ -24,22 +22,6 @@ final class RequestJson {
   }
 
   private RequestJson() {}
-
-  static byte[] encodeScore(ScoreRequest request, @Nullable Integer modelVersion) {
-    return encodeObject(
-        json -> {
-          json.writeStringField("request_id", request.requestId());
-          writeTime(json, "event_time", request.eventTime());
-          json.writeStringField("merchant_id", request.merchantId());
-          if (request.attempt() != 0) {
-            json.writeNumberField("attempt", request.attempt());
-          }
-          if (modelVersion != null) {
-            json.writeNumberField("model_version", modelVersion);
-          }
-          writeFeatures(json, "features", request.features());
-        });
-  }
 
   static byte[] encodeRescore(ServedRecord record) {
     return encodeObject(

@@ -57,6 +57,7 @@ final class ScoreDispatcher {
   private final SingleCallClient.Settings settings;
   private final @Nullable History history;
   private final HedgeDelay hedgeDelay;
+  private final RequestEncoder encoder;
   private final List<ScorerPool> scorers;
   private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
   private final ArrayDeque<Pending> byStartTime = new ArrayDeque<>();
@@ -73,6 +74,7 @@ final class ScoreDispatcher {
     this.loop = loop;
     this.settings = settings;
     this.history = history;
+    encoder = settings.protocol().createEncoder();
     hedgeDelay = new HedgeDelay(settings.hedgeDelay());
     List<URI> urls = endpoints.scorerUrls();
     int poolCount = urls.size() * settings.threadCount();
@@ -169,7 +171,7 @@ final class ScoreDispatcher {
 
   private void transmit(Pending pending, ScorerPool scorer) {
     if (pending.body == null) {
-      pending.body = settings.protocol().encodeRequest(pending.request, pending.modelVersion);
+      pending.body = encoder.encodeRequest(pending.request, pending.modelVersion);
     }
     pending.lastScorer = scorer;
     pending.outstandingCount++;

@@ -19,6 +19,8 @@ interface ScorerConnection {
   /** Adds its handlers. Once connected, it asks whether the scorer is ready. */
   void attach(ChannelPipeline pipeline, ResponseHandler onReadiness);
 
-  /** Sends what {@link Protocol#encodeRequest} returned, in a message and a write of its own. */
+  /**
+   * Sends what {@link RequestEncoder#encodeRequest} returned, in a message and a write of its own.
+   */
   void send(byte[] request, ResponseHandler handler);
 }

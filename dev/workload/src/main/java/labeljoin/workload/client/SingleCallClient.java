@@ -70,7 +70,7 @@ public final class SingleCallClient implements ScoreClient {
         Protocol protocol, double rate, int connectionCount, Duration hedgeDelay) {
       int threadCount =
           Math.clamp(
-              (int) Math.ceil(Math.min(rate / 10_000, 2 + rate / 20_000)),
+              (int) Math.ceil(Math.min(rate / 20_000, 2 + rate / 40_000)),
               1,
               Math.max(1, connectionCount / 3));
       return new Settings(

@@ -208,10 +208,17 @@ public final class TrafficGenerator {
     Map<String, Object> features =
         new FeatureMap(
             pipeline.features(),
-            index ->
-                index < floatCount
-                    ? payment.getFloat(index)
-                    : payment.getString(index - floatCount));
+            new FeatureMap.Values() {
+              @Override
+              public Object getValue(int index) {
+                return index < floatCount ? getFloat(index) : payment.getString(index - floatCount);
+              }
+
+              @Override
+              public float getFloat(int index) {
+                return index < floatCount ? payment.getFloat(index) : Float.NaN;
+              }
+            });
     return new ScoreRequest(
         payment.getRequestId(), payment.eventTime(), payment.getMerchantId(), features, 0);
   }
