@@ -24,6 +24,7 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CutTest {
@@ -74,6 +75,24 @@ class CutTest {
     assertThat(cluster.awaitErrorCode(cuts.flush(8000))).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(cluster.await(cuts.readJoinedCut()).number()).isEqualTo(flushed.number());
     assertThat(cluster.awaitErrorCode(cuts.readSummary(1000))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 50", "30, 150"})
+  void repeatedFlushesAreSpacedAndALoneOneIsNot(int nodeCount, long spacingMillis) {
+    ControlCluster cluster = new ControlCluster(1, nodeCount);
+    CutClient cuts = cluster.getNode(cluster.getNodeIds(Role.SCORER).getLast()).cuts();
+    long startMillis = cluster.simulator.getNowMillis();
+    for (int count = 0; count < 108; count++) {
+      cluster.log.length += 5;
+      cluster.simulator.await(cuts.flush(1000), 300);
+    }
+    assertThat(cluster.simulator.getNowMillis() - startMillis)
+        .isBetween(100 * spacingMillis, 125 * spacingMillis);
+
+    cluster.simulator.runForMillis(300);
+    cluster.log.length += 5;
+    cluster.simulator.await(cuts.flush(1000), 40);
   }
 
   @Test

@@ -34,10 +34,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the collector's rounds and commits their proposals as cuts.
  *
- * <p>A round starts every {@link #getIntervalMillis interval}, and at once for a flush. It makes a
- * cut if the log grew or a watermark or frontier moved, and otherwise once in a few intervals,
- * since expiry is judged by a cut's time. When the join is far behind, cuts slow down but do not
- * stop: one cut that held a whole outage would have to be joined in one piece.
+ * <p>A round starts every {@link #getIntervalMillis interval}, and for a flush as soon as the
+ * {@link FlushPacer} allows. It makes a cut if the log grew or a watermark or frontier moved, and
+ * otherwise once in a few intervals, since expiry is judged by a cut's time. When the join is far
+ * behind, cuts slow down but do not stop: one cut that held a whole outage would have to be joined
+ * in one piece.
  *
  * <p>After some rounds without a change, a healthy cluster is <b>idle</b>: only the rounds of its
  * idle cuts run, until a scorer reports new data, a flush arrives or a member's state changes.
@@ -84,6 +85,7 @@ public final class CutLoop {
   private final LongConsumer cutCounter;
   private final DoubleConsumer roundDurations;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private final FlushPacer flushPacer = new FlushPacer();
   private final SnapshotGate snapshots;
   private long round;
   private long roundStartMillis;
@@ -253,6 +255,9 @@ public final class CutLoop {
   private void finishCut(CutSummary summary, List<Flush> dueFlushes) {
     cutCounter.accept(1);
     roundDurations.accept((clock.getMonotonicMillis() - roundStartMillis) / 1000.0);
+    if (!dueFlushes.isEmpty()) {
+      flushPacer.recordCut(roundStartMillis, getMembers().size());
+    }
     dueFlushes.forEach(flush -> flush.result.complete(summary));
   }
 
@@ -313,8 +318,9 @@ public final class CutLoop {
     }
     if (!flushes.isEmpty() && !isJoinFarBehind() && !store.isFull()) {
       // Rounds back off while a flush stays uncovered, as it does without enough replicas.
-      spacingMillis =
-          Math.clamp((nowMillis - flushes.getFirst().startMillis) / 4, 2, spacingMillis);
+      long backoffMillis = (nowMillis - flushes.getFirst().startMillis) / 4;
+      long pacedMillis = flushPacer.getDelayMillis(roundStartMillis);
+      spacingMillis = Math.clamp(Math.max(backoffMillis, pacedMillis), 2, spacingMillis);
     }
     nextRoundTimer =
         term.getLoop()
