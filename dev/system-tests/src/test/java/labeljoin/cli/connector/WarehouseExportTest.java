@@ -55,7 +55,26 @@ class WarehouseExportTest {
     Path parts = export(LABELS, "parts", "FORMAT parquet, PARTITION_BY (label)");
     Files.createDirectory(parts.resolve(logName));
 
-    assertThatThrownBy(() -> readLabels(parts)).hasMessageContaining("transaction log " + logName);
+    for (Path path : List.of(parts, parts.resolve("label=fraud"), directory)) {
+      assertThatThrownBy(() -> readLabels(path)).hasMessageContaining("transaction log " + logName);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v1.metadata.json", "00002-5f3a.gz.metadata.json", "v3.metadata.json.gz"})
+  void refusesTheDataFilesOfAnIcebergTable(String metadataName) throws Exception {
+    Path metadata = Files.createDirectories(directory.resolve("table/metadata"));
+    Path data = export(LABELS, "table/data", "FORMAT parquet, PARTITION_BY (label)");
+    Files.writeString(metadata.resolve("notes.json"), "{}");
+    assertThat(readLabels(data)).hasSize(4);
+
+    Files.writeString(metadata.resolve(metadataName), "{}");
+    Path link = Files.createSymbolicLink(directory.resolve("link"), data);
+
+    for (Path path : List.of(data, data.resolve("label=fraud"), data.getParent(), link)) {
+      assertThatThrownBy(() -> readLabels(path))
+          .hasMessageContaining("an Iceberg table at " + data.getParent().toRealPath() + ",");
+    }
   }
 
   @Test

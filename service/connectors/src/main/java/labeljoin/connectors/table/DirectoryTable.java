@@ -30,9 +30,6 @@ public final class DirectoryTable implements Table {
 
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
-  /** Delta Lake's and Hudi's. Such a table keeps superseded files beside the current ones. */
-  private static final List<String> TRANSACTION_LOG_NAMES = List.of("_delta_log", ".hoodie");
-
   private final Path directory;
   private final PartOpener opener;
   private final List<Path> partPaths;
@@ -41,16 +38,10 @@ public final class DirectoryTable implements Table {
   public DirectoryTable(Path directory, PartOpener opener) throws IOException {
     this.directory = directory;
     this.opener = opener;
-    for (String name : TRANSACTION_LOG_NAMES) {
-      if (Files.isDirectory(directory.resolve(name))) {
-        throw new TableException(
-            "%s is a table with the transaction log %s, so its files may hold rows that were updated or deleted; export the table's current rows, and import those"
-                .formatted(directory, name));
-      }
-    }
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       partPaths = paths.filter(this::isPart).sorted().toList();
     }
+    TransactionalTables.checkParts(directory, partPaths);
     if (partPaths.isEmpty()) {
       throw new TableException(directory + " is a directory without a data file");
     }
