@@ -10,6 +10,9 @@ public final class ServiceException extends RuntimeException {
   /** The reason for an {@code event_time} that is older than the retention. */
   public static final String EVENT_TIME_EXPIRED = "event_time_expired";
 
+  /** The reason for an import's batch that was not stored because the join lags. */
+  public static final String JOIN_BEHIND = "join_behind";
+
   private static final long serialVersionUID = 1;
   private final ErrorCode code;
   private final String reason;

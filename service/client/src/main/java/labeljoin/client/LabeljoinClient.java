@@ -31,9 +31,11 @@ import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureStatisticsReply;
 import labeljoin.api.v1.FeatureStatisticsRequest;
 import labeljoin.api.v1.FlushRequest;
+import labeljoin.api.v1.ImportReceipt;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.NodeInfo;
+import labeljoin.api.v1.PaymentBatch;
 import labeljoin.api.v1.QualityReply;
 import labeljoin.api.v1.QualityRequest;
 import labeljoin.api.v1.StatusRequest;
@@ -174,6 +176,7 @@ public final class LabeljoinClient implements AutoCloseable {
   private final ClientCounters counters;
   private final UnaryCalls calls;
   private final ScorePipelines pipelines;
+  private final ImportPipeline imports;
   private volatile FeatureSchema schema = new FeatureSchema(List.of());
 
   /** Used on the thread of {@link #calls}. */
@@ -187,6 +190,7 @@ public final class LabeljoinClient implements AutoCloseable {
         new ChannelFactory(settings.tlsEnabled, settings.trustedCertificates, settings.token);
     calls = new UnaryCalls(channels);
     calls.setAddresses(seedAddresses);
+    imports = new ImportPipeline(channels);
     Duration hedgeDelay = settings.hedgeDelay;
     Duration batchInterval = settings.batchInterval;
     pipelines =
@@ -276,6 +280,17 @@ public final class LabeljoinClient implements AutoCloseable {
     pipelines.awaitBacklogEnd(request);
     counters.pendingSlots.acquireUninterruptibly();
     return submitRequest(request);
+  }
+
+  /**
+   * Logs past payments, which get no decision, and no aggregates but those of {@code batch}. Build
+   * it with a {@link labeljoin.client.column.PaymentBatchWriter}, from about 1,000 rows.
+   *
+   * <p>It first blocks while a few megabytes for each scorer are in progress, so it must not be
+   * called from a callback. The future waits for as long as the join lags.
+   */
+  public CompletableFuture<ImportReceipt> importPayments(PaymentBatch batch) {
+    return imports.importPayments(batch);
   }
 
   /**
@@ -405,6 +420,7 @@ public final class LabeljoinClient implements AutoCloseable {
   public void close() {
     calls.close();
     pipelines.close();
+    imports.close();
   }
 
   private CompletableFuture<ScoreResult> submitRequest(ScoreRequest request) {
@@ -467,6 +483,7 @@ public final class LabeljoinClient implements AutoCloseable {
             ? discovery.getScorersList().stream().map(NodeInfo::getGrpcAddress).toList()
             : seedAddresses;
     calls.setAddresses(addresses);
+    imports.setAddresses(addresses);
     pipelines.setCluster(discovery, addresses);
   }
 }

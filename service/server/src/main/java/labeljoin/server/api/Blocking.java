@@ -60,7 +60,7 @@ public final class Blocking {
     }
   }
 
-  private static ServiceException createInterruptFailure() {
+  static ServiceException createInterruptFailure() {
     Thread.currentThread().interrupt();
     return ServiceException.unavailable("the node is stopping");
   }

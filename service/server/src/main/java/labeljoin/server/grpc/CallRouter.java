@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class CallRouter {
   private static final AsciiString SCORE_PATH = getPath(LabeljoinGrpc.getScoreMethod());
   private static final AsciiString BATCHES_PATH = getPath(LabeljoinGrpc.getScoreBatchesMethod());
+  private static final AsciiString IMPORT_PATH = getPath(LabeljoinGrpc.getImportPaymentsMethod());
   private static final String HEALTH_PATH_PREFIX = "/" + HealthGrpc.SERVICE_NAME + "/";
   private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
 
   private final Authorizer authorizer;
   private final ScoringCalls scoring;
+  private final ImportCalls imports;
   private final WorkerCalls workerCalls;
 
   /** The last call's, since hashing a token would cost as much as decoding a payment. */
@@ -27,7 +29,9 @@ final class CallRouter {
 
   private Authorizer.@Nullable Grant grant;
 
-  CallRouter(Authorizer authorizer, ScoringCalls scoring, WorkerCalls workerCalls) {
+  CallRouter(
+      Authorizer authorizer, ScoringCalls scoring, ImportCalls imports, WorkerCalls workerCalls) {
+    this.imports = imports;
     this.authorizer = authorizer;
     this.scoring = scoring;
     this.workerCalls = workerCalls;
@@ -60,6 +64,8 @@ final class CallRouter {
         scoring.startScore(stream, authenticate(headers.authorization));
       } else if (BATCHES_PATH.contentEquals(path)) {
         scoring.startBatches(stream, authenticate(headers.authorization));
+      } else if (IMPORT_PATH.contentEquals(path)) {
+        imports.startCall(stream, authenticate(headers.authorization));
       } else if (String.valueOf(path).startsWith(HEALTH_PATH_PREFIX)) {
         workerCalls.startPublicCall(stream, String.valueOf(path));
       } else {

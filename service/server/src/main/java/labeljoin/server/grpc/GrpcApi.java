@@ -49,6 +49,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   private final Function<BatchScorer, ScoringCalls> scoringFactory;
   private final Map<BatchScorer, ScoringCalls> scoringByTrafficClass = new ConcurrentHashMap<>();
   private final HealthService health;
+  private final ImportCalls imports;
   private final WorkerCalls workerCalls;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
@@ -72,6 +73,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
               api.checkReady();
             },
             resources.clientThreads());
+    imports = new ImportCalls(api, workers);
     workerCalls =
         new WorkerCalls(
             List.of(
@@ -165,7 +167,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
         .addLast(
             new GrpcConnection(
                 channel,
-                new CallRouter(authorizer, scoring, workerCalls),
+                new CallRouter(authorizer, scoring, imports, workerCalls),
                 messageTimeout,
                 unreadReplies));
   }
