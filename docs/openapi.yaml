@@ -576,7 +576,7 @@ paths:
           application/json:
             schema:
               oneOf:
-                - {type: object, required: [feature, value], properties: {feature: {type: string}, value: {type: string, description: "As text, whatever the feature's type."}}}
+                - {type: object, required: [feature, value], properties: {feature: {type: string}, value: {type: string, description: "As text, whatever the feature's type."}, reused_ids: {enum: [refuse, erase, keep], default: refuse, description: "What to do with an id that also has a prediction without the value."}, after_request_id: {type: string, description: "Selects the first 200,000 ids after this one; start with the empty string. Without it, a larger match is refused."}}}
                 - {type: object, required: [request_ids], properties: {request_ids: {type: array, maxItems: 50000, items: {type: string}}}}
       responses: {"200": {$ref: "#/components/responses/ErasureJob"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/erasures/{job_id}:
@@ -794,12 +794,15 @@ components:
         application/json:
           schema:
             type: object
-            required: [job_id, state, message, matched_request_ids]
+            required: [job_id, state, message, matched_request_ids, reused_request_ids, unmatched_request_ids, next_after_request_id]
             properties:
               job_id: {type: integer}
               state: {enum: [running, done, refused]}
               message: {type: string, description: "Why the job was refused, or what it waits for."}
               matched_request_ids: {type: array, items: {type: string}, description: "The ids that the feature selected, once the job is done."}
+              reused_request_ids: {type: array, items: {type: string}, description: "The ids that have a prediction with the value and one without."}
+              unmatched_request_ids: {type: array, items: {type: string}, description: "Those of request_ids that had no prediction when they were first erased."}
+              next_after_request_id: {type: [string, "null"], description: "The after_request_id of the next job, if further ids match."}
     Examples:
       description: One example per line. A failure part-way aborts the connection.
       headers:

@@ -25,10 +25,10 @@ The labels of that last run came at once. So it says nothing about labels that a
 
 | Finding | Action |
 |---|---|
-| Two concatenated files with byte order marks, or UTF-16 without one, gave "Erased 2 request ids" or the like and left predictions readable | Open (erasure-11). Such a line should be refused. Stripping the mark would guess, since an id may start with it |
-| The command counts the ids that it was given, so one with quotes or a trailing space counts as erased while the prediction stays | A known issue. A count of the predictions found would show it |
-| `--feature` also erases another card's prediction under a reused id | By design, since a tombstone names an id. A known issue |
-| An alias of an erased id stays on disk if another id was sent for it later, as that conflict's entry. No listing shows it | Open |
+| Two concatenated files with byte order marks, or UTF-16 without one, gave "Erased 2 request ids" or the like and left predictions readable | Fixed (erasure-11); `erasure.md` has this and the next three |
+| The command counts the ids that it was given, so one with quotes or a trailing space counts as erased while the prediction stays | Fixed (erasure-8) |
+| `--feature` also erases another card's prediction under a reused id | Fixed (erasure-10) |
+| An alias of an erased id stays on disk if another id was sent for it later, as that conflict's entry. No listing shows it | Fixed (erasure-9) |
 
 ## Wrong guesses
 

@@ -22,6 +22,24 @@ These were compared by reasoning, and only the chosen ones were built.
 | What does training see? | Each example is retracted | Retracted frauds are what the gate and the learner take for reversals |
 | | The row leaves the samples, and emits nothing more | Chosen. Past counts stay, and later windows count neither the example nor its label |
 
+## Results that can be trusted
+
+The check in `erasure-check.md` found that the command could report success and leave data, or erase too much.
+
+| Question | Option | Verdict |
+|---|---|---|
+| How is an id file read? | Every line as it is | Padding, quotes and byte order marks made other ids, without any sign |
+| | Refuse all of those | `--output` could not hold such ids, and imports read the same file without complaint |
+| | As one CSV column, through `TextFile` | Chosen. `--output` quotes what needs it. A delimiter or an invisible character outside quotes is refused with its line |
+| Which ids matched nothing? | Look each up before its tombstone | A repeat after a lost reply, or a failover within the job, would find nothing for any id |
+| | A bit in the tombstone, read afterwards | Chosen. The id's partition sets it when it applies the first tombstone, so every repeat has the same answer |
+| An id that another card also used | A tombstone for one prediction | Rule 18 discards later writes by id, and `--output` has only ids, so a restore would erase both anyway |
+| | Refuse the job, and list the ids | Chosen. `--reused-ids` then decides. Event times are compared, since counts would let an expired match hide a live prediction |
+| Over 200,000 matches | No limit | The ids are in the metadata store, and the limit also stops `--feature country=US` |
+| | Pages in the order of the ids, on request | Chosen. Each page costs a scan |
+| An erased alias's conflicts | Read the table for each new alias | It would cost every alias a read of each file, from the first erasure on |
+| | A tombstone for the alias | Chosen. The purge goes through the files oldest first, so it meets the first entry before the conflicts. New aliases are read only while a purge runs |
+
 ## What went wrong
 
 - The search of the simulated disks found the card in eight base checkpoints on each coordinator. Those were kept until their oldest record expired, which in a young cluster is a whole

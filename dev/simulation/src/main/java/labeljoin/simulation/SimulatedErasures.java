@@ -185,8 +185,9 @@ final class SimulatedErasures {
                     .thenCompose(
                         status -> {
                           check(
-                              Set.copyOf(cardholder.requestIds).containsAll(status.matchedIds()),
-                              "the job matched " + status.matchedIds());
+                              Set.copyOf(cardholder.requestIds)
+                                  .containsAll(status.result().matchedIds()),
+                              "the job matched " + status.result().matchedIds());
                           return CompletableFuture.allOf(
                               sendPayment(
                                   cardholder,
@@ -260,13 +261,13 @@ final class SimulatedErasures {
     NodeServices services = scorer.services();
     IdHasher hasher = new IdHasher(services.context().getCluster().idHashKey());
     return cardholder.selector == Selector.FEATURE
-        ? new ErasureProtocol.Selection(
-            FeatureMatch.parse(services.state().getSchema(), hasher, "country", cardholder.name),
-            List.of())
+        ? ErasureProtocol.Selection.ofFeature(
+            FeatureMatch.parse(services.state().getSchema(), hasher, "country", cardholder.name))
         : new ErasureProtocol.Selection(null, cardholder.requestIds);
   }
 
   private CompletableFuture<ErasureProtocol.Status> awaitJob(ErasureProtocol.Status status) {
+    check(status.state() != ErasureProtocol.State.REFUSED, "the job was refused: " + status);
     if (status.state() == ErasureProtocol.State.DONE) {
       return CompletableFuture.completedFuture(status);
     }

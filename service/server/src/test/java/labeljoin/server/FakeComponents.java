@@ -199,7 +199,12 @@ final class FakeComponents {
     }
 
     @Override
-    public Pages<String> readMatchingIds(FeatureMatch match, long cut) {
+    public CompletableFuture<IdUses> lookUpUses(String requestId, long cut) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Pages<PredictionKey> readMatchingIds(FeatureMatch match, long cut) {
       throw new UnsupportedOperationException();
     }
 

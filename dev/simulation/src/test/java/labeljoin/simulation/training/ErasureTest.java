@@ -89,13 +89,12 @@ class ErasureTest {
     ErasureProtocol.Status status =
         callController(
             ErasureProtocol.START,
-            new ErasureProtocol.Selection(
+            ErasureProtocol.Selection.ofFeature(
                 FeatureMatch.parse(
                     fixture.simulator.getCluster().config().initialSchema(),
                     new IdHasher(fixture.simulator.getCluster().idHashKey()),
                     "card",
-                    MARKER),
-                List.of()));
+                    MARKER)));
     assertThat(status.state()).isEqualTo(ErasureProtocol.State.RUNNING);
     fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
     for (int count = 0; count < 300 && status.state() == ErasureProtocol.State.RUNNING; count++) {
@@ -103,7 +102,7 @@ class ErasureTest {
       status =
           callController(ErasureProtocol.GET_STATUS, new ErasureProtocol.JobId(status.jobId()));
     }
-    assertThat(status.matchedIds()).hasSize(20);
+    assertThat(status.result().matchedIds()).hasSize(20);
     assertThat(fixture.reader.getPrediction("pay0").records()).isEmpty();
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
     fixture.assertReproducible(fixture.getProgress().modelVersion());

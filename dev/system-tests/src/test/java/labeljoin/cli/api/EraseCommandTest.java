@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +63,15 @@ class EraseCommandTest {
                     cluster, "erase", "--feature", "card=a=card", "--output=" + erasures))
             .contains("Erased 2 request ids.");
       }
-      Path requestIds = Files.writeString(directory.resolve("ids.txt"), "b1\r\n\r\nunsent");
-      runAdminCommand(cluster, "erase", "--request-ids=" + requestIds, "--output=" + erasures);
+      Path requestIds =
+          Files.writeString(directory.resolve("ids.txt"), "\r\n\ufeff\"b1\" \r\nunsent");
+      for (int count = 0; count < 2; count++) {
+        assertThat(
+                runAdminCommand(
+                    cluster, "erase", "--request-ids=" + requestIds, "--output=" + erasures))
+            .contains(
+                "Erased 1 request id.", "1 request id matched no prediction", "line 3: \"unsent\"");
+      }
 
       assertThat(Files.readAllLines(erasures)).containsExactly("a1", "a2", "b1", "unsent");
       assertErased(earlierCut);
@@ -92,11 +100,33 @@ class EraseCommandTest {
       }
       assertThat(readCardCount("a=card")).isZero();
       assertThat(readCardCount("c=card")).isOne();
+      assertReusedIdNeedsAnOption(cluster);
 
       cluster.replaceByRestore("--from=" + backups, "--erasures=" + erasures);
       api = new ApiCaller(cluster.get());
       assertErased(earlierCut);
     }
+  }
+
+  private void assertReusedIdNeedsAnOption(TestCluster cluster) {
+    Instant eventTime = readClock();
+    Instant earlierTime = eventTime.minus(Duration.ofDays(10));
+    api.score("reused", earlierTime, Map.of("card", "other"));
+    api.score("reused", eventTime, Map.of("card", "e"));
+    api.score("twice", earlierTime, Map.of("card", "e"));
+    api.score("twice", eventTime, Map.of("card", "e"));
+
+    assertThatThrownBy(() -> runAdminCommand(cluster, "erase", "--feature=card=e"))
+        .hasMessageContaining("1 of the request ids also have a prediction without the value");
+    assertThat(api.get("/v1/predictions/twice").get("records")).hasSize(2);
+
+    assertThat(runAdminCommand(cluster, "erase", "--feature=card=e", "--reused-ids=keep"))
+        .contains("Erased 1 request id.", "Kept all", "\"reused\"");
+    assertThat(api.send("/v1/predictions/twice", null).statusCode()).isEqualTo(404);
+    assertThat(api.get("/v1/predictions/reused").get("records")).hasSize(2);
+
+    runAdminCommand(cluster, "erase", "--feature=card=e", "--reused-ids=erase", "--all-matches");
+    assertThat(api.send("/v1/predictions/reused", null).statusCode()).isEqualTo(404);
   }
 
   private void assertBadInputIsRefused(TestCluster cluster) throws IOException {

@@ -17,6 +17,8 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
+import labeljoin.core.join.JoinReader.IdUses;
+import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.join.JoinReader.SampleQuery;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
@@ -189,6 +191,12 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
+  public IdUses lookUpUses(String requestId, long cut, BlockReads reads) {
+    checkCuts(0, cut);
+    return new HistoryReader(state, reads).readUses(requestId, cut);
+  }
+
+  @Override
   public Cursor<ExampleColumns> readExamples(
       ExampleQuery query, ExampleColumns.Layout layout, int batchBytes) {
     checkCuts(0, query.cut());
@@ -228,7 +236,7 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
-  public Cursor<String> readMatchingIds(FeatureMatch match, long cut, FeatureType[] types) {
+  public Cursor<PredictionKey> readMatchingIds(FeatureMatch match, long cut, FeatureType[] types) {
     checkCuts(0, cut);
     return new MatchCursor(state, match, cut, types);
   }

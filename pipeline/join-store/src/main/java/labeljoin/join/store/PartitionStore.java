@@ -19,6 +19,8 @@ import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
+import labeljoin.core.join.JoinReader.IdUses;
+import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.SampledPrediction;
@@ -180,6 +182,9 @@ public interface PartitionStore extends AutoCloseable {
    */
   History lookUp(String requestId, long cut, int maxBytes, BlockReads reads);
 
+  /** A repeated call must pass the same {@code reads}. */
+  IdUses lookUpUses(String requestId, long cut, BlockReads reads);
+
   /** Returns batches of about {@code batchBytes}, none of them empty. */
   Cursor<ExampleColumns> readExamples(
       ExampleQuery query, ExampleColumns.Layout layout, int batchBytes);
@@ -220,7 +225,7 @@ public interface PartitionStore extends AutoCloseable {
   Cursor<AliasConflict> readAliasConflicts(long cut);
 
   /** See {@link JoinReader#readMatchingIds}. */
-  Cursor<String> readMatchingIds(FeatureMatch match, long cut, FeatureType[] types);
+  Cursor<PredictionKey> readMatchingIds(FeatureMatch match, long cut, FeatureType[] types);
 
   Cursor<SampledPrediction> readSample(JoinReader.SampleQuery query);
 

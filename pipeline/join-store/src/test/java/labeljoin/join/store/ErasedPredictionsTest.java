@@ -136,6 +136,46 @@ class ErasedPredictionsTest {
     assertThat(activity.exampleCounts()).containsExactly(0, 1, 0, 0, 0);
   }
 
+  /** The conflicts arrive before the erasure, and before, during and after its purge. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void noFileHasAnErasedAliasThatWasSentForOtherIds(int seed) {
+    random = new SplittableRandom(seed);
+    fixture.advanceTime(fixture.time + HOUR);
+    fixture.applyCut(
+        List.of(new Alias(SECRET + "-early", "id0"), new Alias(KEPT + "-alias", "id1")));
+    for (int step = 0; step < 60; step++) {
+      if (step == 10) {
+        fixture.applyCut(List.of(new StoreFixture.Erasure("id0")));
+        fixture.applyCut(
+            List.of(new Alias(SECRET + "-late", "id0"), new Alias(KEPT + "-alias", "id0")));
+      }
+      for (int slice = 0; slice < 10; slice++) {
+        String otherId = "other-" + step + "-" + slice;
+        fixture.applyCut(
+            List.of(
+                new Alias(SECRET + (step > 10 && slice % 2 == 0 ? "-late" : "-early"), otherId)));
+        fixture.stores.forEach(store -> store.runMaintenance(fixture.cut));
+      }
+      if (random.nextBoolean()) {
+        advanceRandomly(DAY / 2);
+      } else {
+        fixture.advanceTime(fixture.time + DAY / 2);
+      }
+    }
+    advanceRandomly(HOUR);
+
+    assertThat(readFiles()).doesNotContain(SECRET).contains(KEPT + "-alias");
+    fixture.applyCut(
+        List.of(
+            createLabel("id0", 0).withName(SECRET + "-early", true),
+            createLabel("id1", 0).withName(KEPT + "-alias", true)));
+    fixture.advanceTime(fixture.time + HOUR);
+    assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut)))
+        .extracting(LabelEvent::requestId)
+        .containsExactly("id1");
+  }
+
   private List<TrainingChange> readTrainingChanges(long afterCut, long cut) {
     return fixture.readAll(
         store ->
@@ -199,8 +239,11 @@ class ErasedPredictionsTest {
             StoreFixture.HASHER,
             fixture.schema.features().get(featureIndex).name(),
             SECRET + "-card");
-    return fixture.readAll(
-        store -> store.readMatchingIds(match, fixture.cut, fixture.schema.getTypes()));
+    return fixture
+        .readAll(store -> store.readMatchingIds(match, fixture.cut, fixture.schema.getTypes()))
+        .stream()
+        .map(JoinReader.PredictionKey::requestId)
+        .toList();
   }
 
   private List<Example> readChanges(boolean includeDeleted) {

@@ -22,6 +22,7 @@ import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
@@ -65,15 +66,12 @@ public final class JoinClient implements JoinReader {
 
   @Override
   public CompletableFuture<History> lookUp(String requestId, long cut, int maxBytes) {
-    Clock clock = context.getClock();
-    return RetryPolicy.CALL.callUntil(
-        keyLoop,
-        clock,
-        clock.getMonotonicMillis() + Timeouts.LOOK_UP_WAIT_MILLIS,
-        () ->
-            keyLoop
-                .submit(() -> sendLookUp(requestId, cut, maxBytes))
-                .thenCompose(history -> history));
+    return lookUpAtOwner(QueryProtocol.LOOK_UP, requestId, cut, maxBytes);
+  }
+
+  @Override
+  public CompletableFuture<IdUses> lookUpUses(String requestId, long cut) {
+    return lookUpAtOwner(QueryProtocol.LOOK_UP_USES, requestId, cut, 0);
   }
 
   @Override
@@ -156,7 +154,7 @@ public final class JoinClient implements JoinReader {
   }
 
   @Override
-  public Pages<String> readMatchingIds(FeatureMatch match, long cut) {
+  public Pages<PredictionKey> readMatchingIds(FeatureMatch match, long cut) {
     var layout = ExampleColumns.Layout.of(state.getSchema(), false);
     return openScan(ScanType.MATCHING_IDS, ScanQuery.ofMatch(match, cut, layout), null);
   }
@@ -239,7 +237,21 @@ public final class JoinClient implements JoinReader {
         context, state, scanLoop, scanRouter, nextScanId.incrementAndGet(), type, query, sortKey);
   }
 
-  private CompletableFuture<History> sendLookUp(String requestId, long cut, int maxBytes) {
+  private <R> CompletableFuture<R> lookUpAtOwner(
+      Endpoint<QueryProtocol.LookUpRequest, R> endpoint, String requestId, long cut, int maxBytes) {
+    Clock clock = context.getClock();
+    return RetryPolicy.CALL.callUntil(
+        keyLoop,
+        clock,
+        clock.getMonotonicMillis() + Timeouts.LOOK_UP_WAIT_MILLIS,
+        () ->
+            keyLoop
+                .submit(() -> sendLookUp(endpoint, requestId, cut, maxBytes))
+                .thenCompose(reply -> reply));
+  }
+
+  private <R> CompletableFuture<R> sendLookUp(
+      Endpoint<QueryProtocol.LookUpRequest, R> endpoint, String requestId, long cut, int maxBytes) {
     PartitionTable table = state.get(PartitionTable.STATE_KEY);
     if (table == null) {
       throw ServiceException.unavailable("the join's partition table has not arrived");
@@ -247,7 +259,7 @@ public final class JoinClient implements JoinReader {
     PartitionTable.Route route = table.findRoute(HashRange.getSlot(hasher.hash(requestId)));
     return keyRouter.callOwner(
         route.ownerId(),
-        QueryProtocol.LOOK_UP,
+        endpoint,
         new QueryProtocol.LookUpRequest(route.range(), requestId, cut, maxBytes),
         LOOK_UP_TIMEOUT_MILLIS + maxBytes / MIN_LINK_BYTES_PER_MILLISECOND);
   }

@@ -37,6 +37,13 @@ final class QueryProtocol {
           LookUpRequest.class,
           JoinReader.History.class,
           Endpoint.TrafficClass.BULK);
+  static final Endpoint<LookUpRequest, JoinReader.IdUses> LOOK_UP_USES =
+      new Endpoint<>(
+          "join.look-up-uses",
+          1,
+          LookUpRequest.class,
+          JoinReader.IdUses.class,
+          Endpoint.TrafficClass.BULK);
   static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>(
           "join.scan", 5, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
@@ -52,7 +59,7 @@ final class QueryProtocol {
 
   /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
   static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
-      List.of(PROBE, LOOK_UP, SCAN, RENEW_SCAN, CLOSE_SCAN);
+      List.of(PROBE, LOOK_UP, LOOK_UP_USES, SCAN, RENEW_SCAN, CLOSE_SCAN);
 
   record RelayRequest(String ownerId, byte[] encodedRequest, long timeoutMillis) {}
 

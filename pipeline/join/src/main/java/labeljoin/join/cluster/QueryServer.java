@@ -33,6 +33,7 @@ final class QueryServer {
         QueryProtocol.PROBE, loop, (_, empty) -> CompletableFuture.completedFuture(empty));
     QueryProtocol.RELAYED_ENDPOINTS.forEach(endpoint -> serveRelay(network, loop, endpoint));
     network.serve(QueryProtocol.LOOK_UP, loop, (_, request) -> lookUp(request));
+    network.serve(QueryProtocol.LOOK_UP_USES, loop, (_, request) -> lookUpUses(request));
     network.serve(QueryProtocol.SCAN, loop, (_, request) -> readPages(request));
     network.serve(
         QueryProtocol.RENEW_SCAN,
@@ -69,6 +70,13 @@ final class QueryServer {
         .submitQuery(
             Math.max(request.cut(), getErasureCut()),
             store -> store.lookUp(request.requestId(), request.cut(), request.maxBytes(), reads));
+  }
+
+  private CompletableFuture<JoinReader.IdUses> lookUpUses(QueryProtocol.LookUpRequest request) {
+    BlockReads reads = new BlockReads(0);
+    return getRunner(request.range())
+        .submitQuery(
+            request.cut(), store -> store.lookUpUses(request.requestId(), request.cut(), reads));
   }
 
   private CompletableFuture<QueryProtocol.ScanReply> readPages(QueryProtocol.ScanRequest request) {

@@ -13,6 +13,7 @@ import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
+import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
@@ -123,7 +124,7 @@ record ScanType<T>(
           KeyRows::encode,
           KeyRows::decode);
 
-  static final ScanType<String> MATCHING_IDS =
+  static final ScanType<PredictionKey> MATCHING_IDS =
       createForRows(
           (store, query) ->
               store.readMatchingIds(
@@ -132,8 +133,11 @@ record ScanType<T>(
                   Objects.requireNonNull(query.layout())
                       .featureTypes()
                       .toArray(FeatureType[]::new)),
-          (requestId, writer) -> LabelEvent.writeId(writer, requestId),
-          LabelEvent::readId);
+          (key, writer) -> {
+            LabelEvent.writeId(writer, key.requestId());
+            writer.writeLong(key.eventTime());
+          },
+          reader -> new PredictionKey(LabelEvent.readId(reader), reader.readLong()));
 
   static ScanType<?> of(QueryProtocol.ScanQuery query) {
     return switch (query.kind()) {

@@ -34,6 +34,17 @@ public interface JoinReader {
       long toPosition,
       long minRequestTime) {}
 
+  /** Identifies one use of a request id. */
+  record PredictionKey(String requestId, long eventTime) {}
+
+  /**
+   * The predictions of one request id.
+   *
+   * @param eventTimes those of its live predictions; none if the id is erased
+   * @param hasErasedPrediction whether the id had a live prediction when it was first erased
+   */
+  record IdUses(List<Long> eventTimes, boolean hasErasedPrediction) {}
+
   /** Selects examples. */
   record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {
     /**
@@ -74,6 +85,8 @@ public interface JoinReader {
    */
   CompletableFuture<History> lookUp(String requestId, long cut, int maxBytes);
 
+  CompletableFuture<IdUses> lookUpUses(String requestId, long cut);
+
   Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures);
 
   /** Returns each example or revision emitted in the cuts, in cut order. */
@@ -91,10 +104,10 @@ public interface JoinReader {
   Pages<AliasConflict> readAliasConflicts(long cut);
 
   /**
-   * Returns the request id of each prediction of which any record matches, in no particular order.
-   * That includes an erased one whose records are still on disk. An id may repeat.
+   * Returns each prediction of which any record matches, in no particular order. That includes an
+   * erased one whose records are still on disk.
    */
-  Pages<String> readMatchingIds(FeatureMatch match, long cut);
+  Pages<PredictionKey> readMatchingIds(FeatureMatch match, long cut);
 
   /**
    * Returns the same set of changes whenever it is called, in no particular order. Later expiry has

@@ -1,13 +1,14 @@
 package labeljoin.cli.cluster;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import labeljoin.cli.BackupLocationOptions;
-import labeljoin.cli.RequestIdFile;
 import labeljoin.cli.UsageException;
+import labeljoin.connectors.table.RequestIdFile;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Times;
 import labeljoin.server.backup.BackupReader;
@@ -112,7 +113,10 @@ public final class RestoreCommand implements Callable<Integer> {
   private void createCluster(BackupReader backup, ClusterDirectory directory) throws IOException {
     List<NodeSpec> nodes =
         topologyFile == null ? backup.getMembers() : Topology.parse(YamlFiles.read(topologyFile));
-    Set<String> erasedIds = erasuresFile == null ? Set.of() : RequestIdFile.readIds(erasuresFile);
+    Set<String> erasedIds =
+        erasuresFile == null
+            ? Set.of()
+            : RequestIdFile.readIds(erasuresFile, StandardCharsets.UTF_8).keySet();
     directory.checkCanCreate(nodes);
     backup.verifyFiles();
     NodeIdentity identity = backup.createIdentity(nodes, System.currentTimeMillis());

@@ -1,20 +1,24 @@
 package labeljoin.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Gatherers;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.adminclient.Retries;
-import labeljoin.cli.RequestIdFile;
 import labeljoin.cli.UsageException;
+import labeljoin.connectors.table.RequestIdFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,10 +54,31 @@ public final class EraseCommand extends OperatorCommand {
   private @Nullable Path requestIdsFile;
 
   @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description =
+          "The encoding of --request-ids without a byte-order mark, such as windows-1252.")
+  private Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--reused-ids",
+      paramLabel = "erase|keep",
+      description =
+          "What --feature does with an id that also has a prediction without the value. Default: the job is refused.")
+  private @Nullable String reusedIdAction;
+
+  @Option(
+      names = "--all-matches",
+      description = "Lets --feature erase over 200,000 request ids, in several jobs.")
+  private boolean erasesAllMatches;
+
+  @Option(
       names = "--output",
       paramLabel = "FILE",
       description = "Adds the erased ids to this file, for `labeljoin restore --erasures`.")
   private @Nullable Path outputFile;
+
+  private boolean omitsOutputIds;
 
   @Override
   protected void runCommand(OperatorClient client, PrintWriter output)
@@ -61,72 +86,134 @@ public final class EraseCommand extends OperatorCommand {
     if ((feature == null) == (requestIdsFile == null)) {
       throw new UsageException("give either --feature or --request-ids");
     }
-    List<String> requestIds =
-        new ArrayList<>(requestIdsFile == null ? Set.of() : RequestIdFile.readIds(requestIdsFile));
-    List<Map<String, ?>> bodies =
-        feature == null ? createIdBodies(requestIds) : List.of(createFeatureBody(feature));
+    if (feature == null && (reusedIdAction != null || erasesAllMatches)) {
+      throw new UsageException("--reused-ids and --all-matches need --feature");
+    }
+    Map<String, Long> lineNumbersById =
+        requestIdsFile == null ? Map.of() : RequestIdFile.readIds(requestIdsFile, encoding);
     if (outputFile != null) {
       // An unusable file must fail before anything is erased.
       RequestIdFile.checkWritable(outputFile);
     }
-    List<Long> jobIds =
-        bodies.stream().map(body -> client.postJson(PATH, body).path("job_id").asLong()).toList();
-    for (long jobId : jobIds) {
-      awaitJob(client, jobId)
-          .path("matched_request_ids")
-          .forEach(id -> requestIds.add(id.asText()));
+    if (feature == null) {
+      eraseIds(client, lineNumbersById, output);
+    } else {
+      eraseMatches(client, createFeatureBody(feature), output);
     }
-    output.println(
-        "Erased "
-            + requestIds.size()
-            + (requestIds.size() == 1 ? " request id." : " request ids."));
-    if (outputFile != null) {
-      RequestIdFile.addIds(outputFile, requestIds);
-      if (!requestIds.stream().allMatch(RequestIdFile::fitsLine)) {
-        throw new UsageException(
-            outputFile
-                + " lacks the erased ids that have a line break; run this command again after a restore");
-      }
+    if (omitsOutputIds) {
+      throw new UsageException(
+          outputFile
+              + " lacks the erased ids that have a line break, U+0000 or U+FFFF; run this command again after a restore");
     }
   }
 
-  private static Map<String, ?> createFeatureBody(String assignment) {
+  private void eraseIds(
+      OperatorClient client, Map<String, Long> lineNumbersById, PrintWriter output)
+      throws IOException, InterruptedException {
+    List<Long> jobIds =
+        lineNumbersById.keySet().stream()
+            .gather(Gatherers.windowFixed(IDS_PER_JOB))
+            .map(batch -> startJob(client, Map.of("request_ids", batch)))
+            .toList();
+    List<String> unmatchedIds = new ArrayList<>();
+    for (long jobId : jobIds) {
+      unmatchedIds.addAll(readIds(awaitJob(client, jobId), "unmatched_request_ids"));
+    }
+    output.println("Erased " + formatCount(lineNumbersById.size() - unmatchedIds.size()) + ".");
+    if (!unmatchedIds.isEmpty()) {
+      output.println(
+          formatCount(unmatchedIds.size())
+              + " matched no prediction; labels, aliases and later writes of exactly this spelling are discarded:");
+      unmatchedIds.forEach(
+          id -> output.println("  line " + lineNumbersById.get(id) + ": " + new TextNode(id)));
+    }
+    saveIds(lineNumbersById.keySet());
+  }
+
+  private void eraseMatches(OperatorClient client, Map<String, Object> body, PrintWriter output)
+      throws IOException, InterruptedException {
+    long erasedCount = 0;
+    while (true) {
+      JsonNode status = awaitJob(client, startJob(client, body));
+      boolean isRefused = status.path("state").asText().equals("refused");
+      List<String> reusedIds = readIds(status, "reused_request_ids");
+      if (!reusedIds.isEmpty()) {
+        output.println(
+            ("erase".equals(reusedIdAction)
+                    ? "Erased also the predictions without the value, of "
+                    : "Kept all predictions, with and without the value, of ")
+                + formatCount(reusedIds.size())
+                + ":");
+        reusedIds.forEach(id -> output.println("  " + new TextNode(id)));
+      }
+      if (isRefused) {
+        output.flush();
+        throw new UsageException(
+            status.path("message").asText()
+                + (erasedCount == 0 ? "" : "; earlier jobs erased " + formatCount(erasedCount)));
+      }
+      List<String> matchedIds = readIds(status, "matched_request_ids");
+      erasedCount += matchedIds.size();
+      saveIds(matchedIds);
+      if (!status.hasNonNull("next_after_request_id")) {
+        output.println("Erased " + formatCount(erasedCount) + ".");
+        return;
+      }
+      body.put("after_request_id", status.get("next_after_request_id").asText());
+    }
+  }
+
+  private void saveIds(Collection<String> requestIds) throws IOException {
+    if (outputFile != null) {
+      RequestIdFile.addIds(outputFile, requestIds);
+      omitsOutputIds |= !requestIds.stream().allMatch(RequestIdFile::fitsLine);
+    }
+  }
+
+  private Map<String, Object> createFeatureBody(String assignment) {
     int separatorIndex = assignment.indexOf('=');
     if (separatorIndex < 1) {
       throw new UsageException("--feature must be NAME=VALUE");
     }
-    return Map.of(
-        "feature",
-        assignment.substring(0, separatorIndex),
-        "value",
-        assignment.substring(separatorIndex + 1));
+    Map<String, Object> body = new HashMap<>();
+    body.put("feature", assignment.substring(0, separatorIndex));
+    body.put("value", assignment.substring(separatorIndex + 1));
+    if (reusedIdAction != null) {
+      body.put("reused_ids", reusedIdAction);
+    }
+    if (erasesAllMatches) {
+      body.put("after_request_id", "");
+    }
+    return body;
   }
 
-  private static List<Map<String, ?>> createIdBodies(List<String> requestIds) {
-    return requestIds.stream()
-        .gather(Gatherers.windowFixed(IDS_PER_JOB))
-        .<Map<String, ?>>map(batch -> Map.of("request_ids", batch))
-        .toList();
+  private static long startJob(OperatorClient client, Map<String, ?> body) {
+    return client.postJson(PATH, body).path("job_id").asLong();
   }
 
+  private static List<String> readIds(JsonNode status, String field) {
+    List<String> requestIds = new ArrayList<>();
+    status.path(field).forEach(id -> requestIds.add(id.asText()));
+    return requestIds;
+  }
+
+  private static String formatCount(long idCount) {
+    return idCount + (idCount == 1 ? " request id" : " request ids");
+  }
+
+  /** Returns the job's status once it is done or refused. */
   private static JsonNode awaitJob(OperatorClient client, long jobId) throws InterruptedException {
     String shownMessage = "";
     while (true) {
       JsonNode status = readStatus(client, jobId);
       String message = status.path("message").asText();
-      switch (status.path("state").asText()) {
-        case "done" -> {
-          return status;
-        }
-        case "refused" -> throw new UsageException(message);
-        default -> {
-          if (!message.isEmpty() && !message.equals(shownMessage)) {
-            System.err.println("Job " + jobId + " is waiting: " + message);
-            shownMessage = message;
-          }
-          Thread.sleep(POLL_INTERVAL);
-        }
+      if (!status.path("state").asText().equals("running")) {
+        return status;
+      } else if (!message.isEmpty() && !message.equals(shownMessage)) {
+        System.err.println("Job " + jobId + " is waiting: " + message);
+        shownMessage = message;
       }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import labeljoin.core.ErrorCode;
@@ -19,14 +18,14 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Envelope;
-import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinReader;
-import labeljoin.core.join.Pages;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.node.backup.ClusterSnapshot;
-import org.jspecify.annotations.Nullable;
+import labeljoin.node.erasure.ErasureProtocol.Result;
+import labeljoin.node.erasure.ErasureProtocol.Selection;
+import labeljoin.node.erasure.ErasureProtocol.State;
 
 /**
  * Runs the erasure jobs, one at a time. A job finds the ids of its feature, logs a tombstone for
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ErasureCoordinator {
   /** Bounds a job in the metadata store, and what a value that many cardholders share destroys. */
-  public static final int MAX_MATCHED_ID_COUNT = 200_000;
+  private static final int MAX_MATCHED_ID_COUNT = 200_000;
 
   private static final String KEY_PREFIX = "erasure.";
   private static final String PROGRESS_KEY = KEY_PREFIX + "progress";
@@ -58,17 +57,20 @@ public final class ErasureCoordinator {
   /**
    * A stored job.
    *
-   * @param match null once {@code requestIds} are known
-   * @param byFeature whether the command needs {@code requestIds} as a result
+   * @param selection has neither a query nor ids once {@code result} has the matched ids
+   * @param refusal empty unless the job was refused
    */
-  private record Job(
-      long id,
-      @Nullable FeatureMatch match,
-      List<String> requestIds,
-      boolean byFeature,
-      ErasureProtocol.State state) {
-    Job withState(ErasureProtocol.State newState, List<String> newIds) {
-      return new Job(id, null, newIds, byFeature, newState);
+  private record Job(long id, Selection selection, State state, Result result, String refusal) {
+    static Job create(long id, Selection selection) {
+      return new Job(id, selection, State.RUNNING, Result.EMPTY, "");
+    }
+
+    List<String> getRequestIds() {
+      return selection.requestIds().isEmpty() ? result.matchedIds() : selection.requestIds();
+    }
+
+    Job withResult(State newState, Result newResult, String newRefusal) {
+      return new Job(id, new Selection(null, List.of()), newState, newResult, newRefusal);
     }
   }
 
@@ -76,6 +78,7 @@ public final class ErasureCoordinator {
   private final EventLoop loop;
   private final Cuts cuts;
   private final JoinReader join;
+  private final IdSelector selector;
 
   /** As committed. */
   private final NavigableMap<Long, Job> jobs = new TreeMap<>();
@@ -90,6 +93,7 @@ public final class ErasureCoordinator {
     loop = term.getLoop();
     this.cuts = cuts;
     this.join = join;
+    selector = new IdSelector(loop, join::lookUpUses, MAX_MATCHED_ID_COUNT);
   }
 
   public static CompletableFuture<?> start(ControllerTerm term, Cuts cuts, JoinReader join) {
@@ -103,12 +107,10 @@ public final class ErasureCoordinator {
     Set<String> allIds = new LinkedHashSet<>(requestIds);
     byte[] earlier = metadata.get(JOB_KEY_PREFIX + RESTORE_JOB_ID);
     if (earlier != null) {
-      allIds.addAll(JOB_ENVELOPE.decode(earlier, Job.class).requestIds);
+      allIds.addAll(JOB_ENVELOPE.decode(earlier, Job.class).getRequestIds());
     }
     metadata.putAll(
-        encodeJob(
-            new Job(
-                RESTORE_JOB_ID, null, List.copyOf(allIds), false, ErasureProtocol.State.RUNNING)));
+        encodeJob(Job.create(RESTORE_JOB_ID, new Selection(null, List.copyOf(allIds)))));
     return new ClusterSnapshot(
         snapshot.cut(),
         snapshot.cutTime(),
@@ -130,7 +132,7 @@ public final class ErasureCoordinator {
           }
         });
     Job restoreJob = jobs.get(RESTORE_JOB_ID);
-    if (restoreJob != null && restoreJob.state == ErasureProtocol.State.RUNNING) {
+    if (restoreJob != null && restoreJob.state == State.RUNNING) {
       term.publish(StateKeys.ERASURE_CUT, Long.MAX_VALUE);
     } else if (progress.erasureCut > 0) {
       term.publish(StateKeys.ERASURE_CUT, progress.erasureCut);
@@ -143,15 +145,9 @@ public final class ErasureCoordinator {
     runNextJob();
   }
 
-  private CompletableFuture<ErasureProtocol.Status> addJob(ErasureProtocol.Selection selection) {
+  private CompletableFuture<ErasureProtocol.Status> addJob(Selection selection) {
     progress = new Progress(progress.lastJobId + 1, progress.erasureCut);
-    Job job =
-        new Job(
-            progress.lastJobId,
-            selection.match(),
-            selection.requestIds(),
-            selection.match() != null,
-            ErasureProtocol.State.RUNNING);
+    Job job = Job.create(progress.lastJobId, selection);
     return commitJob(job)
         .thenApply(
             _ -> {
@@ -167,69 +163,54 @@ public final class ErasureCoordinator {
           ErrorCode.NOT_FOUND,
           "erasure job " + jobId + " is unknown, or ended over 10 minutes ago");
     }
-    return switch (job.state) {
-      case RUNNING -> new ErasureProtocol.Status(jobId, job.state, List.of(), waitReason);
-      case DONE -> new ErasureProtocol.Status(jobId, job.state, job.requestIds, "");
-      case REFUSED ->
-          new ErasureProtocol.Status(
-              jobId,
-              job.state,
-              List.of(),
-              "the value matches over %d request ids, so nothing was erased; export them, and pass them as request ids"
-                  .formatted(MAX_MATCHED_ID_COUNT));
-    };
+    return job.state == State.RUNNING
+        ? new ErasureProtocol.Status(jobId, job.state, Result.EMPTY, waitReason)
+        : new ErasureProtocol.Status(jobId, job.state, job.result, job.refusal);
   }
 
   private void runNextJob() {
     Job job =
         jobs.values().stream()
-            .filter(candidate -> candidate.state == ErasureProtocol.State.RUNNING)
+            .filter(candidate -> candidate.state == State.RUNNING)
             .findFirst()
             .orElse(null);
     if (isBusy || job == null) {
       return;
     }
     isBusy = true;
-    if (job.match != null) {
-      findIds(job, job.match);
+    if (job.selection.query() != null) {
+      findIds(job, job.selection.query());
     } else {
       logTombstones(job, 0);
     }
   }
 
-  private void findIds(Job job, FeatureMatch match) {
-    Runnable retry = () -> findIds(job, match);
+  private void findIds(Job job, ErasureProtocol.FeatureQuery query) {
+    Runnable retry = () -> findIds(job, query);
     runStep(
         cuts.flush(FLUSH_TIMEOUT_MILLIS),
         retry,
-        cut -> readIds(job, join.readMatchingIds(match, cut.number()), new TreeSet<>(), retry));
-  }
-
-  private void readIds(Job job, Pages<String> pages, Set<String> requestIds, Runnable retry) {
-    runStep(
-        pages.readNext(),
-        retry,
-        page -> {
-          requestIds.addAll(page);
-          if (requestIds.size() > MAX_MATCHED_ID_COUNT) {
-            pages.close();
-            finishStage(job.withState(ErasureProtocol.State.REFUSED, List.of()));
-          } else if (page.isEmpty()) {
-            finishStage(job.withState(ErasureProtocol.State.RUNNING, List.copyOf(requestIds)));
-          } else {
-            readIds(job, pages, requestIds, retry);
-          }
-        });
+        cut ->
+            runStep(
+                selector.selectIds(
+                    query, join.readMatchingIds(query.match(), cut.number()), cut.number()),
+                retry,
+                outcome ->
+                    finishStage(
+                        job.withResult(
+                            outcome.refusal().isEmpty() ? State.RUNNING : State.REFUSED,
+                            outcome.result(),
+                            outcome.refusal()))));
   }
 
   private void logTombstones(Job job, int fromIndex) {
     Runnable retry = () -> logTombstones(job, fromIndex);
-    if (fromIndex == job.requestIds.size()) {
+    if (fromIndex == job.getRequestIds().size()) {
       runStep(cuts.flush(FLUSH_TIMEOUT_MILLIS), retry, cut -> commitErasureCut(job, cut.number()));
       return;
     }
-    int toIndex = Math.min(job.requestIds.size(), fromIndex + IDS_PER_APPEND);
-    var request = new ErasureProtocol.RequestIds(job.requestIds.subList(fromIndex, toIndex));
+    int toIndex = Math.min(job.getRequestIds().size(), fromIndex + IDS_PER_APPEND);
+    var request = new ErasureProtocol.RequestIds(job.getRequestIds().subList(fromIndex, toIndex));
     runStep(
         callScorer(ErasureProtocol.LOG_TOMBSTONES, request),
         retry,
@@ -254,13 +235,25 @@ public final class ErasureCoordinator {
         retry,
         appliedCut -> {
           if (appliedCut >= cut) {
-            finishStage(
-                job.withState(
-                    ErasureProtocol.State.DONE, job.byFeature ? job.requestIds : List.of()));
+            finishJob(job, cut);
           } else {
             loop.scheduleMillis(RetryPolicy.CALL.firstDelayMillis(), retry);
           }
         });
+  }
+
+  private void finishJob(Job job, long cut) {
+    if (job.id == RESTORE_JOB_ID || job.selection.requestIds().isEmpty()) {
+      finishStage(job.withResult(State.DONE, job.result, ""));
+      return;
+    }
+    runStep(
+        selector.findUnmatchedIds(job.getRequestIds(), cut),
+        () -> finishJob(job, cut),
+        unmatchedIds ->
+            finishStage(
+                job.withResult(
+                    State.DONE, new Result(List.of(), List.of(), unmatchedIds, null), "")));
   }
 
   /** A failed write ends the term. */
@@ -282,7 +275,7 @@ public final class ErasureCoordinator {
 
   private void acceptJob(Job job) {
     jobs.put(job.id, job);
-    if (job.state != ErasureProtocol.State.RUNNING) {
+    if (job.state != State.RUNNING) {
       loop.scheduleMillis(
           ENDED_JOB_MILLIS,
           () ->

@@ -42,8 +42,31 @@ public final class ErasureProtocol {
           Long.class,
           Endpoint.TrafficClass.CONTROL);
 
-  /** What to erase: the ids of {@code match}, or if that is null {@code requestIds}. */
-  public record Selection(@Nullable FeatureMatch match, List<String> requestIds) {}
+  /** What to erase: the ids of {@code query}, or if that is null {@code requestIds}. */
+  public record Selection(@Nullable FeatureQuery query, List<String> requestIds) {
+    public static Selection ofFeature(FeatureMatch match) {
+      return new Selection(new FeatureQuery(match, ReusedIdAction.REFUSE, null), List.of());
+    }
+  }
+
+  /**
+   * Selects the request ids of the predictions that {@code match}.
+   *
+   * @param afterRequestId selects one page of the ids that sort after it. If it is null, a match of
+   *     more than one page is refused
+   */
+  public record FeatureQuery(
+      FeatureMatch match, ReusedIdAction reusedIdAction, @Nullable String afterRequestId) {}
+
+  /**
+   * What a job does with a selected id that also has a prediction that does not match. The name is
+   * stored.
+   */
+  public enum ReusedIdAction {
+    REFUSE,
+    ERASE,
+    KEEP
+  }
 
   public record JobId(long jobId) {}
 
@@ -53,17 +76,34 @@ public final class ErasureProtocol {
   public enum State {
     RUNNING,
     DONE,
-    /** The feature matches too many ids, and nothing was erased. */
+    /** The feature matches too many ids or a reused one, and nothing was erased. */
     REFUSED
+  }
+
+  /**
+   * What a job has found.
+   *
+   * @param matchedIds those that its feature has selected for erasure
+   * @param reusedIds those that have a prediction with the feature's value and one without
+   * @param unmatchedIds those of its {@code requestIds} that had no prediction when they were first
+   *     erased
+   * @param nextAfterRequestId the {@code afterRequestId} of the next page, if there is one
+   */
+  public record Result(
+      List<String> matchedIds,
+      List<String> reusedIds,
+      List<String> unmatchedIds,
+      @Nullable String nextAfterRequestId) {
+    static final Result EMPTY = new Result(List.of(), List.of(), List.of(), null);
   }
 
   /**
    * A job's state.
    *
-   * @param matchedIds those that a job's feature has selected, once it is done
+   * @param result empty while the job is running
    * @param message why the job was refused, or what it last waited for; otherwise empty
    */
-  public record Status(long jobId, State state, List<String> matchedIds, String message) {}
+  public record Status(long jobId, State state, Result result, String message) {}
 
   private ErasureProtocol() {}
 

@@ -63,7 +63,7 @@ public final class SupervisedJoinReader implements JoinReader {
   }
 
   @Override
-  public Pages<String> readMatchingIds(FeatureMatch match, long cut) {
+  public Pages<PredictionKey> readMatchingIds(FeatureMatch match, long cut) {
     return client.openPages(join -> join.readMatchingIds(match, cut));
   }
 
@@ -85,5 +85,10 @@ public final class SupervisedJoinReader implements JoinReader {
   @Override
   public Pages<LabelEffect> readLabelEffects(long afterCut, long cut) {
     return client.openPages(join -> join.readLabelEffects(afterCut, cut));
+  }
+
+  @Override
+  public CompletableFuture<IdUses> lookUpUses(String requestId, long cut) {
+    return client.call(join -> join.lookUpUses(requestId, cut));
   }
 }

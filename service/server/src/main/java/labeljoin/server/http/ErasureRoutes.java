@@ -1,5 +1,6 @@
 package labeljoin.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.node.erasure.ErasureProtocol.ReusedIdAction;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.JsonInput;
@@ -23,7 +25,8 @@ import labeljoin.server.security.Authorizer;
 /** Starts erasure jobs and shows their state. A call may be sent again after a 503. */
 final class ErasureRoutes {
   private static final String PATH = "/v1/admin/erasures";
-  private static final FieldNames FIELDS = new FieldNames(1, "feature", "value", "request_ids");
+  private static final FieldNames FIELDS =
+      new FieldNames(1, "feature", "value", "request_ids", "reused_ids", "after_request_id");
   private static final long TIMEOUT_MILLIS = 8000;
 
   private final ClusterState state;
@@ -64,12 +67,20 @@ final class ErasureRoutes {
           json.writeNumberField("job_id", status.jobId());
           json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
           json.writeStringField("message", status.message());
-          json.writeArrayFieldStart("matched_request_ids");
-          for (String requestId : status.matchedIds()) {
-            json.writeString(requestId);
-          }
-          json.writeEndArray();
+          writeIds(json, "matched_request_ids", status.result().matchedIds());
+          writeIds(json, "reused_request_ids", status.result().reusedIds());
+          writeIds(json, "unmatched_request_ids", status.result().unmatchedIds());
+          json.writeStringField("next_after_request_id", status.result().nextAfterRequestId());
         });
+  }
+
+  private static void writeIds(JsonGenerator json, String field, List<String> requestIds)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (String requestId : requestIds) {
+      json.writeString(requestId);
+    }
+    json.writeEndArray();
   }
 
   /** An unknown field is refused, since an erasure cannot be undone. */
@@ -77,6 +88,8 @@ final class ErasureRoutes {
     String feature = null;
     String value = null;
     List<String> requestIds = null;
+    ReusedIdAction reusedIdAction = ReusedIdAction.REFUSE;
+    String afterRequestId = null;
     int seenMask = 0;
     for (String name = input.nextMember(); name != null; name = input.nextMember()) {
       seenMask = FIELDS.markSeen(seenMask, name);
@@ -84,20 +97,38 @@ final class ErasureRoutes {
         case "feature" -> feature = input.readString(name);
         case "value" -> value = input.readString(name);
         case "request_ids" -> requestIds = readRequestIds(input);
+        case "reused_ids" -> reusedIdAction = parseAction(input.readString(name));
+        case "after_request_id" -> afterRequestId = input.readString(name);
         default ->
             throw ServiceException.invalid(
                 RequestRules.quoteName(name)
-                    + " is unknown; expected feature, value or request_ids");
+                    + " is unknown; expected feature, value, reused_ids, after_request_id or request_ids");
       }
     }
     if (feature != null && value != null && requestIds == null) {
       RequestRules.checkStringLength("value", RequestRules.encodeUtf8("value", value).length);
       return new ErasureProtocol.Selection(
-          FeatureMatch.parse(state.getSchema(), hasher, feature, value), List.of());
+          new ErasureProtocol.FeatureQuery(
+              FeatureMatch.parse(state.getSchema(), hasher, feature, value),
+              reusedIdAction,
+              afterRequestId),
+          List.of());
     } else if (feature == null && value == null && requestIds != null) {
+      if (reusedIdAction != ReusedIdAction.REFUSE || afterRequestId != null) {
+        throw ServiceException.invalid("reused_ids and after_request_id need feature and value");
+      }
       return new ErasureProtocol.Selection(null, requestIds);
     }
     throw ServiceException.invalid("give either feature and value, or request_ids");
+  }
+
+  private static ReusedIdAction parseAction(String name) {
+    return switch (name) {
+      case "refuse" -> ReusedIdAction.REFUSE;
+      case "erase" -> ReusedIdAction.ERASE;
+      case "keep" -> ReusedIdAction.KEEP;
+      default -> throw ServiceException.invalid("reused_ids must be refuse, erase or keep");
+    };
   }
 
   private static List<String> readRequestIds(JsonInput input) throws IOException {

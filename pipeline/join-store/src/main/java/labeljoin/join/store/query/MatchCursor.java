@@ -3,6 +3,7 @@ package labeljoin.join.store.query;
 import java.util.List;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.Cursor;
@@ -10,8 +11,8 @@ import labeljoin.join.store.state.OverflowLists;
 import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.Timeline;
 
-/** The request ids of the predictions of which any record has a value of a feature. */
-public final class MatchCursor implements Cursor<String> {
+/** The predictions of which any record has a value of a feature. */
+public final class MatchCursor implements Cursor<PredictionKey> {
   private final StoreState state;
   private final FeatureMatch match;
   private final long cut;
@@ -31,7 +32,7 @@ public final class MatchCursor implements Cursor<String> {
   }
 
   @Override
-  public boolean readPage(List<String> output) {
+  public boolean readPage(List<PredictionKey> output) {
     long minTime = getMinTime();
     return rows.scanPage(
         row -> {
@@ -41,7 +42,7 @@ public final class MatchCursor implements Cursor<String> {
               && row.isOwned()
               && !row.isPurged()
               && matchesRow(row)) {
-            output.add(record.getRequestId());
+            output.add(new PredictionKey(record.getRequestId(), row.eventTime));
           }
           return byteCount;
         });

@@ -21,8 +21,16 @@ final class AliasResolver {
 
   /** An alias that was known before has no held events, so only a name's first id claims any. */
   void applyAlias(Alias alias, long aliasHash) {
+    // A running purge omits new entries, and may not have given the alias its tombstone yet.
+    if (state.erasures.isErased(aliasHash)
+        || (state.isPurging() && state.aliases.isErased(alias.name()))) {
+      return;
+    }
     boolean erased = state.erasures.isErased(alias.requestId());
     state.aliases.addAlias(aliasHash, erased ? AliasTable.ERASED : alias, cut);
+    if (erased) {
+      state.aliases.addTombstoneIfErased(aliasHash, alias.name(), cut);
+    }
     if (state.held.mayHaveEvents(aliasHash)) {
       state.held.claimEvents(
           aliasHash,

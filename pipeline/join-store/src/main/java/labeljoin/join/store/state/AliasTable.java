@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * merge or a listing, moves them to a second table.
  *
  * <p>An entry of an erased id is replaced by {@link #ERASED}. As a value's first entry, it keeps
- * the alias from naming another id.
+ * the alias from naming another id. Such an alias gets a tombstone, so that its conflicts with
+ * other ids, which have its text too, are dropped without a read.
  *
  * <pre>
  * value: (alias | cut (varint))...
@@ -140,23 +141,41 @@ public final class AliasTable {
         && (requestId.equals(ERASED.requestId()) || erasures.isErased(requestId));
   }
 
-  /** Replaces the entries of erased ids in a value of the first table. */
+  /** Gives the alias a tombstone if it names an erased id. */
+  void addTombstoneIfErased(long aliasHash, String name, long cut) {
+    if (!erasures.isErased(aliasHash) && isErased(name)) {
+      erasures.addTombstone(aliasHash, cut, /* hasPrediction= */ false);
+    }
+  }
+
+  /**
+   * Replaces the entries of erased ids and aliases in a value of the first table. The files must be
+   * passed oldest first.
+   */
   void purgeValue(long key, ByteWriter encoded) {
     ByteReader reader = new ByteReader(encoded.toByteArray());
     encoded.truncate(0);
     while (reader.getRemaining() > 0) {
       Alias alias = Alias.decode(reader);
+      boolean hasErasedId = erasures.isErased(alias.requestId());
+      if (hasErasedId) {
+        addTombstoneIfErased(toKey(key), alias.name(), erasures.getPurgeCut());
+      }
       encodeEntry(
           encoded,
-          erasures.isErased(alias.requestId()) ? ERASED : alias,
+          hasErasedId || erasures.isErased(toKey(key)) ? ERASED : alias,
           Varints.readUnsigned(reader));
     }
   }
 
-  /** Drops the entries of erased ids from a value of the second table. */
+  /** Drops the entries of erased ids and aliases from a value of the second table. */
   void purgeExcess(long key, ByteWriter encoded) {
     Map<ExcessEntry, Long> cutsByEntry = decodeExcess(encoded);
-    cutsByEntry.keySet().removeIf(entry -> erasures.isErased(entry.alias.requestId()));
+    cutsByEntry
+        .keySet()
+        .removeIf(
+            entry ->
+                erasures.isErased(entry.alias.requestId()) || erasures.isErased(entry.aliasHash));
     encoded.truncate(0);
     cutsByEntry.forEach((entry, cut) -> encodeExcess(encoded, entry, cut));
   }
@@ -225,6 +244,10 @@ public final class AliasTable {
     return decodeValue(
         encoded,
         (alias, cut) -> {
+          // A running purge omits the new entries of the second table.
+          if (erasures.isErased(alias.requestId()) || isErased(alias.name())) {
+            return;
+          }
           ByteWriter part = new ByteWriter(64);
           encodeExcess(part, new ExcessEntry(toKey(key), alias), cut);
           // The high half keeps the slot, and one alias's entries together.

@@ -223,8 +223,10 @@ public final class CutApplier {
     if (state.erasures.isErased(idHash)) {
       return;
     }
+    boolean hasPrediction = false;
     if (range.containsHash(idHash)) {
       for (Row row : state.finder.findRowKeys(idHash, requestId, expiryTime)) {
+        hasPrediction = true;
         state.erasures.addRow(
             new ErasedRow(row.id(), idHash, row.eventTime(), row.arrivalCut(), cut));
         annotator.recordErasure(row);
@@ -234,7 +236,7 @@ public final class CutApplier {
           new String(requestId, StandardCharsets.UTF_8),
           held -> annotator.recordClaimedEvent(idHash, held.event()));
     }
-    state.erasures.addTombstone(idHash, cut);
+    state.erasures.addTombstone(idHash, cut, hasPrediction);
     state.erasures.schedulePurge(cut, time);
   }
 

@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tombstones of the whole cluster, and this partition's erased rows. A tombstone is the hash of
  * a request id with the cut that erased it, and never expires. Every partition has all of them,
- * since any may hold an alias of the id, or an inherited block with its row.
+ * since any may hold an alias of the id, or an inherited block with its row. An alias of an erased
+ * id gets a tombstone too, in its own partition, once its text has left that partition's first
+ * entry.
+ *
+ * <pre>
+ * tombstone: cut (i64) | whether this partition had a live prediction of the id (u8)
+ * </pre>
  */
 public final class ErasureTable {
   /** The cut of what is not erased. */
@@ -39,6 +45,7 @@ public final class ErasureTable {
   private static final int BATCHES_PER_RETENTION = 64;
 
   private static final int MAX_FILTER_BIT_COUNT = 1 << 26;
+  private static final int TOMBSTONE_BYTES = Long.BYTES + 1;
 
   final SortedTable tombstones;
   final SortedTable rows;
@@ -101,6 +108,11 @@ public final class ErasureTable {
     return readRowCuts(rowId, rowId).get(rowId) <= purgeCut;
   }
 
+  /** {@code idHash} must be erased, and in this partition's range. */
+  boolean hasErasedPrediction(long idHash) {
+    return readTombstone(idHash).getArray()[Long.BYTES] != 0;
+  }
+
   /** Returns the cut of the id's tombstone, or {@link #NO_CUT}. */
   long findErasureCut(long idHash) {
     if (isEmpty()
@@ -108,9 +120,14 @@ public final class ErasureTable {
         || !filter.get(getFilterIndex(idHash, 1))) {
       return NO_CUT;
     }
-    ByteWriter value = new ByteWriter(Long.BYTES);
-    tombstones.readValue(idHash, value);
+    ByteWriter value = readTombstone(idHash);
     return value.getSize() == 0 ? NO_CUT : ByteReader.getLong(value.getArray(), 0);
+  }
+
+  private ByteWriter readTombstone(long idHash) {
+    ByteWriter value = new ByteWriter(TOMBSTONE_BYTES);
+    tombstones.readValue(idHash, value);
+    return value;
   }
 
   /**
@@ -149,9 +166,10 @@ public final class ErasureTable {
     };
   }
 
-  void addTombstone(long idHash, long cut) {
-    ByteWriter value = new ByteWriter(Long.BYTES);
+  void addTombstone(long idHash, long cut, boolean hasPrediction) {
+    ByteWriter value = new ByteWriter(TOMBSTONE_BYTES);
     value.writeLong(cut);
+    value.writeByte(hasPrediction ? 1 : 0);
     tombstones.appendPart(idHash, value, Long.MAX_VALUE);
     addToFilter(idHash);
   }

@@ -12,6 +12,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.JoinReader.History;
+import labeljoin.core.join.JoinReader.IdUses;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.block.BlockReads;
 
@@ -92,6 +93,21 @@ public final class HistoryReader {
         state.expiry.getLabelLimits(state.getAppliedCut()),
         held -> addLabel.accept(held.event(), held.arrivalCut()));
     return new History(records, List.copyOf(labels.values()), examples);
+  }
+
+  public IdUses readUses(String requestId, long cut) {
+    long idHash = state.options.hasher().hash(requestId);
+    if (state.erasures.isErased(idHash)) {
+      return new IdUses(List.of(), state.erasures.hasErasedPrediction(idHash));
+    }
+    return new IdUses(
+        finder
+            .findRowKeys(idHash, requestId.getBytes(StandardCharsets.UTF_8), state.getExpiryTime())
+            .stream()
+            .filter(row -> row.arrivalCut() <= cut)
+            .map(Row::eventTime)
+            .toList(),
+        false);
   }
 
   /** Returns the rows that are visible, or may have a visible attempt. */

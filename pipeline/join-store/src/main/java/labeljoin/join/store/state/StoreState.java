@@ -250,6 +250,10 @@ public final class StoreState {
     return new OverflowLists(annotations.overflow.table, attempts, rowId, eventTime);
   }
 
+  boolean isPurging() {
+    return purge != null;
+  }
+
   /** Returns whether {@code event} names an erased request id, or an alias of one. */
   public boolean isErased(LabelEvent event) {
     return event.aliased()

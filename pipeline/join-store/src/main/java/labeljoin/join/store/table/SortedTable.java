@@ -224,7 +224,10 @@ public final class SortedTable {
     }
   }
 
-  /** Starts to rewrite a marked run through {@code eraser}; returns false once none remains. */
+  /**
+   * Starts to rewrite the oldest marked run through {@code eraser}; returns false once none
+   * remains.
+   */
   public boolean purgeRun(Compactor eraser) {
     Compactor compactAndErase =
         (key, value) -> {
@@ -234,7 +237,7 @@ public final class SortedTable {
           }
         };
     return runs.purgeRun(
-        _ -> true,
+        run -> run.equals(runs.getRuns().stream().filter(runs::isMarked).findFirst().orElseThrow()),
         run ->
             new TableMerge(
                 List.of(run), createWriter(), compactAndErase, run.getHeader()::replaceFile));
