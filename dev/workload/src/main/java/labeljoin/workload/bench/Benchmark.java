@@ -63,12 +63,10 @@ public final class Benchmark {
     try (Transport transport = Transport.connect(settings.protocol(), cluster);
         Transport bulkTransport = Transport.connect(Protocol.GRPC, cluster);
         ScoreClient liveClient = steps.createLiveClient(transport);
-        ScoreClient bulkClient = bulkTransport.createBulkClient(runSettings.threadCount());
-        TrafficRun run = TrafficRun.start(runSettings, bulkClient)) {
+        TrafficRun run = TrafficRun.startWithImport(runSettings, liveClient)) {
       try (BackgroundTasks tasks = new BackgroundTasks()) {
         monitor.start(tasks);
         loadHistory(run);
-        run.setClient(liveClient);
         steps.stalls.start(cluster, tasks);
         BackgroundTasks.Task fault = steps.prepareFault(run, injectFault);
         waitForSteadyState(run);
@@ -127,7 +125,8 @@ public final class Benchmark {
     int stalledCount = 0;
     long previousCount = 0;
     while (!run.waitUntil(
-        () -> getLagSeconds(run) < CAUGHT_UP_SECONDS, Duration.ofSeconds(PROGRESS_SECONDS))) {
+        () -> !run.isImporting() && getLagSeconds(run) < CAUGHT_UP_SECONDS,
+        Duration.ofSeconds(PROGRESS_SECONDS))) {
       long count = run.getAcknowledgedCount();
       long rate = (count - previousCount) / PROGRESS_SECONDS;
       previousCount = count;

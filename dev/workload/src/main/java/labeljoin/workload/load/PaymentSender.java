@@ -20,8 +20,8 @@ import labeljoin.workload.traffic.TrafficGenerator;
 /**
  * Sends each payment when the cluster clock reaches its event time, whether or not earlier ones
  * have been answered. Payments whose time has passed go out as fast as the limit on outstanding
- * requests allows, which is how history is loaded. A failed request is sent again until it is
- * acknowledged; a refused one ends the run.
+ * requests allows. A failed request is sent again until it is acknowledged; a refused one ends the
+ * run.
  */
 final class PaymentSender {
   private static final long TICK_NANOS = 200_000;
@@ -43,7 +43,7 @@ final class PaymentSender {
   private final Semaphore permits;
   private final int maxOutstandingCount;
   private final AtomicLongArray nextSequences;
-  private volatile ScoreClient client;
+  private final ScoreClient client;
   private volatile long paymentCount = Long.MAX_VALUE;
   private volatile String lastFailure = "none";
 
@@ -67,8 +67,11 @@ final class PaymentSender {
                 .toArray());
   }
 
-  void setClient(ScoreClient client) {
-    this.client = client;
+  /** Leaves out {@code sequenceCount} payments of all clients. No thread may be sending yet. */
+  void skipPayments(long sequenceCount) {
+    for (int thread = 0; thread < nextSequences.length(); thread++) {
+      nextSequences.addAndGet(thread, sequenceCount);
+    }
   }
 
   void limitPaymentCount(long paymentCount) {

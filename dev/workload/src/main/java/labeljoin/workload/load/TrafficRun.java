@@ -43,6 +43,8 @@ public final class TrafficRun implements AutoCloseable {
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration FINAL_MODEL_TIMEOUT = Duration.ofSeconds(20);
   private static final double MAX_TAIL_SECONDS = 5;
+  private static final double CAUGHT_UP_SECONDS = 0.05;
+  private static final long IMPORT_STEP_ROW_COUNT = 16_384;
 
   /**
    * What to send, and how.
@@ -71,6 +73,7 @@ public final class TrafficRun implements AutoCloseable {
   private final LongAdder acknowledgedCount = new LongAdder();
   private final CountDownLatch labelsStopped = new CountDownLatch(1);
   private volatile @Nullable Measurement measurement;
+  private volatile boolean isImporting;
 
   private TrafficRun(Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
     this.settings = settings;
@@ -90,17 +93,25 @@ public final class TrafficRun implements AutoCloseable {
   public static TrafficRun start(
       Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
     TrafficRun run = new TrafficRun(settings, client, sendLabels);
-    for (int index = 0; index < settings.threadCount(); index++) {
-      int threadIndex = index;
-      run.tasks.start("payments-" + index, () -> run.payments.runThread(threadIndex));
-    }
+    run.startPayments();
     run.tasks.start("labels", run::sendLabels);
     return run;
   }
 
-  /** Sends the later payments through {@code client}. */
-  public void setClient(ScoreClient client) {
-    payments.setClient(client);
+  /** Imports the payments until they have caught up with the clock, and scores the later ones. */
+  public static TrafficRun startWithImport(Settings settings, ScoreClient client) {
+    TrafficRun run =
+        new TrafficRun(
+            settings, client, batch -> settings.cluster().sendLabels(batch, settings.history()));
+    run.isImporting = true;
+    run.tasks.start("history", run::importHistory);
+    run.tasks.start("labels", run::sendLabels);
+    return run;
+  }
+
+  /** Returns whether {@link #startWithImport} has payments to import, or to be acknowledged. */
+  public boolean isImporting() {
+    return isImporting;
   }
 
   public TrafficGenerator getGenerator() {
@@ -181,6 +192,34 @@ public final class TrafficRun implements AutoCloseable {
   @Override
   public void close() {
     tasks.close();
+  }
+
+  private void startPayments() {
+    for (int index = 0; index < settings.threadCount(); index++) {
+      int threadIndex = index;
+      tasks.start("payments-" + index, () -> payments.runThread(threadIndex));
+    }
+  }
+
+  /** Each step is a multiple of the number of clients, so that each keeps its share. */
+  private void importHistory() throws InterruptedException {
+    ClusterClock clock = settings.clock();
+    int clientCount = settings.share().count();
+    try (HistoryLoader loader =
+        new HistoryLoader(settings.generator(), settings.cluster(), settings.share())) {
+      long sequence = settings.firstSequence();
+      do {
+        long dueCount = (schedule.countPaymentsUntil(clock.getTime()) - sequence) / clientCount;
+        long rowCount = Math.clamp(dueCount, 0, IMPORT_STEP_ROW_COUNT);
+        loader.submit(sequence, sequence + rowCount * clientCount);
+        sequence += rowCount * clientCount;
+        payments.skipPayments(rowCount * clientCount);
+        acknowledgedCount.add(rowCount);
+      } while (clock.toWallSeconds(clock.getTime() - getPosition()) > CAUGHT_UP_SECONDS);
+      startPayments();
+      loader.waitForAll();
+      isImporting = false;
+    }
   }
 
   private long countPayments(Measurement range) {
