@@ -97,7 +97,15 @@ public final class StateBenchmark {
   private void sendLoad(ClientShare share) throws InterruptedException {
     var settings =
         new TrafficRun.Settings(
-            generator, cluster, clock, share, THREAD_COUNT, MAX_OUTSTANDING_COUNT, null, List.of());
+            generator,
+            cluster,
+            clock,
+            share,
+            0,
+            THREAD_COUNT,
+            MAX_OUTSTANDING_COUNT,
+            null,
+            List.of());
     try (Transport transport = Transport.connect(Protocol.GRPC, cluster);
         ScoreClient client = transport.createBulkClient(THREAD_COUNT);
         TrafficRun run = TrafficRun.start(settings, client)) {
