@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.ReadBuffer;
-import labeljoin.join.store.file.Varints;
 import org.jspecify.annotations.Nullable;
 
 /**

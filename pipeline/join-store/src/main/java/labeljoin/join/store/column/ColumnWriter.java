@@ -1,7 +1,7 @@
 package labeljoin.join.store.column;
 
 import labeljoin.core.format.ByteWriter;
-import labeljoin.join.store.file.Varints;
+import labeljoin.core.format.Varints;
 
 /**
  * Builds a group of bit-packed columns. Rows are stored in miniblocks of 64, and within a miniblock

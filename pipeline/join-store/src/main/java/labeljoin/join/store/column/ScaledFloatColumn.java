@@ -1,7 +1,7 @@
 package labeljoin.join.store.column;
 
 import labeljoin.core.format.ByteWriter;
-import labeljoin.join.store.file.Varints;
+import labeljoin.core.format.Varints;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.record.Alias;
 import labeljoin.core.record.IdHasher;
@@ -19,7 +20,6 @@ import labeljoin.join.store.Cursor;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package labeljoin.join.store.state;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
-import labeljoin.join.store.file.Varints;
 
 /**
  * Something that a cut added to a prediction after its row was written.

@@ -6,8 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.block.RowIds;
-import labeljoin.join.store.file.Varints;
 
 /** The annotations of a range of one block's rows. A row's are decoded only when asked for. */
 public final class BlockAnnotations {

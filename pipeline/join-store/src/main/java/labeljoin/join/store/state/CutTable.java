@@ -13,11 +13,11 @@ import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.RunSet;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 

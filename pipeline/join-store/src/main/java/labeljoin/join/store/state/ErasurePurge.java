@@ -9,12 +9,12 @@ import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.block.RowEraser;
 import labeljoin.join.store.block.RowIds;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 
 /**

@@ -9,10 +9,10 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Expiry;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 

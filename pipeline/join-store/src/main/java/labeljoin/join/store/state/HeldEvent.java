@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.LabelEvent;
-import labeljoin.join.store.file.Varints;
 
 /**
  * A label event that found no live prediction, or no alias, when it arrived.

@@ -2,7 +2,7 @@ package labeljoin.join.store.state;
 
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.join.store.file.Varints;
+import labeljoin.core.format.Varints;
 
 /**
  * One thing that a cut did. The flags say which, and so which fields have a meaning.

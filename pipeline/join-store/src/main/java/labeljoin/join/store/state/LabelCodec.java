@@ -5,9 +5,9 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Objects;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
-import labeljoin.join.store.file.Varints;
 
 /**
  * The stored form of a label event, without its request id. Numbers are varints.

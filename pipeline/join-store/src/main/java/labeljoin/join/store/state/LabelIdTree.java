@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 
 /**

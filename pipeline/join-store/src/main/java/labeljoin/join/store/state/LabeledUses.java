@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 
 /**

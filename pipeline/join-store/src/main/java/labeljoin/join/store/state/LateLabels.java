@@ -3,10 +3,10 @@ package labeljoin.join.store.state;
 import java.util.function.ObjLongConsumer;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 
 /**
  * A copy of each matched event that is dated after its prediction's dedupe window, kept for a

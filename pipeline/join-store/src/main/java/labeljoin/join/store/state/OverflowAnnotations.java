@@ -6,10 +6,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.file.Varints;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 

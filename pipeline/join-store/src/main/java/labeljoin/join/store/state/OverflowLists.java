@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.LabelEvent;
-import labeljoin.join.store.file.Varints;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package labeljoin.join.store.table;
 
 import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.file.ReadBuffer;
-import labeljoin.join.store.file.Varints;
 
 /** Iterates over the entries of a {@link TableRun} in a range of keys. */
 final class TableRunReader {

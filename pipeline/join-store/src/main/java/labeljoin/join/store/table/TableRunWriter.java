@@ -2,10 +2,10 @@ package labeljoin.join.store.table;
 
 import java.util.function.Function;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import labeljoin.join.store.StoreFile;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.RunHeader;
-import labeljoin.join.store.file.Varints;
 
 /** Writes a {@link TableRun} from entries in ascending key order. */
 final class TableRunWriter {

@@ -1,7 +1,4 @@
-package labeljoin.join.store.file;
-
-import labeljoin.core.format.ByteReader;
-import labeljoin.core.format.ByteWriter;
+package labeljoin.core.format;
 
 /** Variable-length integers: 7 bits a byte, low bits first. Signed values are zigzag-encoded. */
 public final class Varints {
