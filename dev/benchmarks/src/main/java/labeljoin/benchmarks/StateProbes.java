@@ -139,7 +139,7 @@ final class StateProbes {
   /** Returns the CPU time since the last call. A counter that fell belongs to a new process. */
   private Map<Character, Double> sampleCpuSeconds() {
     Map<String, Double> previous = Map.copyOf(cpuSecondsByNode);
-    cpuSecondsByNode.putAll(cluster.readCpuSeconds());
+    cpuSecondsByNode.putAll(cluster.readMetric("process_cpu_seconds_total"));
     Map<Character, Double> sums = new TreeMap<>();
     cpuSecondsByNode.forEach(
         (nodeId, seconds) -> {

@@ -24,29 +24,33 @@ import labeljoin.workload.bench.BenchmarkSettings;
 import labeljoin.workload.bench.BenchmarkSteps;
 import labeljoin.workload.bench.CpuMeter;
 import labeljoin.workload.bench.Fault;
+import labeljoin.workload.bench.NetworkBenchmark;
 import labeljoin.workload.bench.Stall;
 import labeljoin.workload.bench.StallCollector;
 import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.client.Protocol;
 import labeljoin.workload.load.BackgroundTasks;
 import labeljoin.workload.load.ClientShare;
-import labeljoin.workload.traffic.TrafficGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
-/** Runs the reference benchmark. */
+/** Runs the benchmark. */
 @Command(
     name = "bench",
     sortOptions = false,
     description = {
-      "Runs the reference workload, audits it, and prints its figures as one last line of JSON.",
+      "Runs the reference or the network workload, audits it, and prints its figures as one last line of JSON.",
       "It starts its own cluster, or drives the one at --url."
     })
 public final class BenchCommand extends LoadCommand {
   private static final int MAX_UNOVERLAPPED_RATE = 100_000;
   private static final int REFERENCE_CONNECTION_COUNT = 200;
+
+  @Mixin private WorkloadOptions workload = new WorkloadOptions();
 
   @Option(
       names = "--protocol",
@@ -58,11 +62,15 @@ public final class BenchCommand extends LoadCommand {
       names = "--connections",
       paramLabel = "N",
       description =
-          "Send as N independent gateways do, one payment a message. Default: one client, which over grpc builds batches; 200 for grpc-unary.")
+          "Send as N independent gateways do, one payment a message. Default: one client, which over grpc builds batches; 200 for grpc-unary and for the network workload.")
   private @Nullable Integer connectionCount;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Authorizations per second.")
-  private int rate = 40_000;
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description =
+          "Authorizations per second. Default: 40,000, or 80,000 for the network workload.")
+  private @Nullable Integer rateOption;
 
   @Option(names = "--seconds", paramLabel = "N", description = "The length of the measurement.")
   private int secondCount = 30;
@@ -181,11 +189,14 @@ public final class BenchCommand extends LoadCommand {
           "Write each second's latency histogram as CSV, to merge those of several clients.")
   private @Nullable Path latencyFile;
 
+  @Spec private CommandSpec command = CommandSpec.create();
+
   private final StallCollector stalls = new StallCollector(BenchCommand::listOwnStalls);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
+    workload.validate(command, settings);
     HeapPrefaulter.start();
     HeapSizer.start();
     if (connection.isGiven() && !printsConfig) {
@@ -193,9 +204,11 @@ public final class BenchCommand extends LoadCommand {
         return runBenchmark(settings, cluster, CpuMeter.ofMetrics(cluster), () -> {});
       }
     }
-    double speed = clockSpeed == null ? settings.getSteadyClockSpeed() : clockSpeed;
+    double speed =
+        workload.isNetwork() ? 1 : clockSpeed == null ? settings.getSteadyClockSpeed() : clockSpeed;
     String config =
-        TrafficGenerator.createPipeline(featureCount, partitionCount)
+        workload
+            .createPipeline(featureCount, partitionCount)
             .withAuditableRetention(speed)
             .formatYaml(CLOCK_ORIGIN, speed);
     if (printsConfig) {
@@ -226,6 +239,7 @@ public final class BenchCommand extends LoadCommand {
   }
 
   private BenchmarkSettings createSettings() {
+    int rate = Objects.requireNonNullElse(rateOption, workload.isNetwork() ? 80_000 : 40_000);
     requireRange("--rate", rate, 1, 100_000_000);
     requireRange("--seconds", secondCount, 1, 86_400);
     requireRange("--pending", (double) pendingCount, 0, Long.MAX_VALUE);
@@ -252,7 +266,7 @@ public final class BenchCommand extends LoadCommand {
     return new BenchmarkSettings(
         protocol,
         Objects.requireNonNullElse(
-            connectionCount, protocol == Protocol.GRPC_UNARY ? REFERENCE_CONNECTION_COUNT : 0),
+            connectionCount, usesGateways() ? REFERENCE_CONNECTION_COUNT : 0),
         rate,
         secondCount,
         Math.max(pendingCount, choosesSpeed ? BenchmarkSettings.getMinPendingCount(rate) : 0),
@@ -260,7 +274,7 @@ public final class BenchCommand extends LoadCommand {
         labelledShare,
         chooseSeed(seed),
         chooseHedgeDelay(),
-        chooseBatchInterval(),
+        chooseBatchInterval(rate),
         new ClientShare(clientIndex, clientCount),
         startTime == null ? null : Times.parseTime("--start-time", startTime),
         fault,
@@ -270,11 +284,15 @@ public final class BenchCommand extends LoadCommand {
         feedPauseSeconds);
   }
 
+  private boolean usesGateways() {
+    return connectionCount != null || protocol == Protocol.GRPC_UNARY || workload.isNetwork();
+  }
+
   /**
    * A gateway's call waits for the log's tick, so 8 ms is near its p99; see journal/hedge-delay.md.
    */
   private Duration chooseHedgeDelay() {
-    double defaultMillis = connectionCount != null || protocol == Protocol.GRPC_UNARY ? 12 : 8;
+    double defaultMillis = usesGateways() ? 12 : 8;
     double millis = hedgeMillis == null ? defaultMillis : hedgeMillis;
     requireRange("--hedge-millis", millis, 1, 60_000);
     return Duration.ofNanos((long) (millis * 1e6));
@@ -284,7 +302,7 @@ public final class BenchCommand extends LoadCommand {
    * The batches of a single client do not overlap, so its interval replaces the log's linger
    * instead of adding to it; see journal/client-batch-interval.md.
    */
-  private Duration chooseBatchInterval() {
+  private Duration chooseBatchInterval(int rate) {
     double defaultMillis = clientCount == 1 && rate <= MAX_UNOVERLAPPED_RATE ? 4 : 1;
     double millis = batchMillis == null ? defaultMillis : batchMillis;
     requireRange("--batch-millis", millis, 0, 1000);
@@ -297,7 +315,7 @@ public final class BenchCommand extends LoadCommand {
       CpuMeter cpu,
       BackgroundTasks.Task injectFault)
       throws InterruptedException {
-    requireGeneratedPipeline(cluster, "bench");
+    workload.requirePipeline(cluster);
     int feedCount =
         cluster.getPipeline().sources().stream().mapToInt(Pipeline.Source::partitionCount).sum();
     if (clientCount > feedCount) {
@@ -306,9 +324,13 @@ public final class BenchCommand extends LoadCommand {
               + feedCount
               + " label partitions; see --partitions");
     }
+    BenchmarkSteps steps = new BenchmarkSteps(settings, cluster, cpu, stalls, System.err::println);
+    boolean mayHaveFailures = connection.isGiven() || fault.affectsProcesses();
     BenchmarkResult result =
-        new Benchmark(new BenchmarkSteps(settings, cluster, cpu, stalls, System.err::println))
-            .run(injectFault);
+        workload.isNetwork()
+            ? new NetworkBenchmark(steps, workload.createNetwork(settings), mayHaveFailures)
+                .run(injectFault)
+            : new Benchmark(steps).run(injectFault);
     result.add("fault", getFaultName());
     result.getAudit().ifPresent(System.out::print);
     System.out.println(result.formatJson());

@@ -28,7 +28,8 @@ public record ClusterStatus(
     List<String> waitReasons,
     List<Node> nodes) {
   /** A member of the cluster; {@code grpcAddress} is null unless it is a scorer. */
-  public record Node(String id, String state, String httpUrl, @Nullable String grpcAddress) {}
+  public record Node(
+      String id, String state, String zone, String httpUrl, @Nullable String grpcAddress) {}
 
   /** Returns the age of the newest joined cut in seconds of wall time, or NaN if there is none. */
   public double getJoinLagSeconds() {

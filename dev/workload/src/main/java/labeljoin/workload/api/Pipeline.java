@@ -48,7 +48,11 @@ public record Pipeline(
       String name, String key, String function, @Nullable String feature, long windowMillis) {}
 
   /** A feature; {@code type} is float32, float64, int64, bool or string. */
-  public record Feature(String name, String type) {}
+  public record Feature(String name, String type, boolean isLogOnly) {
+    public Feature(String name, String type) {
+      this(name, type, false);
+    }
+  }
 
   /** A label source. */
   public record Source(String name, int partitionCount, long minDelayMillis) {}
@@ -62,6 +66,13 @@ public record Pipeline(
     public static Window ofLength(long lengthMillis) {
       return new Window(formatDuration(lengthMillis), lengthMillis);
     }
+  }
+
+  /** Returns whether {@code other} has the same features, sources and windows. */
+  public boolean hasSameSchema(Pipeline other) {
+    return features.equals(other.features)
+        && sources.equals(other.sources)
+        && windows.equals(other.windows);
   }
 
   public Window getLongestWindow() {
@@ -86,8 +97,12 @@ public record Pipeline(
   }
 
   public Pipeline withAggregates(List<Aggregate> newAggregates) {
+    return withFeatures(features, newAggregates);
+  }
+
+  public Pipeline withFeatures(List<Feature> newFeatures, List<Aggregate> newAggregates) {
     return new Pipeline(
-        features,
+        newFeatures,
         sources,
         windows,
         retentionMillis,
@@ -113,7 +128,8 @@ public record Pipeline(
     yaml.append("clock: {origin: " + Instant.ofEpochMilli(clockOrigin));
     yaml.append(", speed: " + clockSpeed + "}\nfeatures:\n");
     for (Feature feature : features) {
-      yaml.append("  - {name: " + quote(feature.name()) + ", type: " + feature.type() + "}\n");
+      yaml.append("  - {name: " + quote(feature.name()) + ", type: " + feature.type());
+      yaml.append(feature.isLogOnly() ? ", log_only: true}\n" : "}\n");
     }
     yaml.append(aggregates.isEmpty() ? "" : "aggregates:\n");
     for (Aggregate aggregate : aggregates) {

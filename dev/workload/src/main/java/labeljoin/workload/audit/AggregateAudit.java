@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  * only an upper bound here, and a prediction must count only if it had values itself.
  */
 final class AggregateAudit {
-  private static final int MAX_SMALL_KEY_COUNT = 256;
-  private static final long LARGE_KEY_SLACK_WALL_MILLIS = 1000;
-  private static final int LARGE_KEY_WINDOW_DIVISOR = 30;
-  private static final int MAX_EXACT_DISTINCT_COUNT = 64;
-  private static final double DISTINCT_COUNT_ERROR = 0.05;
-  private static final double RELATIVE_ERROR = 1e-4;
+  static final int MAX_SMALL_KEY_COUNT = 256;
+  static final long LARGE_KEY_SLACK_WALL_MILLIS = 1000;
+  static final int LARGE_KEY_WINDOW_DIVISOR = 30;
+  static final int MAX_EXACT_DISTINCT_COUNT = 64;
+  static final double DISTINCT_COUNT_ERROR = 0.05;
+  static final double RELATIVE_ERROR = 1e-4;
 
   /** One way in which an id may count: a request's content, at one of the id's event times. */
   private record Row(ScoreRequest request, long time, List<History.ScoreCall> calls) {}

@@ -24,7 +24,7 @@ public final class AuditReport {
   private final Map<Check, Tally> tallies = new EnumMap<>(Check.class);
   private final Queue<String> notes = new ConcurrentLinkedQueue<>();
 
-  AuditReport() {
+  public AuditReport() {
     for (Check check : Check.values()) {
       tallies.put(check, new Tally());
     }

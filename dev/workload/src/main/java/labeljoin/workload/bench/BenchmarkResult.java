@@ -81,6 +81,16 @@ public final class BenchmarkResult {
     json.put(field, round(value));
   }
 
+  void add(String field, double[] values) {
+    ArrayNode array = json.putArray(field);
+    Arrays.stream(values).forEach(value -> array.add(round(value)));
+  }
+
+  /** Adds a share with all its digits, since rounding could lift it to its target. */
+  void addShare(String field, double share) {
+    json.put(field, share);
+  }
+
   void setAudit(AuditReport audit) {
     this.audit = audit;
     json.put("audit_passed", audit.isPassed());
@@ -124,8 +134,7 @@ public final class BenchmarkResult {
     add("p99_ms", measurement.getLatencyMillis(99));
     add("p999_ms", measurement.getLatencyMillis(99.9));
     add("max_ms", measurement.getLatencyMillis(100));
-    ArrayNode bySecond = json.putArray("p99_ms_by_second");
-    Arrays.stream(p99Millis).forEach(millis -> bySecond.add(round(millis)));
+    add("p99_ms_by_second", p99Millis);
     add(
         "predicted_over_true_fraud_rate",
         measurement

@@ -48,7 +48,8 @@ public final class CpuMeter {
 
   /** Reads {@code /metrics} of every node that the cluster's status lists. */
   public static CpuMeter ofMetrics(HttpCluster cluster) {
-    return new CpuMeter(cluster::readCpuSeconds, Duration.ofSeconds(10));
+    return new CpuMeter(
+        () -> cluster.readMetric("process_cpu_seconds_total"), Duration.ofSeconds(10));
   }
 
   /** Takes the first sample, and further ones until {@code tasks} is closed. */

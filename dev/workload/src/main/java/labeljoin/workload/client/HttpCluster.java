@@ -43,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCluster implements ClusterReader, AutoCloseable {
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(35);
-  private static final Pattern CPU_METRIC =
-      Pattern.compile("^process_cpu_seconds_total (\\S+)", Pattern.MULTILINE);
 
   private final Endpoints endpoints;
   private final HttpCalls calls;
@@ -100,24 +98,26 @@ public final class HttpCluster implements ClusterReader, AutoCloseable {
     }
   }
 
-  /** Returns the CPU time of each node of the initial status that answers, by node id. */
-  public Map<String, Double> readCpuSeconds() {
-    Map<String, Double> secondsByNode = new ConcurrentHashMap<>();
+  /** Returns a metric of each node of the initial status that answers with it, by node id. */
+  public Map<String, Double> readMetric(String name) {
+    Map<String, Double> valuesByNode = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (ClusterStatus.Node node : getInitialStatus().nodes()) {
         executor.execute(
             () ->
-                readCpuSeconds(URI.create(node.httpUrl()))
-                    .ifPresent(seconds -> secondsByNode.put(node.id(), seconds)));
+                readMetric(URI.create(node.httpUrl()), name)
+                    .ifPresent(value -> valuesByNode.put(node.id(), value)));
       }
     }
-    return secondsByNode;
+    return valuesByNode;
   }
 
-  private Optional<Double> readCpuSeconds(URI nodeUrl) {
+  private Optional<Double> readMetric(URI nodeUrl, String name) {
     try {
       byte[] body = calls.fetch(nodeUrl, "/metrics", null, SHORT_TIMEOUT);
-      Matcher metric = CPU_METRIC.matcher(new String(body, StandardCharsets.UTF_8));
+      Matcher metric =
+          Pattern.compile("^" + name + " (\\S+)", Pattern.MULTILINE)
+              .matcher(new String(body, StandardCharsets.UTF_8));
       return metric.find() ? Optional.of(Double.parseDouble(metric.group(1))) : Optional.empty();
     } catch (ClusterException unavailable) {
       return Optional.empty();
@@ -144,6 +144,12 @@ public final class HttpCluster implements ClusterReader, AutoCloseable {
             throw failure;
           }
         });
+  }
+
+  /** Imports and pins a model without a review, and returns its manifest's effective time. */
+  public long importModel(byte[] file) {
+    JsonNode manifest = HttpCalls.parseTree(post("/v1/admin/models/import?force=true", file));
+    return StatusJson.parseTime(manifest.required("effective_from").asText());
   }
 
   @Override

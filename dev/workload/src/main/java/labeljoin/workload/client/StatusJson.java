@@ -45,6 +45,7 @@ final class StatusJson {
                 new ClusterStatus.Node(
                     node.required("id").asText(),
                     node.required("state").asText(),
+                    node.path("zone").asText(),
                     node.path("http_url").asText(),
                     node.path("grpc_address").textValue())));
   }
@@ -84,7 +85,10 @@ final class StatusJson {
         map(
             json.required("features"),
             feature ->
-                new Pipeline.Feature(feature.path("name").asText(), feature.path("type").asText())),
+                new Pipeline.Feature(
+                    feature.path("name").asText(),
+                    feature.path("type").asText(),
+                    feature.path("log_only").asBoolean())),
         json.required("sources")
             .propertyStream()
             .map(

@@ -23,12 +23,26 @@ final class LabelSender {
   private final ClientShare share;
   private final LabelFeeds feeds;
 
+  /** Sends over HTTP. */
+  LabelSender(TrafficRun.Settings settings) {
+    this(settings, batch -> settings.cluster().sendLabels(batch, settings.history()));
+  }
+
   /** {@code sendBatch} returns once its batch is acknowledged. */
   LabelSender(TrafficRun.Settings settings, Consumer<LabelBatch> sendBatch) {
     generator = settings.generator();
     this.sendBatch = sendBatch;
     share = settings.share();
     feeds = new LabelFeeds(generator, Long.MAX_VALUE, settings.feedFaults());
+  }
+
+  /** Continues the feeds of {@code earlier}, which must no longer be used. */
+  LabelSender(TrafficRun.Settings settings, LabelSender earlier) {
+    generator = settings.generator();
+    sendBatch = earlier.sendBatch;
+    share = earlier.share;
+    feeds = earlier.feeds;
+    feeds.continueWith(generator, settings.feedFaults());
   }
 
   void limitPaymentCount(long paymentCount) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * counts as infinitely slow. Thread-safe.
  */
 public final class Measurement {
-  private static final long LATENCY_BOUND_MICROS = 25_000;
+  public static final long LATENCY_BOUND_MICROS = 25_000;
   private static final long FAILURE_MICROS = 1_000_000_000;
   private static final long LATE_SLOT_MICROS = 5000;
 

@@ -70,39 +70,52 @@ public final class TrafficRun implements AutoCloseable {
   private final PaymentSender payments;
   private final LabelSender labels;
   private final ReplySample replySample;
+  private final @Nullable ReplyLog replyLog;
   private final LongAdder acknowledgedCount = new LongAdder();
   private final CountDownLatch labelsStopped = new CountDownLatch(1);
   private volatile @Nullable Measurement measurement;
   private volatile boolean isImporting;
 
-  private TrafficRun(Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
+  private TrafficRun(
+      Settings settings, ScoreClient client, LabelSender labels, @Nullable ReplyLog replyLog) {
     this.settings = settings;
+    this.replyLog = replyLog;
     schedule = settings.generator().getSchedule();
     replySample = new ReplySample(settings.clock());
     payments = new PaymentSender(settings, client, new ResultRecorder(), tasks::fail);
-    labels = new LabelSender(settings, sendLabels);
+    this.labels = labels;
   }
 
   /** Sends the labels over HTTP. */
   public static TrafficRun start(Settings settings, ScoreClient client) {
-    return start(
-        settings, client, batch -> settings.cluster().sendLabels(batch, settings.history()));
+    return new TrafficRun(settings, client, new LabelSender(settings), null).startThreads();
   }
 
   /** {@code sendLabels} returns once its batch is acknowledged. */
   public static TrafficRun start(
       Settings settings, ScoreClient client, Consumer<LabelBatch> sendLabels) {
-    TrafficRun run = new TrafficRun(settings, client, sendLabels);
-    run.startPayments();
-    run.tasks.start("labels", run::sendLabels);
-    return run;
+    return new TrafficRun(settings, client, new LabelSender(settings, sendLabels), null)
+        .startThreads();
+  }
+
+  /** Sends the payments after {@code past}, which has been loaded, and logs their replies. */
+  public static TrafficRun startAfter(
+      PastTraffic past, Settings settings, ScoreClient client, ReplyLog replyLog) {
+    return new TrafficRun(settings, client, new LabelSender(settings, past.labels), replyLog)
+        .startThreads();
+  }
+
+  private TrafficRun startThreads() {
+    startPayments();
+    tasks.start("labels", this::sendLabels);
+    return this;
   }
 
   /** Imports the payments until they have caught up with the clock, and scores the later ones. */
   public static TrafficRun startWithImport(Settings settings, ScoreClient client) {
     TrafficRun run =
         new TrafficRun(
-            settings, client, batch -> settings.cluster().sendLabels(batch, settings.history()));
+            settings, client, new LabelSender(settings), null);
     run.isImporting = true;
     run.tasks.start("history", run::importHistory);
     run.tasks.start("labels", run::sendLabels);
@@ -156,6 +169,11 @@ public final class TrafficRun implements AutoCloseable {
 
   /** Sends the last labels. Returns the whole run to client 0, and nothing to the others. */
   public Optional<GeneratedRun> finish() throws InterruptedException {
+    return finish(true);
+  }
+
+  /** Without {@code expectsModel}, as during a pin, it waits for no round of training. */
+  public Optional<GeneratedRun> finish(boolean expectsModel) throws InterruptedException {
     waitForPayments();
     labelsStopped.await();
     tasks.checkFailure();
@@ -165,7 +183,7 @@ public final class TrafficRun implements AutoCloseable {
         Math.min(
             3 * cluster.getPipeline().trainingIntervalMillis(),
             Math.max(Pipeline.MINUTE, settings.clock().toEventMillis(MAX_TAIL_SECONDS)));
-    long labelTime = range.getEndTime() + tail;
+    long labelTime = range.getEndTime() + (expectsModel || settings.share().count() > 1 ? tail : 0);
     sleepUntil(labelTime);
     labels.sendRound(labelTime, range.getEndTime());
     if (settings.share().index() != 0) {
@@ -179,7 +197,7 @@ public final class TrafficRun implements AutoCloseable {
     int version = Math.max(0, cluster.getStatus().modelVersion() - 1);
     waitUntil(
         () -> cluster.getManifests(version).stream().anyMatch(m -> m.cut() >= completeCut),
-        FINAL_MODEL_TIMEOUT);
+        expectsModel ? FINAL_MODEL_TIMEOUT : Duration.ZERO);
     return Optional.of(
         new GeneratedRun(
             settings.generator(),
@@ -282,6 +300,10 @@ public final class TrafficRun implements AutoCloseable {
       Measurement range = measurement;
       if (range != null) {
         range.addReply(payment, reply, sendNanos, hadFailed);
+      }
+      if (replyLog != null) {
+        long latencyNanos = System.nanoTime() - settings.clock().toNanos(payment.eventTime());
+        replyLog.addReply(payment.sequence(), latencyNanos, reply.score());
       }
       replySample.offer(payment, reply, sendNanos);
       acknowledgedCount.increment();

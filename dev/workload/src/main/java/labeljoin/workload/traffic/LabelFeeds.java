@@ -25,9 +25,9 @@ public final class LabelFeeds {
 
   private record Feed(int sourceIndex, int partition, PriorityQueue<ScheduledLabel> queue) {}
 
-  private final TrafficGenerator generator;
+  private TrafficGenerator generator;
   private long paymentCount;
-  private final List<FeedFault> faults;
+  private List<FeedFault> faults;
   private final Set<FeedFault> rewoundFaults = new HashSet<>();
   private final List<List<Feed>> feedsBySource = new ArrayList<>();
   private long nextSequence;
@@ -83,6 +83,13 @@ public final class LabelFeeds {
           "paymentCount " + paymentCount + " is below the " + nextSequence + " already scanned");
     }
     this.paymentCount = paymentCount;
+  }
+
+  /** Goes on with {@code next}, which has the same payments as far as they have been polled. */
+  public void continueWith(TrafficGenerator next, List<FeedFault> nextFaults) {
+    generator = next;
+    faults = List.copyOf(nextFaults);
+    paymentCount = Long.MAX_VALUE;
   }
 
   private Feed getFeed(ScheduledLabel label) {

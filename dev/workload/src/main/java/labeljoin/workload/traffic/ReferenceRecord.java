@@ -77,6 +77,17 @@ public final class ReferenceRecord {
     return 1 + getZipfRank(quantile, MERCHANT_COUNT - 1, LOG_MERCHANT_COUNT);
   }
 
+  /** Returns the share of the payments that the merchant {@code merchantIndex} has. */
+  static double getMerchantShare(int merchantIndex) {
+    return merchantIndex == 0
+        ? HOT_MERCHANT_SHARE
+        : (1 - HOT_MERCHANT_SHARE) * StrictMath.log1p(1.0 / merchantIndex) / LOG_MERCHANT_COUNT;
+  }
+
+  static List<String> getVocabulary(int index) {
+    return List.of(VOCABULARIES[index]);
+  }
+
   static int drawStringRank(long key, int index) {
     return getZipfRank(
         Hashes.drawUniform(key, (long) FIRST_STRING_DRAW + index),

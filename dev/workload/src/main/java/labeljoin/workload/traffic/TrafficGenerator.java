@@ -14,6 +14,7 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Simulated card payments and their labels. A payment is a pure function of the seed and its
@@ -64,6 +65,7 @@ public final class TrafficGenerator {
   private final double confirmationProbability;
   private final FraudModel fraudModel;
   private final Pipeline pipeline;
+  private final @Nullable CardNetwork network;
 
   private TrafficGenerator(Builder options) {
     seedKey = Hashes.drawLong(options.seed, 0);
@@ -82,7 +84,11 @@ public final class TrafficGenerator {
     confirmationProbability =
         options.labelledShare - declineProbability - options.fraudRate * (1 + FALSE_ALARM_FACTOR);
     fraudModel = new FraudModel(options.fraudRate);
-    pipeline = createPipeline(options.featureCount, options.partitionCount);
+    network = options.network;
+    pipeline =
+        network == null
+            ? createPipeline(options.featureCount, options.partitionCount)
+            : CardNetwork.createPipeline(options.partitionCount, false);
   }
 
   public static Builder builder(long seed, ArrivalSchedule schedule) {
@@ -106,8 +112,13 @@ public final class TrafficGenerator {
     return floatCount;
   }
 
+  /** Returns {@link Payment#key} alone. */
+  public long getKey(long sequence) {
+    return Hashes.drawLong(seedKey, sequence);
+  }
+
   public Payment getPayment(long sequence) {
-    long key = Hashes.drawLong(seedKey, sequence);
+    long key = getKey(sequence);
     long eventTime = schedule.getEventTime(sequence);
     int merchantIndex = ReferenceRecord.drawMerchantIndex(key);
     boolean isInNewPattern = false;
@@ -127,7 +138,7 @@ public final class TrafficGenerator {
   }
 
   public String getRequestId(long sequence) {
-    return Payment.formatRequestId(Hashes.drawLong(seedKey, sequence));
+    return Payment.formatRequestId(getKey(sequence));
   }
 
   /**
@@ -205,6 +216,9 @@ public final class TrafficGenerator {
   }
 
   public ScoreRequest toScoreRequest(Payment payment) {
+    if (network != null) {
+      return network.toScoreRequest(payment, pipeline.features());
+    }
     Map<String, Object> features =
         new FeatureMap(
             pipeline.features(),
@@ -247,9 +261,7 @@ public final class TrafficGenerator {
         Math.max(ReferenceRecord.FLOAT_COUNT + STRING_COUNT, pipeline.features().size());
     Pipeline expected =
         createPipeline(featureCount, pipeline.sources().getFirst().partitionCount());
-    return pipeline.features().equals(expected.features())
-        && pipeline.sources().equals(expected.sources())
-        && pipeline.windows().equals(expected.windows());
+    return pipeline.hasSameSchema(expected);
   }
 
   /** Returns the configuration for the given builder options, without building a generator. */
@@ -288,6 +300,7 @@ public final class TrafficGenerator {
     private double labelledShare = 0.03;
     private long newPatternTime = Long.MAX_VALUE;
     private long earlyLeadMillis = 10 * MINUTE;
+    private @Nullable CardNetwork network;
 
     private Builder(long seed, ArrivalSchedule schedule) {
       this.seed = seed;
@@ -315,6 +328,12 @@ public final class TrafficGenerator {
     public Builder fitPipeline(Pipeline pipeline) {
       return setFeatureCount(pipeline.features().size())
           .setPartitionCount(pipeline.sources().getFirst().partitionCount());
+    }
+
+    /** Gives the payments the features, cards and devices of the network workload. */
+    public Builder setNetwork(CardNetwork network) {
+      this.network = network;
+      return setFeatureCount(CardNetwork.FEATURE_COUNT);
     }
 
     /** Sets the mean probability of fraud before the new pattern. */
