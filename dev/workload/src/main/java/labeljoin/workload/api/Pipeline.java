@@ -97,12 +97,8 @@ public record Pipeline(
   }
 
   public Pipeline withAggregates(List<Aggregate> newAggregates) {
-    return withFeatures(features, newAggregates);
-  }
-
-  public Pipeline withFeatures(List<Feature> newFeatures, List<Aggregate> newAggregates) {
     return new Pipeline(
-        newFeatures,
+        features,
         sources,
         windows,
         retentionMillis,

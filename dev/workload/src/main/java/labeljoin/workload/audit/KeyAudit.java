@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import labeljoin.workload.load.ReplyLog;
 import labeljoin.workload.traffic.CardNetwork;
-import labeljoin.workload.traffic.CardNetwork.Key;
+import labeljoin.workload.traffic.CardNetwork.KeyKind;
 
 /**
  * Checks sampled aggregates of the network workload against rule 14. It regenerates the whole run
@@ -35,7 +35,7 @@ final class KeyAudit {
 
   /** Tells whether the reply at an index of the reply log had the values of a key. */
   interface ValuePresence {
-    boolean hasValues(Key key, int index);
+    boolean hasValues(KeyKind key, int index);
   }
 
   /** One value of a key: its samples, and the ascending sequences of all its payments. */
@@ -85,12 +85,12 @@ final class KeyAudit {
   }
 
   void checkSamples(List<Sample> samples) {
-    for (Key key : Key.values()) {
+    for (KeyKind key : KeyKind.values()) {
       Long2ObjectMap<Series> seriesByValue = new Long2ObjectOpenHashMap<>();
       for (Sample sample : samples) {
         long value = run.getValue(key, sample.sequence);
         if (!Double.isNaN(sample.values[key.getAggregateIndex(0, 0)])
-            && (key != Key.MERCHANT || isSampledMerchant(value))) {
+            && (key != KeyKind.MERCHANT || isSampledMerchant(value))) {
           seriesByValue
               .computeIfAbsent(value, _ -> new Series(new ArrayList<>(), new IntArrayList()))
               .samples
@@ -116,7 +116,7 @@ final class KeyAudit {
     return rank == 0 || rank >= MIN_DENSE_MERCHANT_RANK || (rank >= 16 && Long.bitCount(rank) == 1);
   }
 
-  private void collectSequences(Key key, Long2ObjectMap<Series> seriesByValue) {
+  private void collectSequences(KeyKind key, Long2ObjectMap<Series> seriesByValue) {
     int paymentCount = Math.toIntExact(run.paymentCount());
     IntStream.range(0, Math.ceilDiv(paymentCount, SCAN_CHUNK_SIZE))
         .parallel()
@@ -135,16 +135,16 @@ final class KeyAudit {
             });
   }
 
-  private void checkSeries(Key key, Series series) {
+  private void checkSeries(KeyKind key, Series series) {
     long maxCount = Math.max(MIN_SAMPLES_PER_KEY, MAX_ROW_READS_PER_KEY / series.sequences.size());
     ModelAudit.sampleEvenly(
-            series.samples, key == Key.MERCHANT ? (int) maxCount : Integer.MAX_VALUE)
+            series.samples, key == KeyKind.MERCHANT ? (int) maxCount : Integer.MAX_VALUE)
         .parallelStream()
         .forEach(sample -> checkSample(key, sample, series.sequences));
   }
 
   /** Adds the key's payments from the newest back, and compares at the older end of each window. */
-  private void checkSample(Key key, Sample sample, IntArrayList sequences) {
+  private void checkSample(KeyKind key, Sample sample, IntArrayList sequences) {
     long time = run.getEventTime(sample.sequence);
     boolean mayBeLarge = sequences.size() > AggregateAudit.MAX_SMALL_KEY_COUNT;
     long lagMillis =
@@ -179,7 +179,7 @@ final class KeyAudit {
   }
 
   /** This client does not know when the payments of another were acknowledged. */
-  private boolean mustCount(Key key, int sequence, long acknowledgedTime) {
+  private boolean mustCount(KeyKind key, int sequence, long acknowledgedTime) {
     ReplyLog replies = run.replies();
     if (!replies.ownsSequence(sequence)) {
       return sequence < run.network().getPastCount();
@@ -192,7 +192,7 @@ final class KeyAudit {
         && run.getEventTime(sequence) + 1 + latencyMillis <= acknowledgedTime;
   }
 
-  private void addPayment(Accumulator accumulator, Key key, int sequence) {
+  private void addPayment(Accumulator accumulator, KeyKind key, int sequence) {
     accumulator.addPayment(
         CardNetwork.getAmount(run.generator().getKey(sequence)),
         run.getValue(key.getCountedKey(), sequence));

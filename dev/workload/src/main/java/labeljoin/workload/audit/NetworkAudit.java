@@ -15,7 +15,7 @@ import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.load.ReplyLog;
 import labeljoin.workload.traffic.CardNetwork;
-import labeljoin.workload.traffic.CardNetwork.Key;
+import labeljoin.workload.traffic.CardNetwork.KeyKind;
 
 /**
  * Reads the record of each live payment of one client. It checks that each exists once, with the
@@ -31,7 +31,7 @@ public final class NetworkAudit {
   private static final int MAX_LOOKUP_COUNT = 20_000;
 
   // A payment's flags. Each lower bit says that the key of that ordinal has all its values.
-  private static final int ALL_KEYS = (1 << Key.values().length) - 1;
+  private static final int ALL_KEYS = (1 << KeyKind.values().length) - 1;
   private static final int IS_STORED = ALL_KEYS + 1;
 
   private final NetworkRun run;
@@ -84,7 +84,7 @@ public final class NetworkAudit {
     return (flags[index] & ALL_KEYS) == ALL_KEYS;
   }
 
-  private boolean hasValues(Key key, int index) {
+  private boolean hasValues(KeyKind key, int index) {
     return (flags[index] & (1 << key.ordinal())) != 0;
   }
 
@@ -180,7 +180,7 @@ public final class NetworkAudit {
         missingCount += Double.isNaN(values[index]) ? 1 : 0;
       }
       if (missingCount > (values[first] == 0 ? 1 : 0)) {
-        valuedKeys &= ~(1 << (first * Key.values().length / values.length));
+        valuedKeys &= ~(1 << (first * KeyKind.values().length / values.length));
       }
     }
     return valuedKeys;

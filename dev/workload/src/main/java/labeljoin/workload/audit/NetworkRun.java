@@ -23,7 +23,7 @@ public record NetworkRun(
     return generator.getSchedule().getEventTime(sequence);
   }
 
-  long getValue(CardNetwork.Key key, long sequence) {
+  long getValue(CardNetwork.KeyKind key, long sequence) {
     return network.getValue(key, sequence, generator.getKey(sequence));
   }
 }

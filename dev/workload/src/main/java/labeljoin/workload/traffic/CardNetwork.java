@@ -26,19 +26,19 @@ public final class CardNetwork {
   public static final List<String> FUNCTIONS = List.of("count", "sum", "max", "distinct_count");
 
   /** What aggregates are computed for. */
-  public enum Key {
+  public enum KeyKind {
     CARD("card"),
     DEVICE("device"),
     MERCHANT("merchant");
 
     private final String prefix;
 
-    Key(String prefix) {
+    KeyKind(String prefix) {
       this.prefix = prefix;
     }
 
     /** Returns the key whose values this one's distinct counts count. */
-    public Key getCountedKey() {
+    public KeyKind getCountedKey() {
       return this == CARD ? MERCHANT : CARD;
     }
 
@@ -59,6 +59,9 @@ public final class CardNetwork {
 
   /** With every feature, the 80 million past payments of 20 million cards would take 100 GB. */
   private static final int COMPLETE_PAST_COUNT = 1_000_000;
+
+  /** With the default of 15 minutes, most runs would have no round of training. */
+  private static final long TRAINING_INTERVAL_MILLIS = MINUTE;
 
   private static final double DEVICES_PER_CARD = 0.4;
   private static final double NEW_CARD_SHARE = 0.02;
@@ -97,9 +100,17 @@ public final class CardNetwork {
   public static Pipeline createPipeline(int partitionCount, boolean hasAggregates) {
     Pipeline reference = TrafficGenerator.createPipeline(FEATURE_COUNT, partitionCount);
     List<Pipeline.Feature> features = new ArrayList<>(reference.features());
-    features.add(new Pipeline.Feature(Key.CARD.getFeatureName(), "string", true));
-    features.add(new Pipeline.Feature(Key.DEVICE.getFeatureName(), "string", true));
-    return reference.withFeatures(List.copyOf(features), hasAggregates ? AGGREGATES : List.of());
+    features.add(new Pipeline.Feature(KeyKind.CARD.getFeatureName(), "string", true));
+    features.add(new Pipeline.Feature(KeyKind.DEVICE.getFeatureName(), "string", true));
+    return new Pipeline(
+        List.copyOf(features),
+        reference.sources(),
+        reference.windows(),
+        reference.retentionMillis(),
+        reference.dedupeWindowMillis(),
+        TRAINING_INTERVAL_MILLIS,
+        reference.completenessThreshold(),
+        hasAggregates ? AGGREGATES : List.of());
   }
 
   public int getCardCount() {
@@ -131,7 +142,7 @@ public final class CardNetwork {
    *
    * @param paymentKey {@link Payment#key}
    */
-  public long getValue(Key key, long sequence, long paymentKey) {
+  public long getValue(KeyKind key, long sequence, long paymentKey) {
     return switch (key) {
       case CARD -> getCard(sequence, paymentKey);
       case DEVICE -> getDevice(sequence, getCard(sequence, paymentKey));
@@ -151,7 +162,7 @@ public final class CardNetwork {
           @Override
           public @Nullable Object getValue(int index) {
             if (index >= FEATURE_COUNT) {
-              Key key = index == FEATURE_COUNT ? Key.CARD : Key.DEVICE;
+              KeyKind key = index == FEATURE_COUNT ? KeyKind.CARD : KeyKind.DEVICE;
               long value = CardNetwork.this.getValue(key, payment.sequence(), payment.key());
               return HexFormat.of().toHexDigits(Hashes.drawLong(key.ordinal(), value));
             } else if (!isPresent(index)) {
@@ -198,7 +209,7 @@ public final class CardNetwork {
 
   private static List<Pipeline.Aggregate> createAggregates() {
     List<Pipeline.Aggregate> aggregates = new ArrayList<>();
-    for (Key key : Key.values()) {
+    for (KeyKind key : KeyKind.values()) {
       for (long windowMillis : WINDOW_MILLIS) {
         for (String function : FUNCTIONS) {
           String feature =

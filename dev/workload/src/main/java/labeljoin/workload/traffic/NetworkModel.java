@@ -87,7 +87,7 @@ public final class NetworkModel {
   /** Approximates the values of a payment at a random time of the run. */
   private void drawAggregates(int row, long paymentKey, CardNetwork network) {
     double elapsedSeconds = random.nextDouble(MAX_RUN_SECONDS);
-    for (CardNetwork.Key key : CardNetwork.Key.values()) {
+    for (CardNetwork.KeyKind key : CardNetwork.KeyKind.values()) {
       double share =
           switch (key) {
             case CARD -> 1.0 / network.getCardCount();
