@@ -135,8 +135,12 @@ public final class NetworkBenchmark {
 
   private PastTraffic loadHistory(LabeljoinClient client) throws InterruptedException {
     long startNanos = System.nanoTime();
-    PastTraffic past = new PastTraffic(steps.createRunSettings(createGenerator(pastSchedule), network.getPastCount()));
-    past.load(count -> steps.report("history: %,d loaded, %,.0f/s", count, count / getSeconds(startNanos)));
+    PastTraffic past =
+        new PastTraffic(
+            steps.createRunSettings(createGenerator(pastSchedule), network.getPastCount()));
+    past.load(
+        count ->
+            steps.report("history: %,d loaded, %,.0f/s", count, count / getSeconds(startNanos)));
     long cut = cluster.flush();
     for (int count = 1; !aggregates.isEmpty() && client.getAggregateCut().join() < cut; count++) {
       if (count % POLLS_PER_REPORT == 0) {

@@ -27,7 +27,8 @@ public final class PastTraffic {
   public void load(LongConsumer progress) throws InterruptedException {
     labels.limitPaymentCount(paymentCount);
     try (BackgroundTasks tasks = new BackgroundTasks();
- HistoryLoader loader = new HistoryLoader(settings.generator(), settings.cluster(), settings.share())) {
+        HistoryLoader loader =
+            new HistoryLoader(settings.generator(), settings.cluster(), settings.share())) {
       Thread labelRound = tasks.start("labels", () -> {});
       for (long start = 0; start < paymentCount; start += CHUNK_SIZE) {
         long end = Math.min(paymentCount, start + CHUNK_SIZE);

@@ -113,9 +113,7 @@ public final class TrafficRun implements AutoCloseable {
 
   /** Imports the payments until they have caught up with the clock, and scores the later ones. */
   public static TrafficRun startWithImport(Settings settings, ScoreClient client) {
-    TrafficRun run =
-        new TrafficRun(
-            settings, client, new LabelSender(settings), null);
+    TrafficRun run = new TrafficRun(settings, client, new LabelSender(settings), null);
     run.isImporting = true;
     run.tasks.start("history", run::importHistory);
     run.tasks.start("labels", run::sendLabels);
