@@ -2,137 +2,122 @@ package labeljoin.connectors.parquet;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import labeljoin.api.v1.ExampleBatch;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
 
-/** Writes batches of examples as Parquet, and encodes their columns in parallel. */
+/**
+ * Writes batches of examples as Parquet. The columns of one row group are encoded in parallel,
+ * while the caller collects the next.
+ */
 final class ExampleFileWriter implements Closeable {
-  private static final long ROW_GROUP_BYTES = 128 << 20;
-
-  /** The batches that are encoded together. Fewer would spend their time on waking threads. */
-  private static final long STEP_BYTES = 4 << 20;
-
-  /** Some readers, such as fastparquet, lack the encodings of version 2. */
-  private static final ParquetProperties PROPERTIES =
-      ParquetProperties.builder()
-          .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_1_0)
-          .build();
-
-  /** One column of the current row group. */
-  private static final class ColumnChunk {
-    private final ExampleColumns.Column column;
-    private final ColumnChunkPageWriteStore pages;
-    private final ColumnWriteStore store;
-    private final ColumnDescriptor descriptor;
-
-    ColumnChunk(ExampleColumns.Column column) {
-      this.column = column;
-      MessageType schema = new MessageType("example", column.type());
-      descriptor = schema.getColumns().getFirst();
-      pages =
-          new ColumnChunkPageWriteStore(
-              new ParquetCodecs().getCompressor(CompressionCodecName.SNAPPY),
-              schema,
-              PROPERTIES.getAllocator(),
-              PROPERTIES.getColumnIndexTruncateLength());
-      store = PROPERTIES.newColumnWriteStore(schema, pages);
-    }
-
-    void addBatch(ExampleBatch batch) {
-      ExampleColumns.Values values = column.read().apply(batch);
-      ColumnWriter writer = store.getColumnWriter(descriptor);
-      int level = descriptor.getMaxDefinitionLevel();
-      for (int row = 0; row < batch.getLabelsCount(); row++) {
-        switch (values.get(row)) {
-          case null -> writer.writeNull(0, 0);
-          case Float value -> writer.write((float) value, 0, level);
-          case Double value -> writer.write((double) value, 0, level);
-          case Integer value -> writer.write((int) value, 0, level);
-          case Long value -> writer.write((long) value, 0, level);
-          case Boolean value -> writer.write((boolean) value, 0, level);
-          case Object text -> writer.write(Binary.fromString((String) text), 0, level);
-        }
-        store.endRecord();
-      }
-    }
-  }
+  /** The size of a row group's batches. Two row groups are in the heap. */
+  static final long ROW_GROUP_BYTES = 48 << 20;
 
   private final List<ExampleColumns.Column> columns;
+  private final long rowGroupBytes;
   private final ParquetFileWriter file;
-  private final List<ExampleBatch> batches = new ArrayList<>();
-  private List<ColumnChunk> chunks;
+  private List<ExampleBatch> batches = new ArrayList<>();
   private long batchBytes;
-  private long groupRowCount;
+  private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(null);
 
-  ExampleFileWriter(List<ExampleColumns.Column> columns, Path path) throws IOException {
+  ExampleFileWriter(List<ExampleColumns.Column> columns, Path path, long rowGroupBytes)
+      throws IOException {
     this.columns = columns;
-    chunks = columns.stream().map(ColumnChunk::new).toList();
+    this.rowGroupBytes = rowGroupBytes;
     file =
         new ParquetFileWriter(
             new LocalOutputFile(path),
-            new MessageType("example", columns.stream().map(ExampleColumns.Column::type).toList()),
+            new MessageType(
+                "example", columns.stream().<Type>map(ExampleColumns.Column::type).toList()),
             ParquetFileWriter.Mode.OVERWRITE,
-            ROW_GROUP_BYTES,
+            rowGroupBytes,
             /* maxPaddingSize= */ 0,
             /* encryptionProperties= */ null,
-            PROPERTIES);
+            ParquetProperties.builder().build());
     file.start();
   }
 
   void addBatch(ExampleBatch batch) throws IOException {
-    batches.add(batch);
-    batchBytes += batch.getSerializedSize();
-    groupRowCount += batch.getLabelsCount();
-    if (batchBytes >= STEP_BYTES) {
-      encodeBatches();
-      if (chunks.stream().mapToLong(chunk -> chunk.store.getBufferedSize()).sum()
-          >= ROW_GROUP_BYTES) {
-        writeRowGroup();
-      }
+    if (batch.getLabelsCount() > 0) {
+      batches.add(batch);
+      batchBytes += batch.getSerializedSize();
+    }
+    if (batchBytes >= rowGroupBytes) {
+      startRowGroup();
     }
   }
 
   /** Without this call the file is incomplete. */
   void finishFile() throws IOException {
-    encodeBatches();
-    if (groupRowCount > 0) {
-      writeRowGroup();
+    if (!batches.isEmpty()) {
+      startRowGroup();
     }
+    awaitPreviousWrite();
     file.end(Map.of());
   }
 
   @Override
   public void close() throws IOException {
+    // A failure of that write has been thrown, or follows the one that abandons the file.
+    previousWrite.exceptionally(_ -> null).join();
     file.close();
   }
 
-  private void encodeBatches() {
-    chunks.parallelStream().forEach(chunk -> batches.forEach(chunk::addBatch));
-    batches.clear();
+  private void startRowGroup() throws IOException {
+    awaitPreviousWrite();
+    List<ExampleBatch> group = batches;
+    batches = new ArrayList<>();
     batchBytes = 0;
+    previousWrite = CompletableFuture.runAsync(() -> writeRowGroup(group));
   }
 
-  private void writeRowGroup() throws IOException {
-    chunks.parallelStream().forEach(chunk -> chunk.store.flush());
-    file.startBlock(groupRowCount);
-    for (ColumnChunk chunk : chunks) {
-      chunk.pages.flushToFileWriter(file);
+  private void awaitPreviousWrite() throws IOException {
+    try {
+      previousWrite.join();
+    } catch (CompletionException e) {
+      switch (e.getCause()) {
+        case UncheckedIOException cause -> throw cause.getCause();
+        case Error cause -> throw cause;
+        case null, default -> throw e;
+      }
     }
-    file.endBlock();
-    chunks = columns.stream().map(ColumnChunk::new).toList();
-    groupRowCount = 0;
+  }
+
+  private void writeRowGroup(List<ExampleBatch> group) {
+    int rowCount = group.stream().mapToInt(ExampleBatch::getLabelsCount).sum();
+    List<ColumnChunkPageWriteStore> chunks =
+        columns.parallelStream().map(column -> encodeColumn(column, group, rowCount)).toList();
+    try {
+      file.startBlock(rowCount);
+      for (ColumnChunkPageWriteStore chunk : chunks) {
+        chunk.flushToFileWriter(file);
+      }
+      file.endBlock();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ColumnChunkPageWriteStore encodeColumn(
+      ExampleColumns.Column column, List<ExampleBatch> group, int rowCount) {
+    ColumnValues values = new ColumnValues(column.type(), rowCount);
+    group.forEach(batch -> column.copyRows().accept(batch, values));
+    try {
+      return ColumnChunkEncoder.encodeChunk(column.type(), values);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -26,7 +26,8 @@ final class ParquetCodecs implements CompressionCodecFactory {
     return new BytesInputCompressor() {
       @Override
       public BytesInput compress(BytesInput input) throws IOException {
-        byte[] page = input.toInputStream().readAllBytes();
+        byte[] page = new byte[Math.toIntExact(input.size())];
+        input.toInputStream().readNBytes(page, 0, page.length);
         byte[] output = new byte[compressor.maxCompressedLength(page.length)];
         return BytesInput.from(
             output, 0, compressor.compress(page, 0, page.length, output, 0, output.length));

@@ -109,7 +109,8 @@ public final class ParquetExport {
     ExampleBatch first = batches.next();
     List<ExampleColumns.Column> columns = ExampleColumns.create(features, omittedNames, first);
     long rowCount = 0;
-    try (ExampleFileWriter writer = new ExampleFileWriter(columns, file)) {
+    try (ExampleFileWriter writer =
+        new ExampleFileWriter(columns, file, ExampleFileWriter.ROW_GROUP_BYTES)) {
       for (ExampleBatch batch = first;
           batch != null;
           batch = batches.hasNext() ? batches.next() : null) {
