@@ -43,6 +43,20 @@ With enough cores the AOT cache is the only clear gain, but it cannot simply be 
 It pays where a node restarts often or has few cores. Run the node once with `LABELJOIN_JAVA_OPTIONS=-XX:AOTCacheOutput=FILE`, stop it with
 SIGTERM and let it write the file, and from then on use `-XX:AOTCache=FILE`. Its effect on the latency of the first seconds was not measured.
 
+## Commands
+
+`labeljoin status` loads 3,600 classes, 2,200 of them outside the JDK's archive. These are means of five runs on two loaded vCPUs.
+
+| Option | Wall time | CPU time | |
+|---|---|---|---|
+| Both compilers | 1.55 s | 2.25 s | |
+| Only the first compiler | 1.22 s | 1.50 s | Kept for the commands that only call the cluster |
+| A dynamic class archive | 1.09 s | 1.60 s | It cannot hold picocli, whose class files are too old |
+| An AOT cache | 0.99 s | 1.45 s | |
+| An AOT cache and the first compiler | 0.54 s | 0.77 s | Its 35 MB take 6 s to make, for each JDK and build, and a release has no writable directory for it |
+
+By the times at which their classes load, picocli takes a quarter, Jackson a third, and the HTTP client with its TLS context most of the rest.
+
 ## Wrong guess
 
 The method profiles were expected to speed up the warm-up. It answered the same 86,968 requests in 3.0 s instead of 3.2.

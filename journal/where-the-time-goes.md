@@ -39,7 +39,7 @@ Commit 4ee20148, one audited run at each rate. The first has the full size: 20 m
 | The log's commit thread waits for the disk | 26%, 41%, 20% of its time | n1 23%, n2 31% |
 | Disk writes; bytes sent, of a node | 26 to 29 MB/s; 15 to 24 MB/s | 41 to 42 MB/s; 32 to 34 MB/s |
 | The caller | 45 µs a call, and 27% waiting for its host; it hedged its maximum of 10% | 27 µs a call; it hedged 10% |
-| **Why the last were last** | A slower machine: 55% of the late requests overlapped a stall of n1, whose host took a quarter of its time | A slower machine: 93% overlapped a stall of n0, whose host took half. Its queue grew, since its callers kept sending to it |
+| **Why the last were last** | A slower machine: 56% of the late requests overlapped a stall of n1, whose host took a quarter of its time | A slower machine: 93% overlapped a stall of n0, whose host took half. The gateways spread their calls evenly, whatever the latency |
 
 At 40,000/s the threads of all nodes took, in µs a call: `client` 28, `peer-scoring` 10.6, `log-commit` 6.9, `learner` 6.4, `join-store` 5.9, the optimizing compiler 3.9, `peer` 2.9, `join-files` 2.4 and `log-read` 1.6.
 
