@@ -1,33 +1,29 @@
 package labeljoin.aggregates;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.CopyHost;
 import labeljoin.aggregates.copy.ReadCounts;
+import labeljoin.aggregates.placement.LayoutPlanner;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.Cuts;
-import labeljoin.core.format.Codec;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
 
-/** A scorer's access to the aggregates: it sends each batch to three copies, and awaits two. */
+/** A scorer's access to the aggregates: it sends each batch to the copies of its slots. */
 public final class AggregateService extends BatchSender {
-  /** Applies while a slot's last batch got no two answers, so that scoring keeps its bound. */
-  private static final long OUTAGE_DEADLINE_MILLIS = 10;
-
   /** Without the join no copy can catch up, and a scorer must become ready all the same. */
   private static final long MAX_START_WAIT_MILLIS = 20_000;
 
@@ -39,7 +35,7 @@ public final class AggregateService extends BatchSender {
   private final long startMillis;
 
   /** These two are used on the loop. The id is 0 until the first batch. */
-  private final Set<Long> outageSlotIds = new HashSet<>();
+  private final Map<Long, SlotCaller> callersBySlotId = new HashMap<>();
 
   private long lastBatchId;
   private volatile Routing lastRouting;
@@ -107,74 +103,44 @@ public final class AggregateService extends BatchSender {
       return CompletableFuture.completedFuture(progress == null ? 0 : progress.joinedCut());
     }
     CompletableFuture<Long> minCut = CompletableFuture.completedFuture(Long.MAX_VALUE);
-    for (Routing.Target target : routing.targets()) {
-      for (Slot slot : target.layout().slots()) {
-        minCut =
-            minCut.thenCombine(
-                loop.submit(() -> callCopies(routing, slot, false, new byte[0]))
-                    .thenCompose(call -> call),
-                (cut, answers) ->
-                    Math.min(cut, answers.stream().mapToLong(Answers::appliedCut).min().orElse(0)));
-      }
+    for (int index = 0; index < routing.slots().size(); index++) {
+      int slotIndex = index;
+      minCut =
+          minCut.thenCombine(
+              loop.submit(() -> callCopies(routing, slotIndex, List.of()))
+                  .thenCompose(call -> call),
+              (cut, answers) ->
+                  Math.min(cut, answers.stream().mapToLong(Answers::appliedCut).min().orElse(0)));
     }
     return minCut;
   }
 
   @Override
   CompletableFuture<List<Answers>> callCopies(
-      Routing routing, Slot slot, boolean isRead, byte[] requests) {
+      Routing routing, int slotIndex, List<byte[]> sections) {
     lastBatchId = lastBatchId == 0 ? context.createRandom().nextLong() : lastBatchId + 1;
-    QuorumCall call = new QuorumCall(routing.placement(), slot);
-    var batch =
-        new AggregateProtocol.Batch(
-            routing.placement().epoch(), slot.id(), lastBatchId, isRead, requests, new byte[0]);
-    slot.nodeIds().forEach(nodeId -> call.callCopy(nodeId, batch));
-    if (outageSlotIds.contains(slot.id())) {
-      loop.scheduleMillis(OUTAGE_DEADLINE_MILLIS, () -> call.result.complete(List.of()));
-    }
-    return call.result;
+    Slot slot = routing.slots().get(slotIndex);
+    return getCaller(routing, slot)
+        .callCopies(
+            routing.placement(),
+            new AggregateProtocol.Batch(
+                routing.placement().epoch(),
+                slot.id(),
+                lastBatchId,
+                routing.isRead(slotIndex),
+                sections,
+                new byte[0]));
   }
 
-  private final class QuorumCall {
-    final CompletableFuture<List<Answers>> result = new CompletableFuture<>();
-    private final Placement placement;
-    private final Slot slot;
-    private @Nullable Answers first;
-    private int failureCount;
-
-    QuorumCall(Placement placement, Slot slot) {
-      this.placement = placement;
-      this.slot = slot;
+  private SlotCaller getCaller(Routing routing, Slot slot) {
+    SlotCaller caller = callersBySlotId.get(slot.id());
+    if (caller == null) {
+      callersBySlotId.keySet().retainAll(routing.slots().stream().map(Slot::id).toList());
+      int zoneIndex =
+          LayoutPlanner.listZones(context.getCluster()).indexOf(context.getSelf().zone());
+      caller = new SlotCaller(context, loop, view, slot, zoneIndex);
+      callersBySlotId.put(slot.id(), caller);
     }
-
-    void callCopy(String nodeId, AggregateProtocol.Batch batch) {
-      long deadlineMillis = context.getLimits().aggregates().deadlineMillis();
-      loop.onComplete(
-          context.getNetwork().call(nodeId, AggregateProtocol.COUNT, batch, deadlineMillis, loop),
-          answers -> handleAnswers(nodeId, batch, answers),
-          _ -> addFailure());
-    }
-
-    /** Whichever side has the newer placement passes it on, so neither needs the controller. */
-    private void handleAnswers(String nodeId, AggregateProtocol.Batch batch, Answers answers) {
-      if (answers.epoch() < placement.epoch()) {
-        callCopy(nodeId, batch.withPlacement(Codec.encode(placement)));
-      } else if (answers.epoch() > placement.epoch()) {
-        view.adoptPlacement(Codec.decode(answers.content(), Placement.class));
-        result.complete(List.of());
-      } else if (first == null) {
-        first = answers;
-      } else {
-        outageSlotIds.remove(slot.id());
-        result.complete(List.of(first, answers));
-      }
-    }
-
-    private void addFailure() {
-      if (++failureCount == slot.nodeIds().size() - 1) {
-        outageSlotIds.add(slot.id());
-        result.complete(List.of());
-      }
-    }
+    return caller;
   }
 }

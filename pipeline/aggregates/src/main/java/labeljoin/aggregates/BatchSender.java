@@ -1,24 +1,45 @@
 package labeljoin.aggregates;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import labeljoin.aggregates.RequestBatch.Section;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
-import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 
-/** Sends each {@link RequestBatch} to the copies of its slots. */
+/**
+ * Sends the {@link RequestBatch batches} of all threads to the copies, in rounds of one call for
+ * each slot. A call costs far more than a request in it, so rounds keep a distance. A batch that
+ * arrives after that distance is sent at once. journal/aggregates-calls.md has the gain.
+ */
 abstract class BatchSender implements Aggregates {
+  private static final long MIN_ROUND_INTERVAL_MICROS = 1000;
+  private static final long MAX_ROUND_INTERVAL_MICROS = 4000;
+
+  /** Between those limits, the interval keeps the calls of a large cluster at this distance. */
+  private static final long INTERVAL_MICROS_PER_CALL = 500;
+
   final NodeContext context;
   final ClusterState state;
   final EventLoop loop;
+
+  private final Queue<RequestBatch> unsentBatches = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isRoundScheduled = new AtomicBoolean();
+  private volatile long nextRoundNanos;
 
   BatchSender(NodeContext context, ClusterState state, EventLoop loop) {
     this.context = context;
     this.state = state;
     this.loop = loop;
+    nextRoundNanos = context.getClock().getMonotonicNanos();
   }
 
   @Override
@@ -42,15 +63,61 @@ abstract class BatchSender implements Aggregates {
     return new DryRunSender(this);
   }
 
+  @Override
+  public final void countShedRequests(int requestCount) {
+    int readCount = requestCount * getRouting().targets().getFirst().allSeries().size();
+    countReads(readCount, readCount);
+  }
+
+  final void queueBatch(RequestBatch batch) {
+    unsentBatches.add(batch);
+    if (isRoundScheduled.compareAndSet(false, true)) {
+      long delayMicros = (nextRoundNanos - context.getClock().getMonotonicNanos()) / 1000;
+      if (delayMicros > 0) {
+        loop.scheduleMicros(delayMicros, this::sendRound);
+      } else {
+        loop.execute(this::sendRound);
+      }
+    }
+  }
+
+  private void sendRound() {
+    long startNanos = context.getClock().getMonotonicNanos();
+    nextRoundNanos = startNanos + 1000 * MIN_ROUND_INTERVAL_MICROS;
+    isRoundScheduled.set(false);
+    Routing routing = getRouting();
+    Map<Integer, List<Section>> sectionsBySlot = new TreeMap<>();
+    for (RequestBatch batch = unsentBatches.poll(); batch != null; batch = unsentBatches.poll()) {
+      for (Section section : batch.startCalls(routing)) {
+        sectionsBySlot.computeIfAbsent(section.slotIndex, _ -> new ArrayList<>()).add(section);
+      }
+    }
+    long intervalMicros = sectionsBySlot.size() * INTERVAL_MICROS_PER_CALL;
+    nextRoundNanos =
+        startNanos
+            + 1000
+                * Math.clamp(intervalMicros, MIN_ROUND_INTERVAL_MICROS, MAX_ROUND_INTERVAL_MICROS);
+    sectionsBySlot.forEach((slotIndex, sections) -> sendSections(routing, slotIndex, sections));
+  }
+
+  private void sendSections(Routing routing, int slotIndex, List<Section> sections) {
+    loop.onComplete(
+        callCopies(routing, slotIndex, sections.stream().map(Section::finishRequests).toList()),
+        answers -> {
+          for (int index = 0; index < sections.size(); index++) {
+            sections.get(index).setAnswers(answers, index);
+          }
+        },
+        failure -> {
+          throw failure;
+        });
+  }
+
   abstract Routing getRouting();
 
-  /**
-   * Returns the first two answers, or none. Call it on the loop, where it also completes.
-   *
-   * @param isRead false if the copies only store the requests
-   */
+  /** Returns the answers of two copies, or none, and never fails. Call it on the loop. */
   abstract CompletableFuture<List<Answers>> callCopies(
-      Routing routing, Slot slot, boolean isRead, byte[] requests);
+      Routing routing, int slotIndex, List<byte[]> sections);
 
   abstract void countReads(int readCount, int unansweredCount);
 }

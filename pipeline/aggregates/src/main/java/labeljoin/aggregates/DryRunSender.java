@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.index.SeriesIndex;
-import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +21,7 @@ final class DryRunSender extends BatchSender {
 
   DryRunSender(BatchSender original) {
     super(original.context, original.state, original.loop);
-    Routing current = original.getRouting();
-    routing = new Routing(current.placement(), current.targets().subList(0, 1));
+    routing = original.getRouting();
     index =
         new SeriesIndex(
             new MemoryStore(),
@@ -51,8 +49,10 @@ final class DryRunSender extends BatchSender {
 
   @Override
   CompletableFuture<List<Answers>> callCopies(
-      Routing unused, Slot slot, boolean isRead, byte[] requests) {
-    Answers answers = new Answers(0, 0, index.answerBatch(requests));
+      Routing unused, int slotIndex, List<byte[]> sections) {
+    List<byte[]> contents =
+        routing.isRead(slotIndex) ? sections.stream().map(index::answerBatch).toList() : List.of();
+    Answers answers = new Answers(0, 0, 1, contents);
     return CompletableFuture.completedFuture(List.of(answers, answers));
   }
 

@@ -1,15 +1,15 @@
 package labeljoin.aggregates;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.index.Answer;
 import labeljoin.aggregates.index.Query;
 import labeljoin.aggregates.placement.PlacementProtocol;
-import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
@@ -17,156 +17,211 @@ import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.runtime.Lease;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Divides requests by slot, and merges the copies' answers. If the epoch rises before the copies
- * have answered, it starts again, which counts nothing twice.
+ * Divides one thread's requests by slot, and merges the copies' answers. If the epoch rises before
+ * the copies have answered, it starts again, which counts nothing twice.
  */
 final class RequestBatch implements Aggregates.Batch {
-  /** The part of the batch that goes to one slot. */
-  private static final class Part {
-    final Slot slot;
-    final boolean isRead;
-    final ByteWriter requests = new ByteWriter(256);
+  /** The requests that go to one slot. It is a section of a {@link AggregateProtocol.Batch}. */
+  final class Section {
+    final int slotIndex;
+    private final ByteWriter writer = new ByteWriter(1024);
+    private ByteReader requests = NO_BYTES;
 
-    /** At the next answers, of the copy with more applied cuts first. Empty if there are none. */
-    List<ByteReader> readers = List.of();
+    /** By shard, at the next answers. The newer copy has applied no fewer cuts. */
+    private ByteReader[] newerAnswers = NO_ANSWERS;
 
-    Part(Slot slot, boolean isRead) {
-      this.slot = slot;
-      this.isRead = isRead;
+    private ByteReader[] olderAnswers = NO_ANSWERS;
+    private boolean isAnswered;
+
+    Section(int slotIndex) {
+      this.slotIndex = slotIndex;
     }
 
-    void setAnswers(List<Answers> answers) {
-      readers =
-          answers.stream()
-              .sorted((first, second) -> Long.compare(second.appliedCut(), first.appliedCut()))
-              .map(item -> new ByteReader(item.content()))
-              .toList();
+    byte[] finishRequests() {
+      requests = new ByteReader(writer.toByteArray());
+      return requests.getArray();
     }
 
-    boolean isAnswered() {
-      return !readers.isEmpty();
+    /** Takes two copies' answers, or none, of which this is the section {@code sectionIndex}. */
+    void setAnswers(List<Answers> answers, int sectionIndex) {
+      isAnswered = !answers.isEmpty();
+      if (isAnswered && routing.isRead(slotIndex)) {
+        int newerIndex = answers.get(1).appliedCut() > answers.get(0).appliedCut() ? 1 : 0;
+        newerAnswers = createReaders(answers.get(newerIndex), sectionIndex);
+        olderAnswers = createReaders(answers.get(1 - newerIndex), sectionIndex);
+      }
+      if (--pendingSectionCount == 0) {
+        finishCalls();
+      }
     }
   }
 
-  private record Read(Query query, Part part) {}
+  private static final ByteReader NO_BYTES = new ByteReader(new byte[0]);
+  private static final ByteReader[] NO_ANSWERS = {};
 
-  /** {@code writes} are the request's parts for the next layout, without which it has no values. */
-  private record Request(List<Read> reads, List<Part> writes) {
-    boolean isWritten() {
-      return writes.isEmpty() || writes.stream().allMatch(Part::isAnswered);
-    }
-  }
+  private final BatchSender sender;
+  private final List<PredictionRecord> records = new ArrayList<>();
+  private final CompletableFuture<Lease> result = new CompletableFuture<>();
+  private final Lease lease;
 
-  private final BatchSender service;
-  private final List<byte[]> encodedRecords = new ArrayList<>();
-  private final Map<Long, Part> partsBySlotId = new TreeMap<>();
-  private final List<Request> requests = new ArrayList<>();
+  /** For each key of each request in turn: its section, and its position. */
+  private final List<Section> keySections = new ArrayList<>();
+
+  private final IntArrayList keyPositions = new IntArrayList();
+
+  /** For each request, the index after its last key. Its reads precede its writes. */
+  private final IntArrayList keyEnds = new IntArrayList();
+
+  private final List<Section> sections = new ArrayList<>();
+  private @Nullable Section[] sectionsBySlot;
   private Routing routing;
+  private int pendingSectionCount;
   private int nextIndex;
 
-  RequestBatch(BatchSender service) {
-    this.service = service;
-    routing = service.getRouting();
+  RequestBatch(BatchSender sender) {
+    this.sender = sender;
+    lease = new Lease(sender.context.getClock(), PlacementProtocol.LEASE_MILLIS);
+    routing = sender.getRouting();
+    sectionsBySlot = new Section[routing.slots().size()];
   }
 
   @Override
-  public void addRecord(PredictionRecord record, byte[] encoded) {
-    encodedRecords.add(encoded);
+  public void addRecord(PredictionRecord record) {
+    records.add(record);
     routeRecord(record);
   }
 
   private void routeRecord(PredictionRecord record) {
-    long dedupeWindowMillis = service.context.getCluster().config().dedupeWindowMillis();
-    Request request = new Request(new ArrayList<>(), new ArrayList<>());
     for (int index = 0; index < routing.targets().size(); index++) {
       Routing.Target target = routing.targets().get(index);
-      boolean isRead = index == 0;
       for (Series series : target.allSeries()) {
         KeyRows change = series.createChange(record);
         if (change == null) {
           continue;
         }
-        Slot slot = target.layout().findSlot(change.key());
-        Part part = partsBySlotId.computeIfAbsent(slot.id(), _ -> new Part(slot, isRead));
-        if (part.isRead != isRead) {
-          // Both layouts have this slot.
-          continue;
-        }
-        series.addPayment(change.rows(), record, record.eventTime, record.attempt, 0);
-        change.encode(part.requests);
-        if (isRead) {
-          request.reads.add(new Read(new Query(series, change.rows(), dedupeWindowMillis), part));
-        } else {
-          request.writes.add(part);
+        long position = change.key().getPosition();
+        int slotIndex = target.findSlotIndex(position);
+        // A slot that both layouts have gets the request once.
+        if (index == 0 || !routing.isRead(slotIndex)) {
+          Section section = getSection(slotIndex);
+          series.addPayment(change.rows(), record, record.eventTime, record.attempt, 0);
+          change.encode(section.writer);
+          keySections.add(section);
+          keyPositions.add((int) position);
         }
       }
     }
-    requests.add(request);
+    keyEnds.add(keySections.size());
+  }
+
+  private Section getSection(int slotIndex) {
+    Section section = sectionsBySlot[slotIndex];
+    if (section == null) {
+      section = new Section(slotIndex);
+      sectionsBySlot[slotIndex] = section;
+      sections.add(section);
+    }
+    return section;
   }
 
   @Override
   public CompletableFuture<Lease> send() {
-    Lease lease = new Lease(service.context.getClock(), PlacementProtocol.LEASE_MILLIS);
     lease.renewFrom(lease.readStart());
-    CompletableFuture<Lease> result = new CompletableFuture<>();
-    service.loop.execute(() -> callSlots(() -> result.complete(lease)));
+    sender.queueBatch(this);
     return result;
   }
 
-  private boolean isRoutingCurrent() {
-    return routing.placement().epoch() == service.getRouting().placement().epoch();
+  /** Returns the sections under {@code current}. The sender sets the answers of each. */
+  List<Section> startCalls(Routing current) {
+    if (routing.placement().epoch() != current.placement().epoch()) {
+      routing = current;
+      sectionsBySlot = new Section[routing.slots().size()];
+      sections.clear();
+      keySections.clear();
+      keyPositions.clear();
+      keyEnds.clear();
+      records.forEach(this::routeRecord);
+    }
+    pendingSectionCount = sections.size();
+    if (sections.isEmpty()) {
+      finishCalls();
+    }
+    return sections;
   }
 
-  private void callSlots(Runnable onDone) {
-    if (!isRoutingCurrent()) {
-      routing = service.getRouting();
-      partsBySlotId.clear();
-      requests.clear();
-      PredictionRecord record = new PredictionRecord(service.state.getSchema());
-      encodedRecords.forEach(encoded -> routeRecord(record.decode(encoded)));
-    }
-    CompletableFuture.allOf(
-            partsBySlotId.values().stream()
-                .map(
-                    part ->
-                        service
-                            .callCopies(
-                                routing, part.slot, part.isRead, part.requests.toByteArray())
-                            .thenAccept(part::setAnswers))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> finishCalls(onDone));
-  }
-
-  private void finishCalls(Runnable onDone) {
-    if (!partsBySlotId.values().stream().allMatch(Part::isAnswered) && !isRoutingCurrent()) {
-      service.loop.execute(() -> callSlots(onDone));
-      return;
-    }
+  private void finishCalls() {
     int readCount = 0;
     int unansweredCount = 0;
-    for (Request request : requests) {
-      for (Read read : request.reads) {
-        readCount++;
-        unansweredCount += read.part.isAnswered() && request.isWritten() ? 0 : 1;
+    for (int request = 0, key = 0; request < keyEnds.size(); request++) {
+      boolean isWritten = isWritten(request);
+      for (; key < keyEnds.getInt(request); key++) {
+        Section section = keySections.get(key);
+        if (routing.isRead(section.slotIndex)) {
+          readCount++;
+          unansweredCount += section.isAnswered && isWritten ? 0 : 1;
+        }
       }
     }
-    service.countReads(readCount, unansweredCount);
-    onDone.run();
+    if (routing.placement().epoch() != sender.getRouting().placement().epoch()
+        && !sections.stream().allMatch(section -> section.isAnswered)) {
+      sender.queueBatch(this);
+    } else {
+      sender.countReads(readCount, unansweredCount);
+      result.complete(lease);
+    }
+  }
+
+  private int getFirstKey(int request) {
+    return request == 0 ? 0 : keyEnds.getInt(request - 1);
+  }
+
+  /**
+   * Returns whether the next layout, if any, has stored the request. It has no values otherwise.
+   */
+  private boolean isWritten(int request) {
+    for (int key = getFirstKey(request); key < keyEnds.getInt(request); key++) {
+      Section section = keySections.get(key);
+      if (!section.isAnswered && !routing.isRead(section.slotIndex)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
   public void setNextValues(PredictionRecord record) {
-    Request request = requests.get(nextIndex++);
-    for (Read read : request.reads) {
-      if (read.part.isAnswered()) {
-        Answer newer = Answer.decode(read.part.readers.getFirst());
-        Answer older = Answer.decode(read.part.readers.getLast());
-        if (request.isWritten()) {
-          read.query.series().setValues(record, Answer.mergeAnswers(read.query, newer, older));
+    int request = nextIndex++;
+    boolean isWritten = isWritten(request);
+    for (int key = getFirstKey(request); key < keyEnds.getInt(request); key++) {
+      Section section = keySections.get(key);
+      if (section.newerAnswers.length > 0) {
+        long position = Integer.toUnsignedLong(keyPositions.getInt(key));
+        ByteReader newer = selectReader(section.newerAnswers, position);
+        ByteReader older = selectReader(section.olderAnswers, position);
+        KeyRows change = KeyRows.decode(section.requests);
+        Series series = routing.targets().getFirst().allSeries().get(change.seriesIndex());
+        Query query =
+            new Query(
+                series, change.rows(), sender.context.getCluster().config().dedupeWindowMillis());
+        double[] values = Answer.mergeAnswers(query, Answer.decode(newer), Answer.decode(older));
+        if (isWritten) {
+          series.setValues(record, values);
         }
       }
     }
+  }
+
+  private static ByteReader selectReader(ByteReader[] readersByShard, long position) {
+    return readersByShard[AggregateProtocol.getShardIndex(position, readersByShard.length)];
+  }
+
+  private static ByteReader[] createReaders(Answers answers, int sectionIndex) {
+    ByteReader[] readers = new ByteReader[answers.shardCount()];
+    int firstIndex = sectionIndex * readers.length;
+    Arrays.setAll(readers, shard -> new ByteReader(answers.contents().get(firstIndex + shard)));
+    return readers;
   }
 }

@@ -1,8 +1,10 @@
 package labeljoin.aggregates;
 
+import java.util.ArrayList;
 import java.util.List;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Placement;
+import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.record.IdHasher;
 
@@ -10,19 +12,37 @@ import labeljoin.core.record.IdHasher;
  * Where requests go in one epoch.
  *
  * @param targets the serving layout, and any other that stores requests
+ * @param slots those of all targets, each once, starting with the serving ones
  */
-record Routing(Placement placement, List<Target> targets) {
-  record Target(Layout layout, List<Series> allSeries) {}
+record Routing(Placement placement, List<Target> targets, List<Slot> slots) {
+  /** {@code slotIndexes} gives the index in {@link #slots} of each slot of {@code layout}. */
+  record Target(Layout layout, List<Series> allSeries, int[] slotIndexes) {
+    int findSlotIndex(long position) {
+      return slotIndexes[layout.findSlotIndex(position)];
+    }
+  }
 
   static Routing create(Placement placement, IdHasher hasher) {
-    return new Routing(
-        placement,
-        placement.listWrittenLayouts().stream()
-            .map(layout -> new Target(layout, Series.listSeries(layout.declarations(), hasher)))
-            .toList());
+    List<Layout> layouts = placement.listWrittenLayouts();
+    List<Slot> slots =
+        layouts.stream().flatMap(layout -> layout.slots().stream()).distinct().toList();
+    List<Target> targets = new ArrayList<>();
+    for (Layout layout : layouts) {
+      targets.add(
+          new Target(
+              layout,
+              Series.listSeries(layout.declarations(), hasher),
+              layout.slots().stream().mapToInt(slots::indexOf).toArray()));
+    }
+    return new Routing(placement, List.copyOf(targets), slots);
   }
 
   boolean hasSeries() {
-    return !targets.getFirst().allSeries.isEmpty() || !targets.getLast().allSeries.isEmpty();
+    return !slots.isEmpty();
+  }
+
+  /** Returns false if the slot's copies only store requests. */
+  boolean isRead(int slotIndex) {
+    return slotIndex < placement.serving().slots().size();
   }
 }

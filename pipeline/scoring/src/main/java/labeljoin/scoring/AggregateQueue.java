@@ -4,60 +4,134 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import labeljoin.core.aggregate.Aggregates;
+import labeljoin.core.model.ServedModels.Version;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.Lease;
 
 /**
- * The requests of one event loop that wait for their aggregates. Few batches are in progress at a
- * time, so a bulk load waits here, and does not use up the batches' deadline. Not thread-safe.
+ * The requests of one event loop that wait for their aggregates. Not thread-safe.
+ *
+ * <p>Only a window of them is in progress, so the copies' queues stay far shorter than the
+ * deadline. The others wait here, encoded, and those of bulk loads wait longest. If the backlog of
+ * the rest lasts, new requests are shed: they get no values and cost the copies no read.
  */
-final class AggregateQueue<T> {
+final class AggregateQueue {
+  static final int WINDOW_REQUEST_COUNT = 512;
   private static final int MAX_BATCH_SIZE = 128;
-  private static final int MAX_SENT_BATCH_COUNT = 4;
+
+  /** A request in the window. It owns {@code record}. */
+  record Request(PredictionRecord record, Version version, ScoreListener listener, int row) {}
 
   /** Receives a batch that has been answered, on the executor. */
-  interface Sink<T> {
-    void accept(List<T> requests, Aggregates.Batch values, Lease lease);
+  interface Sink {
+    void accept(List<Request> requests, Aggregates.Batch values, Lease lease);
   }
 
-  private record Pending<T>(Aggregates.Batch batch, List<T> requests) {}
+  private record Pending(Aggregates.Batch batch, List<Request> requests) {}
 
   private final Aggregates aggregates;
   private final Executor executor;
-  private final Sink<T> sink;
-  private final ArrayDeque<Pending<T>> unsent = new ArrayDeque<>();
-  private int sentCount;
+  private final Sink sink;
+  private final LoadShedder shedder;
+  private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
 
-  AggregateQueue(Aggregates aggregates, Executor executor, Sink<T> sink) {
+  /** Both are empty unless the window is full. */
+  private final ArrayDeque<Supplier<Request>> backlog = new ArrayDeque<>();
+
+  private final ArrayDeque<Supplier<Request>> bulkBacklog = new ArrayDeque<>();
+  private int windowCount;
+  private int shedCount;
+
+  /** These two describe the last call that was started. */
+  private boolean isBulkLoad;
+
+  private boolean isShedding;
+
+  AggregateQueue(Aggregates aggregates, Clock clock, Executor executor, Sink sink) {
     this.aggregates = aggregates;
     this.executor = executor;
     this.sink = sink;
+    shedder = new LoadShedder(clock, LoadShedder.Policy.EVENT_LOOP, () -> {});
   }
 
   boolean isInUse() {
     return aggregates.isInUse();
   }
 
-  void addRequest(PredictionRecord record, byte[] encoded, T request) {
+  /** Returns whether no request waits for its aggregates. */
+  boolean isEmpty() {
+    return windowCount == 0;
+  }
+
+  /**
+   * Decides for all requests of a call whether they may wait, so that a large call is no overload.
+   */
+  void startCall(boolean isBulk) {
+    isBulkLoad = isBulk;
+    isShedding = !isBulk && !backlog.isEmpty() && !shedder.tryAdmit();
+  }
+
+  boolean isWindowFull() {
+    return windowCount == WINDOW_REQUEST_COUNT;
+  }
+
+  /** Returns whether the next request must go on without values, and if so counts it. */
+  boolean tryShedRequest() {
+    boolean isShed = isShedding && isWindowFull();
+    shedCount += isShed ? 1 : 0;
+    return isShed;
+  }
+
+  /** The window must not be full. */
+  void addRequest(Request request) {
     if (unsent.isEmpty() || unsent.getLast().requests.size() == MAX_BATCH_SIZE) {
-      unsent.addLast(new Pending<>(aggregates.createBatch(), new ArrayList<>()));
+      unsent.addLast(new Pending(aggregates.createBatch(), new ArrayList<>()));
     }
-    unsent.getLast().batch.addRecord(record, encoded);
+    unsent.getLast().batch.addRecord(request.record);
     unsent.getLast().requests.add(request);
+    windowCount++;
+  }
+
+  /** Calls {@code decoder} once the window has room for its request. */
+  void addToBacklog(Supplier<Request> decoder) {
+    if (isBulkLoad) {
+      bulkBacklog.addLast(decoder);
+    } else {
+      backlog.addLast(decoder);
+      shedder.countRows(1);
+    }
   }
 
   void sendBatches() {
-    while (!unsent.isEmpty() && sentCount < MAX_SENT_BATCH_COUNT) {
-      Pending<T> pending = unsent.removeFirst();
-      sentCount++;
+    while (!unsent.isEmpty()) {
+      Pending pending = unsent.removeFirst();
       pending.batch.send().thenAccept(lease -> executor.execute(() -> finishBatch(pending, lease)));
+    }
+    if (shedCount > 0) {
+      aggregates.countShedRequests(shedCount);
+      shedCount = 0;
     }
   }
 
-  private void finishBatch(Pending<T> pending, Lease lease) {
-    sentCount--;
-    sendBatches();
+  private void finishBatch(Pending pending, Lease lease) {
+    windowCount -= pending.requests.size();
+    if (!backlog.isEmpty() || !bulkBacklog.isEmpty()) {
+      fillWindow(backlog);
+      if (backlog.isEmpty()) {
+        shedder.endBacklog();
+      }
+      fillWindow(bulkBacklog);
+      sendBatches();
+    }
     sink.accept(pending.requests, pending.batch, lease);
+  }
+
+  private void fillWindow(ArrayDeque<Supplier<Request>> source) {
+    while (!source.isEmpty() && !isWindowFull()) {
+      addRequest(source.removeFirst().get());
+    }
   }
 }

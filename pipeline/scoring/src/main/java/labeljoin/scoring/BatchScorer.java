@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Batches therefore grow with the load, no request waits for a timer, and the usual request
  * allocates nothing here.
  *
- * <p>Three kinds of request cannot be scored at once. Each is copied to a queue, so that it delays
- * no other:
+ * <p>Three kinds of request cannot be scored at once. Each goes to a queue, so that it delays no
+ * other:
  *
  * <ul>
  *   <li>If the model schedule is stale, as after a pause, requests wait for one refresh. If no peer
@@ -58,8 +58,6 @@ public final class BatchScorer {
   private record Deferred(
       byte[] record, ScoreListener listener, int row, int namedVersion, long retryUntilMillis) {}
 
-  private record Versioned(Deferred request, Version version) {}
-
   private final ScoringService service;
   private final Executor executor;
   private final MemoryPool.Account unloggedMemory;
@@ -71,7 +69,7 @@ public final class BatchScorer {
   private final BatchEntryWriter entryWriter;
   private final IdentityHashMap<CompletableFuture<Version>, List<Deferred>> awaitingVersion =
       new IdentityHashMap<>();
-  private final @Nullable AggregateQueue<Versioned> awaitingAggregates;
+  private final @Nullable AggregateQueue awaitingAggregates;
 
   /** That of the aggregates of the rows that are being scored. */
   private @Nullable Lease aggregateLease;
@@ -95,7 +93,8 @@ public final class BatchScorer {
     awaitingAggregates =
         service.aggregates == null
             ? null
-            : new AggregateQueue<>(service.aggregates, executor, this::finishAggregates);
+            : new AggregateQueue(
+                service.aggregates, service.clock, executor, this::finishAggregates);
     features = FeatureIndex.createForNode(service.state);
     unscored = new UnscoredRows(features.getSchema(), service.drawHasher, this::log, executor);
   }
@@ -142,6 +141,9 @@ public final class BatchScorer {
       return false;
     }
     shedsLoads = !hasBulkCapacity(0);
+    if (awaitingAggregates != null) {
+      awaitingAggregates.startCall(/* isBulk= */ false);
+    }
     scheduleEndOfIteration();
     return shedder.tryAdmit();
   }
@@ -150,6 +152,9 @@ public final class BatchScorer {
   public void admitBulkLoad() {
     checkRunning();
     shedsLoads = false;
+    if (awaitingAggregates != null) {
+      awaitingAggregates.startCall(/* isBulk= */ true);
+    }
   }
 
   /** Reports the size of a batch that {@link #checkAdmission} has admitted. */
@@ -399,22 +404,42 @@ public final class BatchScorer {
     if (awaitingAggregates == null
         || !awaitingAggregates.isInUse()
         || request.decision == Decisions.SUPPRESSED
-        || service.rules.isOld(request.eventTime)) {
+        || service.rules.isOld(request.eventTime)
+        || awaitingAggregates.tryShedRequest()) {
       unscored.addNextRecord(version, listener, row);
-    } else {
+    } else if (awaitingAggregates.isWindowFull()) {
       Deferred deferred = defer(request, listener, row);
-      awaitingAggregates.addRequest(request, deferred.record(), new Versioned(deferred, version));
+      awaitingAggregates.addToBacklog(
+          () -> {
+            resume(deferred);
+            return takeNextRequest(version, listener, row);
+          });
+    } else {
+      awaitingAggregates.addRequest(takeNextRequest(version, listener, row));
     }
   }
 
-  private void finishAggregates(List<Versioned> requests, Aggregates.Batch values, Lease lease) {
+  private AggregateQueue.Request takeNextRequest(Version version, ScoreListener listener, int row) {
+    PredictionRecord record = unscored.takeNextRecord();
+    unloggedMemory.charge(estimateWaitingBytes(record));
+    return new AggregateQueue.Request(record, version, listener, row);
+  }
+
+  /** The rest of the record is bounded by the window. */
+  private static int estimateWaitingBytes(PredictionRecord record) {
+    return record.getStringArray().length + REQUEST_OVERHEAD_BYTES;
+  }
+
+  private void finishAggregates(
+      List<AggregateQueue.Request> requests, Aggregates.Batch values, Lease lease) {
+    refreshFeatures();
     aggregateLease = lease;
-    for (Versioned waiting : requests) {
-      PredictionRecord record = resume(waiting.request());
+    for (AggregateQueue.Request request : requests) {
+      unloggedMemory.release(estimateWaitingBytes(request.record()));
+      PredictionRecord record = unscored.restoreNextRecord(request.record());
       values.setNextValues(record);
       features.dropRetired(record, record.eventTime);
-      unscored.addNextRecord(
-          waiting.version(), waiting.request().listener(), waiting.request().row());
+      unscored.addNextRecord(request.version(), request.listener(), request.row());
     }
     unscored.scoreRecords();
     aggregateLease = null;

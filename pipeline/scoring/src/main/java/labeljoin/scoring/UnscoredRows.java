@@ -69,7 +69,24 @@ final class UnscoredRows {
     if (++count == records.length) {
       scoreRecords();
     }
+    takeNextRecord();
+  }
+
+  /** Removes the next record from the pool, and replaces it. */
+  PredictionRecord takeNextRecord() {
+    PredictionRecord taken = nextRecord;
     nextRecord = pool.isEmpty() ? new PredictionRecord(schema) : pool.removeLast();
+    return taken;
+  }
+
+  /** Makes a record that was taken, perhaps under an earlier schema, the next one. */
+  PredictionRecord restoreNextRecord(PredictionRecord taken) {
+    if (taken.getFeatureCount() != nextRecord.getFeatureCount()) {
+      return nextRecord.decode(taken.encode());
+    }
+    pool.add(nextRecord);
+    nextRecord = taken;
+    return taken;
   }
 
   /** Scores the waiting records, and passes them to the sink. An exception fails only them. */

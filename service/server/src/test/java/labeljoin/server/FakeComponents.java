@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
@@ -224,7 +223,7 @@ final class FakeComponents {
     }
 
     @Override
-    public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
+    public Pages<byte[]> readAggregateChanges(AggregateQuery query) {
       throw new UnsupportedOperationException();
     }
 

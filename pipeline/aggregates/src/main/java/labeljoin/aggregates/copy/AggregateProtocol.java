@@ -3,12 +3,14 @@ package labeljoin.aggregates.copy;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import labeljoin.aggregates.index.Answer;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.format.PackedMessage;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
 
 /**
@@ -16,9 +18,13 @@ import labeljoin.core.runtime.Endpoint.TrafficClass;
  * protocol.
  */
 public final class AggregateProtocol {
-  /** From a scorer to every copy. A copy that is not in sync stores the rows, and refuses. */
+  /** From a scorer to two copies. A copy that is not in sync stores the rows, and refuses. */
   public static final Endpoint<Batch, Answers> COUNT =
       new Endpoint<>("aggregates.count", 1, Batch.class, Answers.class, TrafficClass.SCORING);
+
+  /** From a scorer to the third copy. One that is not in sync stores the rows, and refuses. */
+  public static final Endpoint<StoredBatches, Empty> STORE =
+      new Endpoint<>("aggregates.store", 1, StoredBatches.class, Empty.class, TrafficClass.SCORING);
 
   static final Endpoint<SyncRequest, SyncReply> SYNC =
       new Endpoint<>(
@@ -29,11 +35,12 @@ public final class AggregateProtocol {
    *
    * @param id unique among all scorers' recent batches
    * @param isRead false if the copy only stores the requests
-   * @param requests a {@link KeyRows} for each request and series of the slot
+   * @param sections each has a {@link KeyRows} for each request and series of the slot. They come
+   *     from different threads, so they are answered separately
    * @param placement empty, unless the copy has answered with an earlier epoch
    */
   public record Batch(
-      long epoch, long slotId, long id, boolean isRead, byte[] requests, byte[] placement)
+      long epoch, long slotId, long id, boolean isRead, List<byte[]> sections, byte[] placement)
       implements PackedMessage {
     public static Batch readFrom(DataInput input) throws IOException {
       return new Batch(
@@ -41,12 +48,12 @@ public final class AggregateProtocol {
           input.readLong(),
           input.readLong(),
           input.readBoolean(),
-          PackedMessage.readArray(input),
+          PackedMessage.readArrays(input),
           PackedMessage.readArray(input));
     }
 
     public Batch withPlacement(byte[] encoded) {
-      return new Batch(epoch, slotId, id, isRead, requests, encoded);
+      return new Batch(epoch, slotId, id, isRead, sections, encoded);
     }
 
     @Override
@@ -55,13 +62,13 @@ public final class AggregateProtocol {
       output.writeLong(slotId);
       output.writeLong(id);
       output.writeBoolean(isRead);
-      PackedMessage.writeArray(requests, output);
+      PackedMessage.writeArrays(sections, output);
       PackedMessage.writeArray(placement, output);
     }
 
     @Override
     public int estimateSize() {
-      return 5 * Long.BYTES + requests.length + placement.length;
+      return 4 * Long.BYTES + PackedMessage.getArraysSize(sections) + placement.length;
     }
   }
 
@@ -69,24 +76,54 @@ public final class AggregateProtocol {
    * The reply to a {@link Batch}.
    *
    * @param epoch the copy's. Unless it is the batch's, the copy has stored nothing
-   * @param content an {@link Answer} for each request that is read; or the placement, if the copy
-   *     has a later epoch
+   * @param contents for each section and then each shard, an {@link Answer} for each request of
+   *     that {@linkplain #getShardIndex shard}. If the copy has a later epoch, only the placement
    */
-  public record Answers(long epoch, long appliedCut, byte[] content) implements PackedMessage {
+  public record Answers(long epoch, long appliedCut, int shardCount, List<byte[]> contents)
+      implements PackedMessage {
     public static Answers readFrom(DataInput input) throws IOException {
-      return new Answers(input.readLong(), input.readLong(), PackedMessage.readArray(input));
+      return new Answers(
+          input.readLong(), input.readLong(), input.readInt(), PackedMessage.readArrays(input));
     }
 
     @Override
     public void writeTo(DataOutput output) throws IOException {
       output.writeLong(epoch);
       output.writeLong(appliedCut);
-      PackedMessage.writeArray(content, output);
+      output.writeInt(shardCount);
+      PackedMessage.writeArrays(contents, output);
     }
 
     @Override
     public int estimateSize() {
-      return 3 * Long.BYTES + content.length;
+      return 3 * Long.BYTES + PackedMessage.getArraysSize(contents);
+    }
+  }
+
+  /** Batches of one slot that the other two copies have answered. */
+  public record StoredBatches(List<Batch> batches) implements PackedMessage {
+    public static StoredBatches readFrom(DataInput input) throws IOException {
+      List<Batch> batches = new ArrayList<>();
+      for (int count = input.readInt(); count > 0; count--) {
+        batches.add(Batch.readFrom(input));
+      }
+      if (batches.isEmpty()) {
+        throw new IOException("the message has no batch");
+      }
+      return new StoredBatches(batches);
+    }
+
+    @Override
+    public void writeTo(DataOutput output) throws IOException {
+      output.writeInt(batches.size());
+      for (Batch batch : batches) {
+        batch.writeTo(output);
+      }
+    }
+
+    @Override
+    public int estimateSize() {
+      return Integer.BYTES + batches.stream().mapToInt(Batch::estimateSize).sum();
     }
   }
 
@@ -110,4 +147,9 @@ public final class AggregateProtocol {
       long incarnation, boolean hasGap, long position, long[] receivedIds, List<byte[]> contents) {}
 
   private AggregateProtocol() {}
+
+  /** Returns which of a copy's shards has the key at {@code position}. */
+  public static int getShardIndex(long position, int shardCount) {
+    return Integer.remainderUnsigned((int) position, shardCount);
+  }
 }

@@ -1,6 +1,6 @@
 package labeljoin.aggregates.copy;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +15,7 @@ import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.Series;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
@@ -24,6 +25,8 @@ import labeljoin.core.format.Codec;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.MemoryBudget;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.Network;
@@ -39,13 +42,18 @@ public final class CopyHost {
   private static final Logger LOG = LoggerFactory.getLogger(CopyHost.class);
   private static final long REPORT_PERIOD_MILLIS = 100;
 
-  /** A slot of this scorer. It has a copy once its store is open. */
+  /** A slot of this scorer. It has a copy once its stores are open. */
   private final class Assignment {
     final Layout layout;
     final Slot slot;
     final String storeName;
+    final List<EventLoop> shardLoops = new ArrayList<>();
     ScopedLoop scope = new ScopedLoop(loop);
+    boolean isOpened;
     @Nullable SlotCopy copy;
+
+    /** Completes once the last copy that was stopped no longer uses the stores. */
+    CompletableFuture<?> stopped = CompletableFuture.completedFuture(true);
 
     Assignment(Layout layout, Slot slot) {
       this.layout = layout;
@@ -56,7 +64,8 @@ public final class CopyHost {
     void stopCopy() {
       scope.close();
       if (copy != null) {
-        copy.closeScan();
+        stopped = copy.stop();
+        copy = null;
       }
     }
 
@@ -77,7 +86,9 @@ public final class CopyHost {
   private final Runnable onReady;
   private final EventLoop loop;
   private final CopyStores stores;
+  private final ShardLoops shardLoops;
   private final Map<Long, Assignment> assignmentsBySlotId = new TreeMap<>();
+  private int stoppingCount;
   private long epoch = -1;
   private boolean isReporting;
   private Health health = Health.GOOD;
@@ -104,6 +115,7 @@ public final class CopyHost {
     this.readCounts = readCounts;
     this.onReady = onReady;
     loop = context.createLoop(Loop.AGGREGATES);
+    shardLoops = new ShardLoops(context, loop);
     stores = new CopyStores(context, state);
   }
 
@@ -130,10 +142,14 @@ public final class CopyHost {
     loop.execute(this::applyPlacement);
     Network network = context.getNetwork();
     network.serve(
-        AggregateProtocol.COUNT,
-        new SheddingLoop(
-            loop, context.getClock(), context.getLimits().aggregates().deadlineMillis()),
-        (_, batch) -> CompletableFuture.completedFuture(answerBatch(batch)));
+        AggregateProtocol.COUNT, shardLoops.getHostLoop(), (_, batch) -> answerBatch(batch));
+    network.serve(
+        AggregateProtocol.STORE,
+        shardLoops.getHostLoop(),
+        (_, request) -> {
+          getCopy(request.batches().getFirst().slotId()).storeBatches(request.batches());
+          return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
+        });
     network.serve(
         AggregateProtocol.SYNC,
         loop,
@@ -153,25 +169,16 @@ public final class CopyHost {
       return placement;
     }
     epoch = placement.epoch();
-    Map<Long, Assignment> dropped = new HashMap<>(assignmentsBySlotId);
+    Map<Long, Assignment> dropped = new TreeMap<>(assignmentsBySlotId);
     for (Layout layout : placement.listLayouts()) {
-      List<Slot> slots = layout.listSlots(context.getSelf().id());
-      for (Slot slot : slots) {
+      for (Slot slot : layout.listSlots(context.getSelf().id())) {
         dropped.remove(slot.id());
-        assignmentsBySlotId.computeIfAbsent(
-            slot.id(), _ -> openCopy(new Assignment(layout, slot), slots.size()));
+        assignmentsBySlotId.computeIfAbsent(slot.id(), _ -> new Assignment(layout, slot));
       }
     }
-    dropped.values().forEach(Assignment::stopCopy);
-    assignmentsBySlotId.keySet().removeAll(dropped.keySet());
+    dropped.values().forEach(this::dropAssignment);
     assignmentsBySlotId.values().forEach(assignment -> configureCopy(assignment, placement));
-    if (epoch > 0) {
-      Set<String> storeNames =
-          assignmentsBySlotId.values().stream()
-              .map(assignment -> assignment.storeName)
-              .collect(Collectors.toSet());
-      stores.deleteOtherStores(storeNames, epoch);
-    }
+    updateStores();
     if (!isReporting && !assignmentsBySlotId.isEmpty()) {
       isReporting = true;
       state.subscribe(StateKeys.JOIN_PROGRESS, loop, _ -> followJoin());
@@ -180,34 +187,87 @@ public final class CopyHost {
     return placement;
   }
 
-  private Assignment openCopy(Assignment assignment, int slotCount) {
+  private void dropAssignment(Assignment assignment) {
+    assignmentsBySlotId.remove(assignment.slot.id());
+    assignment.stopCopy();
+    assignment.shardLoops.forEach(shardLoops::releaseLoop);
+    stoppingCount++;
+    assignment.stopped.thenRunAsync(
+        () -> {
+          stoppingCount--;
+          updateStores();
+        },
+        loop);
+  }
+
+  /** Opens the stores of new slots and deletes the others, unless a shard may still use one. */
+  private void updateStores() {
+    if (stoppingCount > 0) {
+      return;
+    }
+    assignmentsBySlotId.values().stream().filter(item -> !item.isOpened).forEach(this::openCopy);
+    if (epoch > 0) {
+      Set<String> storeNames =
+          assignmentsBySlotId.values().stream()
+              .map(assignment -> assignment.storeName)
+              .collect(Collectors.toSet());
+      stores.deleteOtherStores(storeNames, epoch);
+    }
+  }
+
+  private void openCopy(Assignment assignment) {
+    assignment.isOpened = true;
+    int slotCount = assignment.layout.listSlots(context.getSelf().id()).size();
     assignment.scope.onComplete(
-        stores.openStore(assignment.storeName, getMemoryBytes() / slotCount),
-        store -> startCopy(assignment, store),
+        stores.openStores(
+            assignment.storeName, shardLoops.getShardsPerCopy(), getMemoryBytes() / slotCount),
+        shardStores -> {
+          boolean isServing = view.getPlacement().serving().slots().contains(assignment.slot);
+          shardStores.forEach(_ -> assignment.shardLoops.add(shardLoops.acquireLoop(isServing)));
+          startCopy(assignment, shardStores);
+        },
         failure -> {
           throw failure;
         });
-    return assignment;
   }
 
-  private void startCopy(Assignment assignment, KeyValueStore store) {
-    Runnable rebuild =
-        () -> {
-          LOG.info(
-              "rebuilding slot {} of the aggregates, whose cut is unknown",
-              assignment.slot.formatName());
-          assignment.scope.close();
-          assignment.scope = new ScopedLoop(loop);
-          store.clear();
-          startCopy(assignment, store);
-        };
+  private void startCopy(Assignment assignment, List<KeyValueStore> shardStores) {
+    List<Series> allSeries =
+        Series.listSeries(
+            assignment.layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
+    List<CopyShard> shards = new ArrayList<>();
+    for (KeyValueStore store : shardStores) {
+      shards.add(
+          new CopyShard(context, assignment.shardLoops.get(shards.size()), allSeries, store));
+    }
     SlotCopy copy =
         new SlotCopy(
-            copyContext, assignment.scope, assignment.layout, assignment.slot, store, rebuild);
+            copyContext,
+            assignment.scope,
+            assignment.layout,
+            assignment.slot,
+            shards,
+            () -> rebuildCopy(assignment, shardStores));
     assignment.copy = copy;
     configureCopy(assignment, view.getPlacement());
     copy.start();
     copy.followCut(getJoinedCut());
+  }
+
+  private void rebuildCopy(Assignment assignment, List<KeyValueStore> shardStores) {
+    LOG.info(
+        "rebuilding slot {} of the aggregates, whose cut is unknown", assignment.slot.formatName());
+    assignment.stopCopy();
+    assignment.scope = new ScopedLoop(loop);
+    assignment.scope.onComplete(
+        assignment.stopped,
+        _ -> {
+          shardStores.forEach(KeyValueStore::clear);
+          startCopy(assignment, shardStores);
+        },
+        failure -> {
+          throw failure;
+        });
   }
 
   private void configureCopy(Assignment assignment, Placement placement) {
@@ -222,16 +282,16 @@ public final class CopyHost {
     return MemoryBudget.AGGREGATES.getBytes(context.getMemoryBytes());
   }
 
-  private Answers answerBatch(Batch batch) {
+  private CompletableFuture<Answers> answerBatch(Batch batch) {
     if (batch.placement().length > 0) {
       view.adoptPlacement(Codec.decode(batch.placement(), Placement.class));
     }
     Placement placement = applyPlacement();
     if (batch.epoch() != epoch) {
-      return new Answers(epoch, 0, batch.epoch() < epoch ? Codec.encode(placement) : new byte[0]);
+      List<byte[]> contents = batch.epoch() < epoch ? List.of(Codec.encode(placement)) : List.of();
+      return CompletableFuture.completedFuture(new Answers(epoch, 0, 0, contents));
     }
-    SlotCopy copy = getCopy(batch.slotId());
-    return new Answers(epoch, copy.getAppliedCut(), copy.answerBatch(batch));
+    return getCopy(batch.slotId()).answerBatch(batch);
   }
 
   private SlotCopy getCopy(long slotId) {

@@ -1,12 +1,16 @@
 package labeljoin.aggregates.copy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.cluster.ClusterState;
@@ -23,7 +27,8 @@ import labeljoin.core.storage.KeyValueStore;
  */
 final class CopyStores {
   private static final String DIRECTORY = "aggregates";
-  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-.*");
+  private static final Pattern NAME =
+      Pattern.compile("(?<copy>(?<epoch>\\d{1,18})-.*)-\\d-of-(?<shardCount>[1-9])");
 
   private static final int FILE_AGES_PER_RETENTION = 64;
   private static final Duration MIN_FILE_AGE = Duration.ofSeconds(30);
@@ -47,15 +52,32 @@ final class CopyStores {
     return "%s-%08x".formatted(slot.formatName(), content.hashCode());
   }
 
-  CompletableFuture<KeyValueStore> openStore(String name, long memoryBytes) {
+  /** Opens a store for each shard. A copy that is on the disk keeps its number of shards. */
+  CompletableFuture<List<KeyValueStore>> openStores(
+      String copyName, int newShardCount, long memoryBytes) {
     return loop.submit(
-        () ->
-            openStoresByName.computeIfAbsent(
-                name,
-                _ ->
-                    disk.openStore(
-                        DIRECTORY + "/" + name,
-                        new KeyValueStore.Settings(memoryBytes, this::getMaxFileAge))));
+        () -> {
+          int shardCount =
+              disk.list(DIRECTORY).stream()
+                  .map(NAME::matcher)
+                  .filter(matcher -> matcher.matches() && matcher.group("copy").equals(copyName))
+                  .mapToInt(matcher -> Integer.parseInt(matcher.group("shardCount")))
+                  .min()
+                  .orElse(newShardCount);
+          return IntStream.range(0, shardCount)
+              .mapToObj(index -> "%s-%d-of-%d".formatted(copyName, index, shardCount))
+              .map(name -> openStore(name, memoryBytes / shardCount))
+              .toList();
+        });
+  }
+
+  private KeyValueStore openStore(String name, long memoryBytes) {
+    return openStoresByName.computeIfAbsent(
+        name,
+        _ ->
+            disk.openStore(
+                DIRECTORY + "/" + name,
+                new KeyValueStore.Settings(memoryBytes, this::getMaxFileAge)));
   }
 
   /** A record must leave every file within an eighth of the retention after it expires. */
@@ -72,21 +94,21 @@ final class CopyStores {
   void deleteOtherStores(Set<String> keptNames, long epoch) {
     loop.execute(
         () -> {
-          openStoresByName.forEach(
-              (name, store) -> {
-                if (!keptNames.contains(name)) {
-                  store.close();
-                }
-              });
-          openStoresByName.keySet().retainAll(keptNames);
-          for (String name : disk.list(DIRECTORY)) {
-            Matcher matcher = NAME.matcher(name);
-            if (!keptNames.contains(name)
-                && matcher.matches()
-                && Long.parseLong(matcher.group(1)) <= epoch) {
-              disk.deleteStore(DIRECTORY + "/" + name);
+          Predicate<String> isObsolete =
+              name -> {
+                Matcher matcher = NAME.matcher(name);
+                return matcher.matches()
+                    && !keptNames.contains(matcher.group("copy"))
+                    && Long.parseLong(matcher.group("epoch")) <= epoch;
+              };
+          for (String name : List.copyOf(openStoresByName.keySet())) {
+            if (isObsolete.test(name)) {
+              Objects.requireNonNull(openStoresByName.remove(name)).close();
             }
           }
+          disk.list(DIRECTORY).stream()
+              .filter(isObsolete)
+              .forEach(name -> disk.deleteStore(DIRECTORY + "/" + name));
         });
   }
 }

@@ -1,12 +1,15 @@
 package labeljoin.aggregates.copy;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import labeljoin.aggregates.index.SeriesIndex;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
@@ -22,21 +25,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the join's changes to a copy, one range of cuts at a time. An empty copy's first range
  * starts at cut 0, so that one mechanism also builds a copy from the retained predictions.
+ *
+ * <p>Each shard stores its own progress, so they may differ after a restart. The shards that are
+ * behind then catch up with the others, and from there one scan serves all.
  */
 final class CutFollower {
   private static final Envelope ENVELOPE = new Envelope("LJAG", 1);
 
-  /** Requests wait behind this many changes. */
-  private static final int CHANGES_PER_TASK = 64;
+  /** Up to this lag, cuts are read one by one, which the join computes once for all copies. */
+  private static final int MAX_SINGLE_CUT_LAG = 4;
 
   /**
-   * What the store has besides the rows.
+   * What a shard's store has besides the rows.
    *
    * @param targetCut the end of the range that may be partly applied. A restart repeats that range,
    *     since a longer one would not remove what was only true at its end
    * @param targetTime that cut's time, which tells it from the same number in another history
    */
-  private record Progress(long appliedCut, long targetCut, long targetTime, long minRequestTime) {}
+  private record Progress(long appliedCut, long targetCut, long targetTime, long minRequestTime) {
+    static final Progress EMPTY = new Progress(0, 0, Times.NONE, Long.MIN_VALUE / 2);
+  }
 
   private final NodeContext context;
   private final EventLoop loop;
@@ -44,21 +52,22 @@ final class CutFollower {
   private final JoinReader join;
   private final Layout layout;
   private final Slot slot;
-  private final SeriesIndex index;
+  private final List<CopyShard> shards;
+  private final ShardSplitter splitter;
   private final Runnable onObsolete;
-  private Progress progress;
-  private @Nullable Pages<KeyRows> openScan;
+  private final List<Progress> progressByShard = new ArrayList<>();
+  private @Nullable Pages<byte[]> openScan;
+  private long appliedCut;
   private long joinedCut;
   private boolean isBusy = true;
-  private boolean isVerified;
 
-  /** {@code onObsolete} is called, and nothing more is done, if the store cannot be continued. */
+  /** {@code onObsolete} is called, and nothing more is done, if a store cannot be continued. */
   CutFollower(
       CopyContext copyContext,
       EventLoop loop,
       Layout layout,
       Slot slot,
-      SeriesIndex index,
+      List<CopyShard> shards,
       Runnable onObsolete) {
     context = copyContext.node();
     this.loop = loop;
@@ -66,32 +75,42 @@ final class CutFollower {
     join = copyContext.join();
     this.layout = layout;
     this.slot = slot;
-    this.index = index;
+    this.shards = shards;
     this.onObsolete = onObsolete;
-    byte[] stored = index.readMetadata();
-    progress =
-        stored == null
-            ? new Progress(0, 0, Times.NONE, index.getMinRequestTime())
-            : ENVELOPE.decode(stored, Progress.class);
-    index.raiseMinRequestTime(progress.minRequestTime);
+    splitter = new ShardSplitter(shards.size());
+    for (CopyShard shard : shards) {
+      byte[] stored = shard.getInitialMetadata();
+      progressByShard.add(
+          stored == null ? Progress.EMPTY : ENVELOPE.decode(stored, Progress.class));
+    }
   }
 
   void start() {
+    verifyShard(0);
+  }
+
+  /** Checks that the stored cuts are of this cluster's history, from {@code shardIndex} on. */
+  private void verifyShard(int shardIndex) {
+    if (shardIndex == shards.size()) {
+      continueRanges();
+      return;
+    }
+    Progress progress = progressByShard.get(shardIndex);
     if (progress.targetCut == 0) {
-      finishRange();
+      verifyShard(shardIndex + 1);
       return;
     }
     loop.onComplete(
         cuts.readSummary(progress.targetCut),
         cut -> {
           if (cut.time() == progress.targetTime) {
-            index.raiseMinEventTime(cut.getExpiryTime());
-            readRange();
+            shards.get(shardIndex).raiseExpiryTimes(progress.minRequestTime, cut.getExpiryTime());
+            verifyShard(shardIndex + 1);
           } else {
             onObsolete.run();
           }
         },
-        failure -> handleFailure(failure, this::start));
+        failure -> handleFailure(failure, () -> verifyShard(shardIndex)));
   }
 
   /** Releases the cursors of an unfinished range, once the loop is closed. */
@@ -101,75 +120,102 @@ final class CutFollower {
     }
   }
 
-  /** Returns 0 until the stored cut is known to be of this cluster's history. */
+  /** Returns 0 until the stored cuts are known to be of this cluster's history. */
   long getAppliedCut() {
-    return isVerified ? progress.appliedCut : 0;
+    return appliedCut;
   }
 
   void followCut(long cut) {
     joinedCut = Math.max(joinedCut, cut);
-    if (isBusy || joinedCut <= progress.appliedCut) {
-      return;
+    if (!isBusy) {
+      continueRanges();
     }
-    isBusy = true;
-    loop.onComplete(
-        cuts.readSummary(joinedCut), this::startRange, _ -> scheduleRetry(this::finishRange));
   }
 
-  private void startRange(CutSummary cut) {
+  /** Finishes a range that a shard has started, or else starts one for those that are behind. */
+  private void continueRanges() {
+    isBusy = true;
+    for (Progress progress : progressByShard) {
+      if (progress.appliedCut < progress.targetCut) {
+        readRange(progress);
+        return;
+      }
+    }
+    Progress oldest =
+        Collections.min(progressByShard, Comparator.comparingLong(Progress::appliedCut));
+    appliedCut = oldest.appliedCut;
+    long targetCut =
+        progressByShard.stream()
+            .mapToLong(Progress::appliedCut)
+            .filter(cut -> cut > appliedCut)
+            .min()
+            .orElse(
+                joinedCut - appliedCut > MAX_SINGLE_CUT_LAG
+                    ? joinedCut
+                    : Math.min(joinedCut, appliedCut + 1));
+    if (targetCut <= appliedCut) {
+      isBusy = false;
+      return;
+    }
+    loop.onComplete(
+        cuts.readSummary(targetCut),
+        cut -> startRange(oldest, cut),
+        _ -> scheduleRetry(this::continueRanges));
+  }
+
+  private void startRange(Progress progress, CutSummary cut) {
     // A request that was current at its scorer may be older when it arrives.
     long horizonMillis = ServedModels.getRetryHorizon(context.getClusterClock());
-    index.raiseMinRequestTime(cut.time() - 2 * horizonMillis);
-    index.raiseMinEventTime(cut.getExpiryTime());
-    saveProgress(progress.appliedCut, cut.number(), cut.time());
-    readRange();
+    long minRequestTime = Math.max(progress.minRequestTime, cut.time() - 2 * horizonMillis);
+    listShardIndexes(progress)
+        .forEach(index -> shards.get(index).raiseExpiryTimes(minRequestTime, cut.getExpiryTime()));
+    saveProgress(
+        progress, new Progress(progress.appliedCut, cut.number(), cut.time(), minRequestTime));
+    continueRanges();
   }
 
-  private void readRange() {
-    if (progress.appliedCut == progress.targetCut) {
-      finishRange();
-      return;
-    }
+  private void readRange(Progress range) {
     openScan =
         join.readAggregateChanges(
             new JoinReader.AggregateQuery(
                 layout.declarations(),
-                progress.appliedCut,
-                progress.targetCut,
+                range.appliedCut,
+                range.targetCut,
                 slot.fromPosition(),
                 slot.toPosition(),
-                progress.minRequestTime));
-    readPage(openScan);
+                range.minRequestTime));
+    readPage(range, openScan);
   }
 
-  private void readPage(Pages<KeyRows> pages) {
+  private void readPage(Progress range, Pages<byte[]> pages) {
     loop.onComplete(
         pages.readNext(),
         changes -> {
           if (changes.isEmpty()) {
-            saveProgress(progress.targetCut, progress.targetCut, progress.targetTime);
-            finishRange();
+            saveProgress(
+                range,
+                new Progress(
+                    range.targetCut, range.targetCut, range.targetTime, range.minRequestTime));
+            continueRanges();
           } else {
-            applyChanges(pages, changes);
+            loop.onComplete(
+                applyChanges(range, changes),
+                _ -> readPage(range, pages),
+                failure -> {
+                  throw failure;
+                });
           }
         },
-        failure -> handleFailure(failure, this::readRange));
+        failure -> handleFailure(failure, () -> readRange(range)));
   }
 
-  private void applyChanges(Pages<KeyRows> pages, List<KeyRows> changes) {
-    int count = Math.min(changes.size(), CHANGES_PER_TASK);
-    changes.subList(0, count).forEach(index::applyChange);
-    if (count == changes.size()) {
-      readPage(pages);
-    } else {
-      loop.execute(() -> applyChanges(pages, changes.subList(count, changes.size())));
-    }
-  }
-
-  private void finishRange() {
-    isVerified = true;
-    isBusy = false;
-    followCut(joinedCut);
+  private CompletableFuture<?> applyChanges(Progress range, List<byte[]> changes) {
+    byte[][] changesByShard = splitter.splitRows(changes);
+    return CompletableFuture.allOf(
+        listShardIndexes(range).stream()
+            .filter(index -> changesByShard[index].length > 0)
+            .map(index -> shards.get(index).applyChanges(changesByShard[index]))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void handleFailure(ServiceException failure, Runnable retry) {
@@ -184,8 +230,20 @@ final class CutFollower {
     loop.scheduleMillis(RetryPolicy.CALL.maxDelayMillis(), retry);
   }
 
-  private void saveProgress(long appliedCut, long targetCut, long targetTime) {
-    progress = new Progress(appliedCut, targetCut, targetTime, index.getMinRequestTime());
-    index.writeMetadata(ENVELOPE.encode(progress));
+  /** Returns the shards that are at the same cuts as {@code progress}. */
+  private List<Integer> listShardIndexes(Progress progress) {
+    return IntStream.range(0, shards.size())
+        .filter(index -> progressByShard.get(index).appliedCut == progress.appliedCut)
+        .filter(index -> progressByShard.get(index).targetCut == progress.targetCut)
+        .boxed()
+        .toList();
+  }
+
+  private void saveProgress(Progress previous, Progress next) {
+    byte[] metadata = ENVELOPE.encode(next);
+    for (int index : listShardIndexes(previous)) {
+      progressByShard.set(index, next);
+      shards.get(index).writeMetadata(metadata);
+    }
   }
 }

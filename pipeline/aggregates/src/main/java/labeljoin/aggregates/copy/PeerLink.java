@@ -70,6 +70,10 @@ final class PeerLink {
   }
 
   void sendRequest() {
+    if (copy.isOverloaded()) {
+      loop.scheduleMillis(PERIOD_MILLIS, this::sendRequest);
+      return;
+    }
     // Most listed batches were only on their way here.
     missingIds.removeIf(copy::containsBatch);
     Lease.Start start = lease.readStart();

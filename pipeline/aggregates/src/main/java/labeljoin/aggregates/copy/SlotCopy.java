@@ -1,43 +1,34 @@
 package labeljoin.aggregates.copy;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
-import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.KeyRows;
-import labeljoin.core.aggregate.Series;
-import labeljoin.core.format.ByteReader;
-import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
-import labeljoin.core.storage.KeyValueStore;
 
 /**
  * One incarnation of a slot's copy on this scorer. Its state is derived, so nothing is synced
  * before a reply. Rows come from three sources, all idempotent: the scorers, the {@link PeerLink
- * peers} and the {@link CutFollower cuts}. It answers only while it is in sync with a peer.
+ * peers} and the {@link CutFollower cuts}. It answers only while it is in sync with a peer. It runs
+ * on the host's loop, and its {@link CopyShard shards} hold the rows.
  */
 final class SlotCopy {
-  /** Bounds the cuts that a restart applies again. */
-  private static final long SYNC_PERIOD_MILLIS = 30_000;
-
-  /** Half of the wall time by which a large key's rows may be later than a request. */
-  private static final long SLACK_WALL_MILLIS = 500;
-
-  /** Expired rows are deleted this often in the shortest of the series' longest windows. */
-  private static final int SWEEPS_PER_WINDOW = 16;
-
   private final NodeContext context;
   private final Slot slot;
-  private final SeriesIndex index;
+  private final List<CopyShard> shards;
+  private final ShardSplitter splitter;
   private final BatchHistory history;
   private final CutFollower follower;
   private final List<PeerLink> links;
-  private final ExpirySweep sweep;
 
   private long minCut;
 
@@ -46,49 +37,35 @@ final class SlotCopy {
       EventLoop loop,
       Layout layout,
       Slot slot,
-      KeyValueStore store,
+      List<CopyShard> shards,
       Runnable onObsolete) {
     context = copyContext.node();
-    List<Series> allSeries =
-        Series.listSeries(layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
     this.slot = slot;
-    index =
-        new SeriesIndex(
-            store,
-            allSeries,
-            SeriesIndex.Shape.DEFAULT,
-            /* cacheBytes= */ 0,
-            context.getCluster().config().dedupeWindowMillis(),
-            context.getClusterClock().toEventDuration(SLACK_WALL_MILLIS));
+    this.shards = shards;
+    splitter = new ShardSplitter(shards.size());
     history = new BatchHistory(context.createRandom().nextLong() | 1);
-    follower = new CutFollower(copyContext, loop, layout, slot, index, onObsolete);
+    follower = new CutFollower(copyContext, loop, layout, slot, shards, onObsolete);
     links =
         slot.nodeIds().stream()
             .filter(nodeId -> !nodeId.equals(context.getSelf().id()))
             .map(nodeId -> new PeerLink(copyContext, loop, this, nodeId))
             .toList();
-    long windowMillis =
-        allSeries.stream().mapToLong(Series::getLongestWindowMillis).min().orElseThrow();
-    long sweepPeriodMillis =
-        Math.max(
-            ExpirySweep.MIN_PERIOD_MILLIS,
-            (long) (windowMillis / context.getCluster().config().clockSpeed() / SWEEPS_PER_WINDOW));
-    sweep = new ExpirySweep(index, loop, sweepPeriodMillis);
-    loop.repeatMillis(SYNC_PERIOD_MILLIS, store::startSync);
   }
 
   void start() {
     follower.start();
     links.forEach(PeerLink::sendRequest);
-    sweep.start();
   }
 
-  void closeScan() {
+  /** Call it once the copy's loop is closed. It completes once nothing uses the stores. */
+  CompletableFuture<?> stop() {
     follower.closeScan();
+    return CompletableFuture.allOf(
+        shards.stream().map(CopyShard::stop).toArray(CompletableFuture<?>[]::new));
   }
 
   void setMemoryBytes(long memoryBytes) {
-    index.setMaxCacheBytes(memoryBytes / 4 * 3);
+    shards.forEach(shard -> shard.setMemoryBytes(memoryBytes / 4 * 3 / shards.size()));
     history.setMaxBytes(memoryBytes / 4);
   }
 
@@ -122,25 +99,78 @@ final class SlotCopy {
     return isInSync() && links.stream().allMatch(PeerLink::isStartComplete);
   }
 
-  /** Stores the batch, and returns its encoded answers. Throws unless this copy is in sync. */
-  byte[] answerBatch(Batch batch) {
+  /** Returns whether a task has waited for a shard for longer than a scorer would. */
+  boolean isOverloaded() {
+    return shards.stream().anyMatch(CopyShard::isOverloaded);
+  }
+
+  /** Stores the batch, and answers it on any thread. Throws unless this copy is in sync. */
+  CompletableFuture<Answers> answerBatch(Batch batch) {
+    checkNotOverloaded();
+    Answers empty = new Answers(batch.epoch(), getAppliedCut(), shards.size(), List.of());
     boolean isInSync = isInSync();
-    if (isInSync && batch.isRead()) {
-      history.addBatch(batch.id(), batch.requests(), context.getClock().getMonotonicMillis());
-      return index.answerBatch(batch.requests());
+    if (!isInSync || !batch.isRead()) {
+      storeNewBatches(List.of(batch));
+      checkInSync(isInSync);
+      return CompletableFuture.completedFuture(empty);
     }
-    repairBatch(batch.id(), batch.requests());
+    history.addBatch(batch.id(), batch.sections(), context.getClock().getMonotonicMillis());
+    PendingAnswers pending = new PendingAnswers(empty, batch.sections().size() * shards.size());
+    int contentIndex = 0;
+    for (byte[] section : batch.sections()) {
+      byte[][] requestsByShard = splitter.splitRows(List.of(section));
+      for (int index = 0; index < shards.size(); index++) {
+        pending.requestContent(contentIndex++, shards.get(index), requestsByShard[index]);
+      }
+    }
+    pending.countDown();
+    return pending.result;
+  }
+
+  /** Stores those of the batches that are new. Then it throws unless this copy is in sync. */
+  void storeBatches(List<Batch> batches) {
+    checkNotOverloaded();
+    storeNewBatches(batches);
+    checkInSync(isInSync());
+  }
+
+  private void storeNewBatches(List<Batch> batches) {
+    long nowMillis = context.getClock().getMonotonicMillis();
+    List<byte[]> sections = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (history.addBatch(batch.id(), batch.sections(), nowMillis)) {
+        sections.addAll(batch.sections());
+      }
+    }
+    storeRequests(sections);
+  }
+
+  private void checkInSync(boolean isInSync) {
     if (!isInSync) {
       throw ServiceException.unavailable(
           "the aggregates of node " + context.getSelf().id() + " are not in sync");
     }
-    return new byte[0];
   }
 
   void repairBatch(long id, byte[] requests) {
-    history.addBatch(id, requests, context.getClock().getMonotonicMillis());
-    for (ByteReader reader = new ByteReader(requests); reader.getRemaining() > 0; ) {
-      index.countRequest(KeyRows.decode(reader));
+    if (history.addBatch(id, List.of(requests), context.getClock().getMonotonicMillis())) {
+      storeRequests(List.of(requests));
+    }
+  }
+
+  private void storeRequests(List<byte[]> sections) {
+    byte[][] requestsByShard = splitter.splitRows(sections);
+    for (int index = 0; index < shards.size(); index++) {
+      if (requestsByShard[index].length > 0) {
+        shards.get(index).storeRequests(requestsByShard[index]);
+      }
+    }
+  }
+
+  private void checkNotOverloaded() {
+    if (isOverloaded()) {
+      throw ServiceException.unavailable(
+          "the aggregates of node " + context.getSelf().id() + " are overloaded");
     }
   }
 
@@ -161,5 +191,42 @@ final class SlotCopy {
 
   void followCut(long joinedCut) {
     follower.followCut(joinedCut);
+  }
+
+  /** Collects the shards' answers. The thread of the last one sends the reply. */
+  private static final class PendingAnswers {
+    final CompletableFuture<Answers> result = new CompletableFuture<>();
+    private final Answers header;
+    private final byte[][] contents;
+
+    /** The host holds one count until it has requested every content. */
+    private final AtomicInteger remainingCount = new AtomicInteger(1);
+
+    PendingAnswers(Answers header, int contentCount) {
+      this.header = header;
+      contents = new byte[contentCount][];
+    }
+
+    void requestContent(int index, CopyShard shard, byte[] requests) {
+      if (requests.length == 0) {
+        contents[index] = requests;
+        return;
+      }
+      remainingCount.incrementAndGet();
+      shard.answerRequests(
+          requests,
+          answers -> {
+            contents[index] = answers;
+            countDown();
+          });
+    }
+
+    void countDown() {
+      if (remainingCount.decrementAndGet() == 0) {
+        result.complete(
+            new Answers(
+                header.epoch(), header.appliedCut(), header.shardCount(), Arrays.asList(contents)));
+      }
+    }
   }
 }

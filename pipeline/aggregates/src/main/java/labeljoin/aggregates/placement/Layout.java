@@ -12,17 +12,18 @@ import labeljoin.core.aggregate.SeriesKey;
  */
 public record Layout(
     List<Declaration> declarations, List<List<String>> scorersByZone, List<Slot> slots) {
-  public Slot findSlot(SeriesKey key) {
+  /** Returns the index of the slot that has a {@link SeriesKey#getPosition position}. */
+  public int findSlotIndex(long position) {
     int low = 0;
     for (int high = slots.size() - 1; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (key.getPosition() < slots.get(middle).toPosition()) {
+      if (position < slots.get(middle).toPosition()) {
         high = middle;
       } else {
         low = middle + 1;
       }
     }
-    return slots.get(low);
+    return low;
   }
 
   public List<Slot> listSlots(String nodeId) {

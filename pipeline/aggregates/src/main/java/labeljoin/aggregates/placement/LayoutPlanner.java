@@ -16,7 +16,7 @@ import labeljoin.core.config.Role;
  * Computes the layout that a cluster should have. Each zone's scorers divide the positions evenly,
  * and a slot ends wherever one of their ranges does. So there are no more slots than scorers.
  */
-final class LayoutPlanner {
+public final class LayoutPlanner {
   private LayoutPlanner() {}
 
   static Layout planInitialLayout(ClusterSpec cluster) {
@@ -34,7 +34,8 @@ final class LayoutPlanner {
         Set.of());
   }
 
-  static List<String> listZones(ClusterSpec cluster) {
+  /** Returns them in the order of a slot's copies. */
+  public static List<String> listZones(ClusterSpec cluster) {
     return cluster.getInitialNodes(Role.SCORER).stream()
         .map(NodeSpec::zone)
         .distinct()

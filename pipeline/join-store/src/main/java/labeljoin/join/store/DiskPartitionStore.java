@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
@@ -29,7 +28,7 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.Schema;
 import labeljoin.join.store.block.BlockReads;
 import labeljoin.join.store.query.ActivityCursor;
-import labeljoin.join.store.query.AggregateCursor;
+import labeljoin.join.store.query.AggregateScans;
 import labeljoin.join.store.query.ExampleChangeCursor;
 import labeljoin.join.store.query.ExampleCursor;
 import labeljoin.join.store.query.LabelEffectCursor;
@@ -71,12 +70,14 @@ final class DiskPartitionStore implements PartitionStore {
   /** Each training round starts in the blocks in which the last one ended. */
   private final MiniblockExtents trainingMiniblocks;
 
+  private final AggregateScans aggregateScans;
   private @Nullable Schema schema;
   private @Nullable CutApplier applier;
 
   DiskPartitionStore(StoreState state) {
     this.state = state;
     trainingMiniblocks = new MiniblockExtents(state);
+    aggregateScans = new AggregateScans(state);
 
     state.blocks.setFeatureTypes(state.options.config().initialSchema().getTypes());
   }
@@ -260,9 +261,9 @@ final class DiskPartitionStore implements PartitionStore {
   }
 
   @Override
-  public Cursor<KeyRows> readAggregateChanges(AggregateQuery query, FeatureType[] types) {
+  public Cursor<byte[]> readAggregateChanges(AggregateQuery query, FeatureType[] types) {
     checkCuts(query.afterCut(), query.cut());
-    return new AggregateCursor(state, query, types);
+    return aggregateScans.openCursor(query, types);
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
@@ -235,7 +234,7 @@ public interface PartitionStore extends AutoCloseable {
   Cursor<JoinActivity> readActivity(long afterCut, long cut);
 
   /** {@code types} are those of a schema that has every feature of these cuts. */
-  Cursor<KeyRows> readAggregateChanges(AggregateQuery query, FeatureType[] types);
+  Cursor<byte[]> readAggregateChanges(AggregateQuery query, FeatureType[] types);
 
   Cursor<LabelEffect> readLabelEffects(long afterCut, long cut);
 

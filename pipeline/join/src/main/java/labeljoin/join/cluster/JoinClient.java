@@ -4,7 +4,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.AliasConflict;
@@ -180,7 +179,7 @@ public final class JoinClient implements JoinReader {
   }
 
   @Override
-  public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
+  public Pages<byte[]> readAggregateChanges(AggregateQuery query) {
     var layout = ExampleColumns.Layout.of(state.getSchema(), false);
     return openScan(
         ScanType.AGGREGATE_CHANGES,

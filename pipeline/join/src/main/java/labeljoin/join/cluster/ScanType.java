@@ -73,6 +73,26 @@ record ScanType<T>(
     }
   }
 
+  /** Passes sequences of encoded {@link KeyRows} on without decoding them. */
+  private record KeyRowsEncoding() implements PageEncoding<byte[]> {
+    private static final int ESTIMATED_ROW_BYTES = 48;
+
+    @Override
+    public void writeItem(byte[] item, PageWriter page) {
+      page.addBatch(item);
+    }
+
+    @Override
+    public void readItems(QueryProtocol.Page page, Collection<byte[]> output) {
+      output.addAll(page.batches());
+    }
+
+    @Override
+    public int getRowCount(byte[] item) {
+      return Math.ceilDiv(item.length, ESTIMATED_ROW_BYTES);
+    }
+  }
+
   static final ScanType<LabelEvent> UNMATCHED_LABELS =
       createForRows(
           (store, query) -> store.readUnmatchedLabels(query.cut()),
@@ -113,16 +133,15 @@ record ScanType<T>(
           (conflict, writer) -> ItemCodec.writeBytes(Codec.encode(conflict), writer),
           reader -> Codec.decode(ItemCodec.readBytes(reader), AliasConflict.class));
 
-  static final ScanType<KeyRows> AGGREGATE_CHANGES =
-      createForRows(
-          (store, query) ->
+  static final ScanType<byte[]> AGGREGATE_CHANGES =
+      new ScanType<>(
+          (store, request) ->
               store.readAggregateChanges(
-                  Objects.requireNonNull(query.aggregates()),
-                  Objects.requireNonNull(query.layout())
+                  Objects.requireNonNull(request.query().aggregates()),
+                  Objects.requireNonNull(request.query().layout())
                       .featureTypes()
                       .toArray(FeatureType[]::new)),
-          KeyRows::encode,
-          KeyRows::decode);
+          new KeyRowsEncoding());
 
   static final ScanType<PredictionKey> MATCHING_IDS =
       createForRows(

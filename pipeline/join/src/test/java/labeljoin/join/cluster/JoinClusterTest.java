@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Declaration;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
@@ -318,7 +317,7 @@ class JoinClusterTest {
     cluster.assertReadMatches(0, 0, cut);
   }
 
-  private Pages<KeyRows> readAggregateChanges(long afterCut, long cut) {
+  private Pages<byte[]> readAggregateChanges(long afterCut, long cut) {
     Aggregate count =
         new Aggregate(
             Aggregate.MERCHANT_ID, Aggregate.Function.COUNT, Aggregate.NO_INPUT, "1h", 3_600_000);

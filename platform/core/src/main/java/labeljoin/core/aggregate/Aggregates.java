@@ -8,8 +8,8 @@ import labeljoin.core.runtime.Lease;
 public interface Aggregates {
   /** Requests that are sent together. One thread uses it at a time. */
   interface Batch {
-    /** {@code record} may then be reused, while {@code encoded}, its encoding, must not change. */
-    void addRecord(PredictionRecord record, byte[] encoded);
+    /** {@code record} must not change until the batch has been answered. */
+    void addRecord(PredictionRecord record);
 
     /**
      * Completes on any thread, within a deadline, and never fails. A request that has values may be
@@ -29,6 +29,9 @@ public interface Aggregates {
   boolean isComputed(int featureIndex);
 
   Batch createBatch();
+
+  /** Records that requests got no values, and were sent to no copy, because of an overload. */
+  void countShedRequests(int requestCount);
 
   /** Returns a cut that every later value reflects, or 0 if two copies of a slot do not answer. */
   CompletableFuture<Long> readAppliedCut();

@@ -12,6 +12,14 @@ public record KeyRows(int seriesIndex, SeriesKey key, Rows rows) {
     rows.encode(writer);
   }
 
+  /** Moves past one encoded item, and returns the {@link SeriesKey#getPosition} of its key. */
+  public static long skip(ByteReader reader) {
+    reader.skip(Short.BYTES);
+    long position = new SeriesKey(reader.readLong(), reader.readLong()).getPosition();
+    reader.skip(reader.readUnsignedShort() * reader.readInt() * Long.BYTES);
+    return position;
+  }
+
   public static KeyRows decode(ByteReader reader) {
     return new KeyRows(
         reader.readUnsignedShort(),

@@ -32,7 +32,11 @@ public interface JoinReader {
       long cut,
       long fromPosition,
       long toPosition,
-      long minRequestTime) {}
+      long minRequestTime) {
+    public boolean containsPosition(long position) {
+      return position >= fromPosition && position < toPosition;
+    }
+  }
 
   /** Identifies one use of a request id. */
   record PredictionKey(String requestId, long eventTime) {}
@@ -123,7 +127,8 @@ public interface JoinReader {
 
   /**
    * Returns rows that bring a copy of the aggregates from {@code afterCut} to {@code cut}, in no
-   * particular order. From cut 0, they are those of all retained predictions.
+   * particular order. From cut 0, they are those of all retained predictions. An item is a sequence
+   * of encoded {@link KeyRows}.
    */
-  Pages<KeyRows> readAggregateChanges(AggregateQuery query);
+  Pages<byte[]> readAggregateChanges(AggregateQuery query);
 }

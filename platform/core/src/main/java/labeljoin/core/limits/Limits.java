@@ -95,8 +95,9 @@ public record Limits(
    *
    * @param deadlineMillis the time after which a value is missing. By default a late score is worth
    *     more than one without aggregates
+   * @param coresPerShard a new copy gets one thread for this many cores
    */
-  public record Aggregates(long deadlineMillis) {}
+  public record Aggregates(long deadlineMillis, int coresPerShard) {}
 
   public static Limits createDefault(long heapBytes) {
     return new Limits(
@@ -136,6 +137,7 @@ public record Limits(
             /* maxListedCount= */ 2000,
             /* verificationBytes= */ 128 << 10,
             /* scrubPauseMillis= */ 30_000),
-        new Aggregates(Long.getLong("labeljoin.aggregates.deadlineMillis", 200)));
+        new Aggregates(
+            Long.getLong("labeljoin.aggregates.deadlineMillis", 200), /* coresPerShard= */ 8));
   }
 }

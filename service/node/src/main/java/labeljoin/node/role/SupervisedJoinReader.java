@@ -2,7 +2,6 @@ package labeljoin.node.role;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
@@ -78,7 +77,7 @@ public final class SupervisedJoinReader implements JoinReader {
   }
 
   @Override
-  public Pages<KeyRows> readAggregateChanges(AggregateQuery query) {
+  public Pages<byte[]> readAggregateChanges(AggregateQuery query) {
     return client.openPages(join -> join.readAggregateChanges(query));
   }
 

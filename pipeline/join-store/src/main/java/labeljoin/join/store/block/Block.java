@@ -1,5 +1,6 @@
 package labeljoin.join.store.block;
 
+import java.util.BitSet;
 import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.column.MiniblockRows;
@@ -21,6 +22,13 @@ public interface Block {
 
   /** Returns the encoded {@link PredictionRecord}, byte for byte as it was logged. */
   byte[] readRecord(int rowIndex);
+
+  /**
+   * Like {@link #readRecord(int)}, but the record may lack any feature outside {@code features}.
+   */
+  default byte[] readRecord(int rowIndex, BitSet features) {
+    return readRecord(rowIndex);
+  }
 
   /** Returns about an upper bound on the size of the row's record. */
   int getMaxRecordBytes(int rowIndex);

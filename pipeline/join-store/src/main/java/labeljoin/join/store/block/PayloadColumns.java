@@ -1,6 +1,7 @@
 package labeljoin.join.store.block;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumns.Field;
@@ -11,6 +12,7 @@ import labeljoin.core.record.Schema;
 import labeljoin.join.store.column.BytesColumn;
 import labeljoin.join.store.column.ColumnReader;
 import labeljoin.join.store.column.MiniblockRows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decoders of a block's payload group; see {@link BlockEncoder}. They return one row as a
@@ -18,6 +20,9 @@ import labeljoin.join.store.column.MiniblockRows;
  */
 final class PayloadColumns {
   private record FeatureColumn(int feature, int prefixBytes, BytesColumn values) {}
+
+  /** The columns of {@code features}, and their bits in a presence bitmap. */
+  private record Projection(BitSet features, FeatureColumn[] columns, byte[] mask) {}
 
   private static final int UNKNOWN_SIZE = -1;
 
@@ -34,6 +39,7 @@ final class PayloadColumns {
   private final FeatureColumn[] features;
   private final BytesColumn remainder;
   private int maxFeatureBytes = UNKNOWN_SIZE;
+  private @Nullable Projection lastProjection;
 
   /** Reads the descriptors of the group that {@code reader} has opened. */
   PayloadColumns(ColumnReader reader) {
@@ -57,8 +63,11 @@ final class PayloadColumns {
     remainder = BytesColumn.readDescriptor(reader);
   }
 
-  /** Appends the part of a record that follows its event time. */
-  void writeRecord(int row, ByteWriter output) {
+  /**
+   * Appends the part of a record that follows its event time. It may lack the features outside
+   * {@code selectedFeatures}, unless that is null. The set must not change.
+   */
+  void writeRecord(int row, @Nullable BitSet selectedFeatures, ByteWriter output) {
     reader.selectRow(row);
     attempt.writeValue(reader, output);
     modelVersion.writeValue(reader, output);
@@ -71,7 +80,16 @@ final class PayloadColumns {
     writePrefixed(merchantId, reader, 1, output);
     int shapeOffset = output.getSize();
     shape.writeValue(reader, output);
-    for (FeatureColumn column : features) {
+    FeatureColumn[] columns = features;
+    // The remainder can only be parsed with the whole bitmap.
+    if (selectedFeatures != null && remainder.getMaxLength() == 0) {
+      Projection projection = getProjection(selectedFeatures);
+      columns = projection.columns;
+      for (int index = 0, offset = shapeOffset + Short.BYTES; offset < output.getSize(); index++) {
+        output.getArray()[offset++] &= index < projection.mask.length ? projection.mask[index] : 0;
+      }
+    }
+    for (FeatureColumn column : columns) {
       if (!BlockEncoder.isPresent(output.getArray(), shapeOffset, column.feature)) {
         continue;
       }
@@ -83,6 +101,19 @@ final class PayloadColumns {
       }
     }
     remainder.writeValue(reader, output);
+  }
+
+  private Projection getProjection(BitSet selectedFeatures) {
+    if (lastProjection == null || !lastProjection.features.equals(selectedFeatures)) {
+      lastProjection =
+          new Projection(
+              selectedFeatures,
+              Arrays.stream(features)
+                  .filter(column -> selectedFeatures.get(column.feature))
+                  .toArray(FeatureColumn[]::new),
+              selectedFeatures.toByteArray());
+    }
+    return lastProjection;
   }
 
   static void writePrefixed(

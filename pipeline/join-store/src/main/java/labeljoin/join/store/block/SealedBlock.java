@@ -1,6 +1,7 @@
 package labeljoin.join.store.block;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumnsWriter;
@@ -110,13 +111,22 @@ final class SealedBlock implements Block {
 
   @Override
   public byte[] readRecord(int rowIndex) {
+    return assembleRecord(rowIndex, null);
+  }
+
+  @Override
+  public byte[] readRecord(int rowIndex, BitSet features) {
+    return assembleRecord(rowIndex, features);
+  }
+
+  private byte[] assembleRecord(int rowIndex, @Nullable BitSet features) {
     ByteWriter output = buffers.output;
     output.truncate(0);
     KeyColumns keys = selectKeys(rowIndex);
     PayloadColumns.writePrefixed(keys.id, buffers.keys, 1, output);
     output.writeLong(buffers.keys.getLong(keys.time));
 
-    openPayload().writeRecord(rowIndex, output);
+    openPayload().writeRecord(rowIndex, features, output);
     byte[] record = output.toByteArray();
     if (record.length > MAX_SCRATCH_BYTES / 2) {
       buffers.releaseIfLarge();

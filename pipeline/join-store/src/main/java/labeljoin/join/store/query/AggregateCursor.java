@@ -6,6 +6,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.record.FeatureType;
 import labeljoin.join.store.Cursor;
@@ -15,15 +16,17 @@ import labeljoin.join.store.state.StoreState;
 
 /**
  * What a range of cuts changes in the series of aggregates. It makes one pass for the series of
- * payments, and one for those of frauds, which reads only the rows that have had a fraud label.
+ * payments, and one for those of frauds, which reads only the rows that have had a fraud label. An
+ * item is a sequence of encoded {@link KeyRows}.
  */
-public final class AggregateCursor implements Cursor<KeyRows> {
+final class AggregateCursor implements Cursor<byte[]> {
   private final StoreState state;
   private final AggregateQuery query;
   private final List<Pass> passes = new ArrayList<>();
   private final long purgeCut;
+  private final ByteWriter page = new ByteWriter(0);
 
-  public AggregateCursor(StoreState state, AggregateQuery query, FeatureType[] types) {
+  AggregateCursor(StoreState state, AggregateQuery query, FeatureType[] types) {
     this.state = state;
     this.query = query;
     purgeCut = state.erasures.getPurgeCut();
@@ -36,20 +39,28 @@ public final class AggregateCursor implements Cursor<KeyRows> {
     }
   }
 
+  /** Throws {@code EXPIRED} if the changes after {@code afterCut} are no longer complete. */
+  static void checkChangesAreKept(StoreState state, long afterCut) {
+    CutRange.checkCutIsKept(state, afterCut);
+    if (afterCut < state.erasures.getPurgeCut()) {
+      throw new ServiceException(
+          ErrorCode.EXPIRED, "records that were erased after cut " + afterCut + " are deleted");
+    }
+  }
+
   @Override
-  public boolean readPage(List<KeyRows> output) {
+  public boolean readPage(List<byte[]> output) {
     if (query.afterCut() > 0) {
-      CutRange.checkCutIsKept(state, query.afterCut());
-      if (query.afterCut() < state.erasures.getPurgeCut()) {
-        throw new ServiceException(
-            ErrorCode.EXPIRED,
-            "records that were erased after cut " + query.afterCut() + " are deleted");
-      }
+      checkChangesAreKept(state, query.afterCut());
     } else if (purgeCut != state.erasures.getPurgeCut()) {
       throw ServiceException.unavailable("erased records were deleted during the scan");
     }
-    if (!passes.isEmpty() && !passes.getFirst().readPage(output)) {
+    if (!passes.isEmpty() && !passes.getFirst().readPage(page)) {
       passes.removeFirst();
+    }
+    if (page.getSize() > 0) {
+      output.add(page.toByteArray());
+      page.truncate(0);
     }
     return !passes.isEmpty();
   }
@@ -89,7 +100,7 @@ public final class AggregateCursor implements Cursor<KeyRows> {
           query.afterCut() == 0 ? query.cut() : query.afterCut(), query.cut());
     }
 
-    boolean readPage(List<KeyRows> output) {
+    boolean readPage(ByteWriter output) {
       if (changes.readOverflowPage(output)) {
         return true;
       } else if (!hasRows) {
@@ -110,7 +121,7 @@ public final class AggregateCursor implements Cursor<KeyRows> {
       return hasRows || changes.hasOverflowPages();
     }
 
-    private int visitRow(ScannedRow row, List<KeyRows> output) {
+    private int visitRow(ScannedRow row, ByteWriter output) {
       // An expired row may remain in its block after its attempts have been deleted.
       boolean mayHaveChanged =
           row.arrivalCut <= query.cut()

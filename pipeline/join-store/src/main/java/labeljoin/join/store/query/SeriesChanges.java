@@ -1,15 +1,19 @@
 package labeljoin.join.store.query;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
@@ -42,6 +46,10 @@ final class SeriesChanges {
   private final AggregateQuery query;
   private final List<Series> allSeries;
   private final PredictionRecord record;
+
+  /** The features that are keys or inputs of aggregates. */
+  private final BitSet usedFeatures = new BitSet();
+
   private final Map<SeriesKey, KeyRows> changesByKey = new LinkedHashMap<>();
   private final ArrayDeque<OverflowScan> overflowScans = new ArrayDeque<>();
   private int byteCount;
@@ -52,14 +60,48 @@ final class SeriesChanges {
     this.query = query;
     this.allSeries = allSeries;
     record = new PredictionRecord(types);
+    query.declarations().stream()
+        .map(Declaration::aggregate)
+        .flatMapToInt(aggregate -> IntStream.of(aggregate.keyIndex(), aggregate.inputIndex()))
+        .filter(featureIndex -> featureIndex >= 0)
+        .forEach(usedFeatures::set);
   }
 
-  /** Returns the size of the records that it has read. */
-  int addChanges(ScannedRow row, List<KeyRows> output) {
-    changesByKey.clear();
+  /**
+   * Appends encoded {@link KeyRows}, and returns the number of bytes that it has read or written.
+   */
+  int addChanges(ScannedRow row, ByteWriter output) {
+    int startSize = output.getSize();
     byteCount = 0;
-    Timeline timeline = row.createTimeline();
     boolean erased = row.getErasureCut() <= query.cut();
+    if (erased || row.isAnnotatedAfter(0)) {
+      addTimelineChanges(row, erased);
+      writeChanges(output);
+    } else if (!allSeries.getFirst().isFraud()) {
+      writeOnlyRecord(row, output);
+    }
+    return Math.max(byteCount, output.getSize() - startSize);
+  }
+
+  /** Writes the rows of a new prediction that has one record and no label, as nearly all do. */
+  private void writeOnlyRecord(ScannedRow row, ByteWriter output) {
+    decodeRecord(row.block.readRecord(row.getRowIndex(), usedFeatures));
+    for (Series series : allSeries) {
+      KeyRows change = series.createChange(record);
+      if (change != null && query.containsPosition(change.key().getPosition())) {
+        series.addPayment(change.rows(), record, row.eventTime, record.attempt, query.cut());
+        change.encode(output);
+      }
+    }
+  }
+
+  private void writeChanges(ByteWriter output) {
+    changesByKey.values().forEach(change -> change.encode(output));
+    changesByKey.clear();
+  }
+
+  private void addTimelineChanges(ScannedRow row, boolean erased) {
+    Timeline timeline = row.createTimeline();
     if (allSeries.getFirst().isFraud()) {
       if (!erased) {
         addFrauds(row, timeline, query.cut(), false);
@@ -72,8 +114,6 @@ final class SeriesChanges {
     } else {
       addPayments(row, timeline);
     }
-    output.addAll(changesByKey.values());
-    return byteCount;
   }
 
   boolean hasOverflowPages() {
@@ -81,16 +121,15 @@ final class SeriesChanges {
   }
 
   /** Returns false if there was none to read. */
-  boolean readOverflowPage(List<KeyRows> output) {
+  boolean readOverflowPage(ByteWriter output) {
     OverflowScan scan = overflowScans.peekFirst();
     if (scan == null) {
       return false;
     }
-    changesByKey.clear();
     if (scan.eventTime <= state.getDroppedTime() || !scan.readPage.getAsBoolean()) {
       overflowScans.removeFirst();
     }
-    output.addAll(changesByKey.values());
+    writeChanges(output);
     return true;
   }
 
@@ -244,8 +283,7 @@ final class SeriesChanges {
   /** Returns where the rows of the decoded record go, or null if the query omits its key. */
   private @Nullable Rows findRows(Series series) {
     KeyRows change = series.createChange(record);
-    long position = change == null ? -1 : change.key().getPosition();
-    return change == null || position < query.fromPosition() || position >= query.toPosition()
+    return change == null || !query.containsPosition(change.key().getPosition())
         ? null
         : changesByKey.computeIfAbsent(change.key(), _ -> change).rows();
   }
