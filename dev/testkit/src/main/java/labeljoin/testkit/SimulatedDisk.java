@@ -2,6 +2,7 @@ package labeljoin.testkit;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -132,7 +133,7 @@ public final class SimulatedDisk {
   }
 
   public long getUsedBytes() {
-    return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
+    return files.values().stream().distinct().mapToLong(SimulatedFile::getSize).sum();
   }
 
   private long computeUsableBytes() {
@@ -288,6 +289,15 @@ public final class SimulatedDisk {
     }
 
     @Override
+    public void link(String source, String target) {
+      beginMutation(true);
+      if (files.containsKey(target)) {
+        throw new UncheckedIOException(new FileAlreadyExistsException(target));
+      }
+      addLink(new Link(Disk.getParent(target), null, target, getFile(source)));
+    }
+
+    @Override
     public void syncDirectory(String directory) {
       beginSync();
       unsyncedLinks.stream()
@@ -394,6 +404,12 @@ public final class SimulatedDisk {
       byte[] bytes = new byte[source.remaining()];
       source.get(bytes);
       file.mutate(position, bytes);
+    }
+
+    @Override
+    public void truncate(long size) {
+      mount.beginMutation(false);
+      getOpenFile().truncate(size);
     }
 
     @Override

@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import labeljoin.core.format.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A file's content in the page cache and on the device. */
 final class SimulatedFile {
   private static final int SECTOR_BYTES = 512;
 
-  private record Mutation(int position, byte[] bytes) {}
+  /** Without bytes, it truncates the file at {@code position}. */
+  private record Mutation(int position, byte @Nullable [] bytes) {}
 
   private final ByteWriter cached = new ByteWriter(0);
   private final ByteWriter durable = new ByteWriter(0);
@@ -38,6 +40,12 @@ final class SimulatedFile {
     unsynced.add(mutation);
   }
 
+  void truncate(long size) {
+    Mutation mutation = new Mutation(Math.toIntExact(size), null);
+    apply(mutation, cached);
+    unsynced.add(mutation);
+  }
+
   void sync() {
     unsynced.forEach(mutation -> apply(mutation, durable));
     unsynced.clear();
@@ -50,7 +58,7 @@ final class SimulatedFile {
       int writeOutcome = dropsAll ? 0 : random.nextInt(3);
       if (writeOutcome == 1) {
         apply(mutation, durable);
-      } else if (writeOutcome == 2) {
+      } else if (writeOutcome == 2 && mutation.bytes != null) {
         tear(mutation.position, mutation.bytes, random);
       }
     }
@@ -96,6 +104,10 @@ final class SimulatedFile {
 
   private static void apply(Mutation mutation, ByteWriter content) {
     byte[] bytes = mutation.bytes;
+    if (bytes == null) {
+      content.truncate(Math.min(content.getSize(), mutation.position));
+      return;
+    }
     int end = mutation.position + bytes.length;
     if (end > content.getSize()) {
       int offset = content.reserve(end - content.getSize());

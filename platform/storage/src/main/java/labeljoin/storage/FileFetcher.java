@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
 import labeljoin.core.runtime.EventLoop;
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * Copies files from other nodes into a directory. A file gets its name only once it is verified and
  * synced. Urgent copies run at full speed; the others run one at a time at {@link
  * #REPAIR_BYTES_PER_SECOND}. Used on one loop.
+ *
+ * <p>The copy of a {@link FileVersion} starts as a link to the longest local version, and writes
+ * only after its end. So the copies of one base name run one at a time.
  */
 final class FileFetcher {
   private static final long REPAIR_BYTES_PER_SECOND = 64L << 20;
@@ -38,6 +43,7 @@ final class FileFetcher {
 
   private static final class Fetch {
     final FileRef file;
+    final String baseName;
     final CompletableFuture<FileRef> result = new CompletableFuture<>();
     final List<String> triedSourceIds = new ArrayList<>();
     List<String> sourceIds = List.of();
@@ -45,10 +51,18 @@ final class FileFetcher {
     boolean offered;
     boolean started;
     boolean cancelled;
+
+    /** The copies of the same base name that wait for this one. */
+    final List<Fetch> successors = new ArrayList<>(0);
+
     @Nullable DiskFile output;
+
+    /** The local version to which the partial file is linked. */
+    @Nullable FileRef linkedVersion;
 
     Fetch(FileRef file) {
       this.file = file;
+      baseName = FileVersion.getBaseName(file.name());
     }
   }
 
@@ -56,8 +70,10 @@ final class FileFetcher {
   private final EventLoop loop;
   private final String directory;
   private final FileTransfer transfer;
+  private final VersionedFiles versions;
   private final LongConsumer copiedBytes;
   private final Map<String, Fetch> fetches = new LinkedHashMap<>();
+  private final Map<String, Integer> fetchCountsByBaseName = new HashMap<>();
   private final Queue<Fetch> urgentQueue = new ArrayDeque<>();
   private final Queue<Fetch> repairQueue = new ArrayDeque<>();
   private final List<Fetch> running = new ArrayList<>();
@@ -65,7 +81,13 @@ final class FileFetcher {
   /** Files that have their name, which is not durable yet. They still count as being fetched. */
   private final List<Fetch> renamed = new ArrayList<>();
 
-  FileFetcher(NodeContext context, EventLoop loop, String directory, FileTransfer transfer) {
+  FileFetcher(
+      NodeContext context,
+      EventLoop loop,
+      String directory,
+      FileTransfer transfer,
+      VersionedFiles versions) {
+    this.versions = versions;
     this.disk = context.getDisk();
     this.loop = loop;
     this.directory = directory;
@@ -86,6 +108,7 @@ final class FileFetcher {
     if (fetch == null) {
       fetch = new Fetch(file);
       fetches.put(file.name(), fetch);
+      fetchCountsByBaseName.merge(fetch.baseName, 1, Integer::sum);
       if (!urgent) {
         repairQueue.add(fetch);
       }
@@ -103,6 +126,16 @@ final class FileFetcher {
 
   boolean isFetching(String name) {
     return fetches.containsKey(name);
+  }
+
+  boolean isFetchingBase(String baseName) {
+    return fetchCountsByBaseName.containsKey(baseName);
+  }
+
+  /** Returns whether {@code name} is a version of a file of which a copy is pending. */
+  boolean mayExtendVersion(String name) {
+    FileVersion version = FileVersion.parseName(name);
+    return version != null && isFetchingBase(version.baseName());
   }
 
   void cancelUnless(Predicate<String> isRequired) {
@@ -134,9 +167,49 @@ final class FileFetcher {
   private void start(Fetch fetch) {
     if (!fetch.started) {
       fetch.started = true;
-      running.add(fetch);
-      loop.execute(() -> tryNextSource(fetch, "no node holds it"));
+      Fetch predecessor =
+          running.stream()
+              .filter(other -> other.baseName.equals(fetch.baseName))
+              .findAny()
+              .orElse(null);
+      if (predecessor == null) {
+        running.add(fetch);
+        loop.execute(() -> beginCopy(fetch));
+      } else {
+        predecessor.successors.add(fetch);
+        predecessor.urgent |= fetch.urgent;
+      }
     }
+  }
+
+  private void stopRunning(Fetch fetch) {
+    running.remove(fetch);
+    for (Fetch successor : fetch.successors) {
+      successor.started = false;
+      (successor.urgent ? urgentQueue : repairQueue).add(successor);
+    }
+    fetch.successors.clear();
+    startQueuedFetches();
+  }
+
+  private void beginCopy(Fetch fetch) {
+    try {
+      FileRef version = versions.findExtensibleVersion(fetch.file.name());
+      if (version != null && !version.equals(fetch.file)) {
+        disk.delete(getPartialPath(fetch));
+        disk.link(directory + "/" + version.name(), getPartialPath(fetch));
+        fetch.linkedVersion = version;
+        fetch.output = disk.open(getPartialPath(fetch));
+        if (version.size() >= fetch.file.size()) {
+          commit(fetch);
+          return;
+        }
+      }
+    } catch (UncheckedIOException e) {
+      fail(fetch, String.valueOf(e.getMessage()));
+      return;
+    }
+    tryNextSource(fetch, "no node holds it");
   }
 
   private void tryNextSource(Fetch fetch, String lastError) {
@@ -152,13 +225,15 @@ final class FileFetcher {
         transfer.download(
             sourceId,
             fetch.file,
+            fetch.linkedVersion,
             fetch.offered,
             (position, piece) -> writePiece(fetch, position, piece)),
         _ -> commit(fetch),
         failure -> tryNextSource(fetch, failure.getMessage()));
   }
 
-  private long writePiece(Fetch fetch, long position, byte[] piece) {
+  private long writePiece(Fetch fetch, long position, ByteBuffer piece) {
+    int length = piece.remaining();
     if (fetch.cancelled) {
       throw ServiceException.unavailable("cancelled");
     }
@@ -166,28 +241,33 @@ final class FileFetcher {
       if (fetch.output == null) {
         fetch.output = disk.createForOverwrite(getPartialPath(fetch), fetch.file.size());
       }
-      fetch.output.write(position, ByteBuffer.wrap(piece));
-      if ((position + piece.length) / SYNC_INTERVAL_BYTES > position / SYNC_INTERVAL_BYTES) {
+      fetch.output.write(position, piece);
+      if ((position + length) / SYNC_INTERVAL_BYTES > position / SYNC_INTERVAL_BYTES) {
         fetch.output.sync();
       }
     } catch (UncheckedIOException e) {
       throw ServiceException.unavailable(String.valueOf(e.getMessage()));
     }
-    copiedBytes.accept(piece.length);
-    return fetch.urgent ? 0 : piece.length * 1_000_000L / REPAIR_BYTES_PER_SECOND;
+    copiedBytes.accept(length);
+    return fetch.urgent ? 0 : length * 1_000_000L / REPAIR_BYTES_PER_SECOND;
   }
 
   private void commit(Fetch fetch) {
+    FileRef linked = fetch.linkedVersion;
     try {
+      if (linked != null && !disk.exists(directory + "/" + linked.name())) {
+        fail(fetch, "the version that it extends is damaged");
+        return;
+      }
       Objects.requireNonNull(fetch.output).sync();
       disk.rename(getPartialPath(fetch), directory + "/" + fetch.file.name());
     } catch (UncheckedIOException e) {
       fail(fetch, String.valueOf(e.getMessage()));
       return;
     }
+    versions.recordCopy(fetch.file);
     renamed.add(fetch);
-    running.remove(fetch);
-    startQueuedFetches();
+    stopRunning(fetch);
     if (countRunning(true) == 0) {
       completeRenamedFetches();
     } else if (renamed.size() == 1) {
@@ -217,6 +297,7 @@ final class FileFetcher {
 
   private void fail(Fetch fetch, String reason) {
     remove(fetch);
+    versions.recordRemoval(fetch.file.name());
     deleteTemporaryFile(getPartialPath(fetch));
     fetch.result.completeExceptionally(
         ServiceException.unavailable(
@@ -228,8 +309,9 @@ final class FileFetcher {
       fetch.output.close();
     }
     fetches.remove(fetch.file.name());
-    running.remove(fetch);
-    startQueuedFetches();
+    fetchCountsByBaseName.computeIfPresent(
+        fetch.baseName, (_, count) -> count == 1 ? null : count - 1);
+    stopRunning(fetch);
   }
 
   private String getPartialPath(Fetch fetch) {

@@ -1,7 +1,6 @@
 package labeljoin.storage;
 
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
 import labeljoin.core.runtime.EventLoop;
@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One directory of immutable, checksummed files, which other nodes can copy. A name is never reused
  * for other content, so copies cannot conflict, and any node that has a file is as good a source as
- * any other. The user of this class decides which files the node should hold.
+ * any other. The user of this class decides which files the node should hold. Of a {@link
+ * FileVersion}, only the bytes after the longest local version are copied.
  *
  * <p>A damaged file is renamed, not deleted, since it may be the last copy. One that cannot be read
  * is left as it is, and counts as absent until it is readable again or replaced. Used on one loop,
@@ -43,6 +44,7 @@ public final class FileStore {
   private final FileTransfer transfer;
   private final FileFetcher fetcher;
   private final FileVerifier verifier;
+  private final VersionedFiles versions;
   private final LongConsumer corruptFileCount;
   private final Set<FileRef> unreadableFiles = new HashSet<>();
   private Consumer<FileRef> onReadable = _ -> {};
@@ -56,8 +58,11 @@ public final class FileStore {
     this.directory = directory;
     this.onLost = onLost;
     transfer = new FileTransfer(context, loop, directory);
-    fetcher = new FileFetcher(context, loop, directory, transfer);
-    verifier = new FileVerifier(context, loop, directory, this::handleVerdict);
+    versions = new VersionedFiles(disk, directory, this::contains);
+    fetcher = new FileFetcher(context, loop, directory, transfer, versions);
+    verifier =
+        new FileVerifier(
+            context, loop, directory, this::handleVerdict, versions::findCurrentVersion);
     corruptFileCount =
         context
             .getMetrics()
@@ -67,7 +72,7 @@ public final class FileStore {
 
   /** Lets other nodes copy this store's files. */
   public void startServing() {
-    transfer.serve(this::readPiece, this::verify);
+    transfer.serve(this::getPath, this::verify);
   }
 
   /** Sets what gets each file that was reported as lost, and has proved intact after all. */
@@ -97,7 +102,7 @@ public final class FileStore {
         return false;
       }
       try (DiskFile input = disk.open(getPath(file.name()))) {
-        return input.getSize() == file.size();
+        return FileVersion.isValidSize(file.name(), file.size(), input.getSize());
       }
     } catch (UncheckedIOException e) {
       return false;
@@ -204,7 +209,8 @@ public final class FileStore {
 
   /**
    * Deletes the unreferenced files among {@code names}, a result of {@link #listNames}. A damaged
-   * file stays while it is referenced and has not been replaced.
+   * file stays while it is referenced and has not been replaced, and a version while a copy may
+   * extend it.
    */
   public void deleteUnreferenced(List<String> names, Predicate<String> isReferenced) {
     for (String name : names) {
@@ -216,29 +222,14 @@ public final class FileStore {
       } else if (name.endsWith(CORRUPT_SUFFIX)) {
         required = isReferenced.test(baseName) && !disk.exists(getPath(baseName));
       } else {
-        required = isReferenced.test(name);
+        required = isReferenced.test(name) || fetcher.mayExtendVersion(name);
       }
       if (!required) {
+        versions.recordRemoval(name);
         disk.delete(directory + "/" + name);
       }
     }
-  }
-
-  private byte[] readPiece(FileTransfer.ReadRequest request) {
-    FileRef file = request.file();
-    try (DiskFile input = disk.open(getPath(file.name()))) {
-      byte[] piece = new byte[request.length()];
-      input.read(request.position(), ByteBuffer.wrap(piece));
-      return piece;
-    } catch (UncheckedIOException e) {
-      throw ServiceException.unavailable(
-          "node "
-              + context.getSelf().id()
-              + " cannot read "
-              + getPath(file.name())
-              + ": "
-              + e.getMessage());
-    }
+    versions.trimFiles(names, fetcher::isFetchingBase);
   }
 
   private void handleVerdict(FileRef file, FileVerifier.Verdict verdict) {
@@ -251,8 +242,13 @@ public final class FileStore {
       case UNREADABLE -> {
         if (unreadableFiles.add(file)) {
           LOGGER.warn("cannot read {}; it will be copied from another node", getPath(file.name()));
+          versions.forgetLastCopy(file.name());
           onLost.accept(file);
         }
+      }
+      case ABSENT -> {
+        unreadableFiles.remove(file);
+        onLost.accept(file);
       }
       case DAMAGED -> {
         unreadableFiles.remove(file);
@@ -268,6 +264,7 @@ public final class FileStore {
       corruptFileCount.accept(1);
       disk.rename(path, path + CORRUPT_SUFFIX);
     }
+    versions.handleDamage(file.name()).forEach(verifier::verify);
     onLost.accept(file);
   }
 

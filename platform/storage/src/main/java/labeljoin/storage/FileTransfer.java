@@ -5,7 +5,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.PackedMessage;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.runtime.DiskFile;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -26,19 +26,19 @@ public final class FileTransfer {
 
   record ReadRequest(FileRef file, long position, int length) {}
 
-  record Piece(byte[] bytes) implements PackedMessage {
+  record Piece(PooledBytes bytes) implements PackedMessage {
     public static Piece readFrom(DataInput input) throws IOException {
-      return new Piece(PackedMessage.readArray(input));
+      return new Piece(PooledBytes.readFrom(input));
     }
 
     @Override
     public void writeTo(DataOutput output) throws IOException {
-      PackedMessage.writeArray(bytes, output);
+      bytes.writeAndRelease(output);
     }
 
     @Override
     public int estimateSize() {
-      return Integer.BYTES + bytes.length;
+      return Integer.BYTES + bytes.getLength();
     }
   }
 
@@ -46,9 +46,9 @@ public final class FileTransfer {
   interface Sink {
     /**
      * Returns the delay in microseconds before the next piece is requested. A {@link
-     * ServiceException} ends the transfer.
+     * ServiceException} ends the transfer. {@code piece} is valid only during the call.
      */
-    long accept(long position, byte[] piece);
+    long accept(long position, ByteBuffer piece);
   }
 
   private final NodeContext context;
@@ -104,11 +104,12 @@ public final class FileTransfer {
   }
 
   /**
-   * Serves pieces; {@code onMismatch} gets each file that a receiver found to have a wrong
-   * checksum.
+   * Like {@link #serveDirectory}; {@code onMismatch} gets each file that a receiver found to have a
+   * wrong checksum.
    */
-  void serve(Function<ReadRequest, byte[]> pieceReader, Consumer<FileRef> onMismatch) {
-    servePieces(readEndpoint, pieceReader);
+  void serve(Function<String, String> getPath, Consumer<FileRef> onMismatch) {
+    servePieces(
+        readEndpoint, request -> readFromDisk(getPath.apply(request.file().name()), request));
     context
         .getNetwork()
         .serve(
@@ -122,18 +123,18 @@ public final class FileTransfer {
 
   /** Serves the files in {@code path} on this node's disk, for receivers that verify them. */
   public void serveDirectory(String path) {
-    servePieces(
-        readEndpoint,
-        request -> {
-          byte[] piece = new byte[request.length()];
-          try (DiskFile file = context.getDisk().open(path + "/" + request.file().name())) {
-            file.read(request.position(), ByteBuffer.wrap(piece));
-            return piece;
-          } catch (UncheckedIOException e) {
-            throw ServiceException.unavailable(
-                "cannot read " + request.file().name() + ": " + e.getMessage());
-          }
-        });
+    servePieces(readEndpoint, request -> readFromDisk(path + "/" + request.file().name(), request));
+  }
+
+  private PooledBytes readFromDisk(String path, ReadRequest request) {
+    try (DiskFile file = context.getDisk().open(path)) {
+      PooledBytes piece = PooledBytes.allocate(request.length());
+      file.read(request.position(), ByteBuffer.wrap(piece.getArray(), 0, piece.getLength()));
+      return piece;
+    } catch (UncheckedIOException e) {
+      throw ServiceException.unavailable(
+          "node " + context.getSelf().id() + " cannot read " + path + ": " + e.getMessage());
+    }
   }
 
   /** Serves the files that this node offers from its memory, which {@code findContent} returns. */
@@ -145,13 +146,12 @@ public final class FileTransfer {
           if (content == null) {
             throw ServiceException.unavailable(request.file().name() + " is no longer offered");
           }
-          return Arrays.copyOfRange(
-              content, (int) request.position(), (int) request.position() + request.length());
+          return PooledBytes.copyOf(content, (int) request.position(), request.length());
         });
   }
 
   private void servePieces(
-      Endpoint<ReadRequest, Piece> endpoint, Function<ReadRequest, byte[]> pieceReader) {
+      Endpoint<ReadRequest, Piece> endpoint, Function<ReadRequest, PooledBytes> pieceReader) {
     context
         .getNetwork()
         .serve(
@@ -184,7 +184,7 @@ public final class FileTransfer {
     return context
         .getNetwork()
         .call(sourceId, readEndpoint, request, timeoutMillis, loop)
-        .thenApply(Piece::bytes);
+        .thenApply(piece -> piece.bytes().toByteArray());
   }
 
   /** See {@link #download}. */
@@ -193,19 +193,22 @@ public final class FileTransfer {
     byte[] content = new byte[Math.toIntExact(file.size())];
     Sink sink =
         (position, piece) -> {
-          System.arraycopy(piece, 0, content, (int) position, piece.length);
+          piece.get(content, (int) position, piece.remaining());
           return 0;
         };
-    return download(sourceId, file, offered, sink).thenApply(_ -> content);
+    return download(sourceId, file, null, offered, sink).thenApply(_ -> content);
   }
 
   /**
    * Completes once {@code sink} has all of {@code file} and the checksum matched.
    *
+   * @param prefix the start of the file, which the receiver already has and is not sent
    * @param offered whether the source has the file in its memory, and not on its disk
    */
-  CompletableFuture<?> download(String sourceId, FileRef file, boolean offered, Sink sink) {
-    Download download = new Download(sourceId, offered ? offerEndpoint : readEndpoint, file, sink);
+  CompletableFuture<?> download(
+      String sourceId, FileRef file, @Nullable FileRef prefix, boolean offered, Sink sink) {
+    Download download =
+        new Download(sourceId, offered ? offerEndpoint : readEndpoint, file, prefix, sink);
     download.requestPiece();
     download.result.exceptionally(
         _ -> {
@@ -222,9 +225,19 @@ public final class FileTransfer {
     private final Sink sink;
     private final CRC32C checksum = new CRC32C();
     private final CompletableFuture<FileRef> result = new CompletableFuture<>();
+    private final long startPosition;
+    private final int prefixChecksum;
     private long position;
 
-    Download(String sourceId, Endpoint<ReadRequest, Piece> endpoint, FileRef file, Sink sink) {
+    Download(
+        String sourceId,
+        Endpoint<ReadRequest, Piece> endpoint,
+        FileRef file,
+        @Nullable FileRef prefix,
+        Sink sink) {
+      startPosition = prefix == null ? 0 : prefix.size();
+      prefixChecksum = prefix == null ? 0 : prefix.checksum();
+      position = startPosition;
       this.endpoint = endpoint;
       this.sourceId = sourceId;
       this.file = file;
@@ -240,16 +253,19 @@ public final class FileTransfer {
           result::completeExceptionally);
     }
 
-    private void acceptPiece(byte[] piece) {
+    private void acceptPiece(PooledBytes piece) {
       long delayMicros;
       try {
-        delayMicros = sink.accept(position, piece);
+        delayMicros =
+            sink.accept(position, ByteBuffer.wrap(piece.getArray(), 0, piece.getLength()));
+        checksum.update(piece.getArray(), 0, piece.getLength());
       } catch (ServiceException failure) {
         result.completeExceptionally(failure);
         return;
+      } finally {
+        piece.release();
       }
-      checksum.update(piece);
-      position += piece.length;
+      position += piece.getLength();
       Runnable nextStep = position < file.size() ? this::requestPiece : this::finish;
       if (delayMicros > 0) {
         loop.scheduleMicros(delayMicros, nextStep);
@@ -259,7 +275,9 @@ public final class FileTransfer {
     }
 
     private void finish() {
-      if ((int) checksum.getValue() == file.checksum()) {
+      if (Checksums.combineChecksums(
+              prefixChecksum, (int) checksum.getValue(), position - startPosition)
+          == file.checksum()) {
         result.complete(file);
         return;
       }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import labeljoin.core.runtime.Disk;
@@ -28,7 +29,8 @@ final class FileVerifier {
   /** What a verification found. */
   enum Verdict {
     INTACT,
-    /** Absent, too short, or with a wrong checksum. */
+    ABSENT,
+    /** Too short, or with a wrong checksum. */
     DAMAGED,
     /** A read failed, which says nothing about the content. The verifier tries again. */
     UNREADABLE
@@ -47,6 +49,7 @@ final class FileVerifier {
   private final EventLoop loop;
   private final String directory;
   private final BiConsumer<FileRef, Verdict> onVerdict;
+  private final UnaryOperator<FileRef> findCurrentVersion;
   private final Set<FileRef> retriedFiles = new HashSet<>();
   private final Set<FileRef> urgentFiles = new HashSet<>();
   private final ByteBuffer buffer;
@@ -55,7 +58,9 @@ final class FileVerifier {
       NodeContext context,
       EventLoop loop,
       String directory,
-      BiConsumer<FileRef, Verdict> onVerdict) {
+      BiConsumer<FileRef, Verdict> onVerdict,
+      UnaryOperator<FileRef> findCurrentVersion) {
+    this.findCurrentVersion = findCurrentVersion;
     this.context = context;
     this.loop = loop;
     this.directory = directory;
@@ -95,7 +100,8 @@ final class FileVerifier {
 
   private void scrubNext(Iterator<FileRef> files, Runnable onDone) {
     if (files.hasNext()) {
-      startVerification(files.next(), true, () -> scrubNext(files, onDone));
+      startVerification(
+          findCurrentVersion.apply(files.next()), true, () -> scrubNext(files, onDone));
     } else {
       onDone.run();
     }
@@ -114,7 +120,7 @@ final class FileVerifier {
       return;
     }
     if (input == null) {
-      onVerdict.accept(file, Verdict.DAMAGED);
+      onVerdict.accept(file, Verdict.ABSENT);
       loop.execute(onDone);
     } else {
       new Verification(file, input, throttled, onDone).readNext();

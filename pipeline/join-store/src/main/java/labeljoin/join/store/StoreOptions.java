@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the budget for write buffers, which use at most 32 MB; filters may take four
  *     times {@code memoryBytes}
  * @param blockRowCount rows per block, at most {@link #MAX_BLOCK_ROW_COUNT}
- * @param maxFileBytes the scale of file sizes: a block file has at most half of it until the
+ * @param maxFileBytes the scale of file sizes: a block file has about half of it until the
  *     partition has 32 times as much
  * @param pageBytes the size of a cursor's page
  * @param cold null to keep all blocks on the disk

@@ -79,19 +79,20 @@ class LargeStateTest {
   void blockFilesGrowWithThePartition() {
     // A row takes a page of 1 KB, and a new file has at most 32 of them.
     StoreFixture large = new StoreFixture(StoreFixture.CONFIG, 4 << 10, 1);
-    List<Long> fileCounts = new ArrayList<>();
+    List<List<String>> fileNames = new ArrayList<>();
     for (int hour = 1; hour <= 50; hour++) {
       large.setTime(ORIGIN + hour * HOUR);
       large.applyCut(createHour(hour, 1000));
       large.finishMaintenance(0);
       large.deleteUnusedFiles();
-      fileCounts.add(
+      fileNames.add(
           large.disk.list(StoreFixture.DIRECTORY).stream()
               .filter(name -> name.endsWith(".blocks"))
-              .count());
+              .toList());
     }
-    assertThat(fileCounts.get(49) - fileCounts.get(29)).isLessThan(fileCounts.get(19) / 8);
-    assertThat(fileCounts.get(49)).as("old files are not rewritten").isGreaterThan(700);
+    assertThat(fileNames.get(49).size() - fileNames.get(29).size()).isLessThan(50);
+    assertThat(fileNames.get(49)).hasSizeLessThan(300);
+    assertThat(fileNames.get(49)).as("old files are not rewritten").containsAll(fileNames.get(19));
     large.reopenStore(0);
     assertThat(large.readExamples(0)).hasSize(49_000);
   }

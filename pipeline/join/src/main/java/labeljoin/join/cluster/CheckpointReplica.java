@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
@@ -65,10 +66,10 @@ final class CheckpointReplica {
 
   /** Verifies a file that a store could not read. */
   void verifyFile(String name) {
-    FileRef file = presentFiles.get(name);
-    if (file != null) {
-      files.verify(file);
-    }
+    String baseName = FileVersion.getBaseName(name);
+    presentFiles.values().stream()
+        .filter(file -> FileVersion.getBaseName(file.name()).equals(baseName))
+        .forEach(files::verify);
   }
 
   /** Reads a catalog from this disk, or from the first of {@code nodeIds} that delivers it. */

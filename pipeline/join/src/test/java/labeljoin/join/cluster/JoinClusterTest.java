@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -21,6 +22,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.format.FileVersion;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinProgress;
@@ -471,8 +473,15 @@ class JoinClusterTest {
         .getDisk()
         .takeSnapshot()
         .forEach(
-            (path, content) ->
-                assertThat(content).as(path).isEqualTo(intact.getOrDefault(path, content)));
+            (path, content) -> {
+              // The bytes after a version belong to no checkpoint.
+              FileVersion version = FileVersion.parseName(path);
+              UnaryOperator<byte[]> trim =
+                  bytes -> version == null ? bytes : Arrays.copyOf(bytes, (int) version.size());
+              assertThat(trim.apply(content))
+                  .as(path)
+                  .isEqualTo(trim.apply(intact.getOrDefault(path, content)));
+            });
     cluster.assertAllReadsMatch();
   }
 

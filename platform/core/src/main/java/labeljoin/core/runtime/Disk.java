@@ -61,6 +61,9 @@ public interface Disk {
   /** Renames atomically within one directory, replacing {@code target}. */
   void rename(String source, String target);
 
+  /** Gives {@code source} the further name {@code target}, which is new and in its directory. */
+  void link(String source, String target);
+
   void syncDirectory(String directory);
 
   long getUsableBytes();

@@ -13,6 +13,9 @@ public interface DiskFile extends AutoCloseable {
   /** Writes all of {@code source}. */
   void write(long position, ByteBuffer source);
 
+  /** Drops the bytes from {@code size} on. */
+  void truncate(long size);
+
   /**
    * Makes the content and size durable. A failure stops the node, since a retry could succeed
    * falsely.

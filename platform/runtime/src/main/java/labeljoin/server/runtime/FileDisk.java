@@ -128,6 +128,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void link(String source, String target) {
+    runUnchecked(() -> Files.createLink(resolve(target), resolve(source)));
+  }
+
+  @Override
   public void syncDirectory(String directory) {
     if (!exists(directory)) {
       return;
@@ -247,6 +252,11 @@ public final class FileDisk implements Disk {
       } finally {
         buffer.limit(limit);
       }
+    }
+
+    @Override
+    public void truncate(long size) {
+      runUnchecked(() -> channel.truncate(size));
     }
 
     @Override

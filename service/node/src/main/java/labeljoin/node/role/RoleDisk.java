@@ -77,6 +77,11 @@ final class RoleDisk implements Disk {
   }
 
   @Override
+  public void link(String source, String target) {
+    disk.link(source, target);
+  }
+
+  @Override
   public void syncDirectory(String directory) {
     disk.syncDirectory(directory);
   }
@@ -119,6 +124,11 @@ final class RoleDisk implements Disk {
     @Override
     public void write(long position, ByteBuffer source) {
       file.write(position, source);
+    }
+
+    @Override
+    public void truncate(long size) {
+      file.truncate(size);
     }
 
     @Override

@@ -77,6 +77,11 @@ final class BackupDisk implements Disk {
   }
 
   @Override
+  public void link(String source, String target) {
+    writableDisk.link(source, target);
+  }
+
+  @Override
   public void syncDirectory(String directory) {
     writableDisk.syncDirectory(directory);
   }
@@ -118,6 +123,11 @@ final class BackupDisk implements Disk {
 
     @Override
     public void write(long position, ByteBuffer source) {
+      throw new UnsupportedOperationException(path + " is open for reading only");
+    }
+
+    @Override
+    public void truncate(long size) {
       throw new UnsupportedOperationException(path + " is open for reading only");
     }
 

@@ -3,6 +3,7 @@ package labeljoin.join.store.block;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file of blocks, followed by their {@link BlockLocation}s in id order, which are loaded on first
- * use. The blocks of a file that is still being written can be read.
+ * use. The blocks of a file that is still being written can be read, and each checkpoint saves a
+ * version of it.
  *
  * <p>Of a cold file, only the locations, the {@link FileParts} and the first bytes of each block
  * are on the disk. The blocks are in the bucket.
@@ -30,12 +32,17 @@ public final class BlockFile implements Run {
    * What the manifest keeps of a file.
    *
    * @param cold null if the blocks are in the header's file
+   * @param segments null unless the file was not finished; they then replace the directory
    */
   public record Descriptor(
       RunHeader header,
       Summary summary,
       long directoryPosition,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ColdFile cold) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ColdFile cold,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<DirectorySegment> segments) {}
+
+  /** The locations of the blocks between the previous segment and {@code position}. */
+  public record DirectorySegment(long position, int blockCount) {}
 
   /** The sum of a file's {@link BlockInfo}s. */
   public record Summary(int blockCount, long minId, long maxId, Extent extent, double rowsPerSlot) {
@@ -193,11 +200,38 @@ public final class BlockFile implements Run {
     appendBlock(block.info(), block.keyBytes(), buffer.getArray(), offset, block.totalBytes());
   }
 
+  /**
+   * Makes the blocks so far durable, as a version of the file. Its directory segment includes each
+   * earlier one that is not twice as large. So n blocks have log n segments, and each location is
+   * written log n times.
+   */
+  void saveVersion(Function<StoreFile, RunHeader> headerFactory) {
+    List<DirectorySegment> segments =
+        new ArrayList<>(
+            descriptor == null ? List.of() : Objects.requireNonNull(descriptor.segments));
+    int blockCount = summary.blockCount - (descriptor == null ? 0 : descriptor.summary.blockCount);
+    if (blockCount == 0) {
+      return;
+    }
+    while (!segments.isEmpty() && segments.getLast().blockCount < 2 * blockCount) {
+      blockCount += segments.removeLast().blockCount;
+    }
+    long startPosition = segments.isEmpty() ? 0 : segments.getLast().position;
+    long position = file.getEndPosition();
+    segments.add(new DirectorySegment(position, blockCount));
+    file.append(
+        encodeLocations(
+            getLocations().stream().filter(block -> block.position() > startPosition).toList()));
+    descriptor =
+        new Descriptor(
+            headerFactory.apply(file.addVersion()), summary, position, null, List.copyOf(segments));
+  }
+
   void finishFile(Function<StoreFile, RunHeader> headerFactory) {
     long directoryPosition = file.getEndPosition();
-    file.append(encodeLocations());
+    file.append(encodeLocations(getLocations()));
     descriptor =
-        new Descriptor(headerFactory.apply(file.finish()), summary, directoryPosition, null);
+        new Descriptor(headerFactory.apply(file.finish()), summary, directoryPosition, null, null);
   }
 
   /**
@@ -205,7 +239,7 @@ public final class BlockFile implements Run {
    */
   void finishColdFile(BlockFile source, ColdFile cold, FileParts coldParts) {
     long directoryPosition = file.getEndPosition();
-    ByteWriter directory = source.encodeLocations();
+    ByteWriter directory = encodeLocations(source.getLocations());
     coldParts.encode(directory);
     file.append(directory);
     ReadBuffer buffer = new ReadBuffer();
@@ -221,12 +255,12 @@ public final class BlockFile implements Run {
     locations = null;
     descriptor =
         new Descriptor(
-            source.getHeader().replaceFile(file.finish()), summary, directoryPosition, cold);
+            source.getHeader().replaceFile(file.finish()), summary, directoryPosition, cold, null);
   }
 
-  private ByteWriter encodeLocations() {
-    ByteWriter directory = new ByteWriter(summary.blockCount * BlockLocation.ENCODED_BYTES);
-    getLocations().forEach(location -> location.encode(directory));
+  private static ByteWriter encodeLocations(List<BlockLocation> blocks) {
+    ByteWriter directory = new ByteWriter(blocks.size() * BlockLocation.ENCODED_BYTES);
+    blocks.forEach(location -> location.encode(directory));
     return directory;
   }
 
@@ -247,12 +281,19 @@ public final class BlockFile implements Run {
 
   List<BlockLocation> getLocations() {
     if (locations == null) {
-      int length = summary.blockCount * BlockLocation.ENCODED_BYTES;
-      ByteReader reader = new ReadBuffer().read(file, getDescriptor().directoryPosition, length);
+      Descriptor stored = getDescriptor();
       List<BlockLocation> loaded = new ArrayList<>(summary.blockCount);
-      while (reader.getRemaining() > 0) {
-        loaded.add(BlockLocation.decode(reader));
+      for (DirectorySegment segment :
+          Objects.requireNonNullElse(
+              stored.segments,
+              List.of(new DirectorySegment(stored.directoryPosition, summary.blockCount)))) {
+        int length = segment.blockCount * BlockLocation.ENCODED_BYTES;
+        ByteReader reader = new ReadBuffer().read(file, segment.position, length);
+        while (reader.getRemaining() > 0) {
+          loaded.add(BlockLocation.decode(reader));
+        }
       }
+      loaded.sort(Comparator.comparingLong(block -> block.info().id()));
       locations = loaded;
     }
     return locations;

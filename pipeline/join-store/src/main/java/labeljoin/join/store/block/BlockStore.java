@@ -1,7 +1,6 @@
 package labeljoin.join.store.block;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -10,8 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.FeatureType;
 import labeljoin.join.store.ColdFile;
 import labeljoin.join.store.ColdFileId;
@@ -20,18 +17,13 @@ import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.file.Merge;
 import labeljoin.join.store.file.PagedFile;
-import labeljoin.join.store.file.RunHeader;
 import labeljoin.join.store.file.RunSet;
 import labeljoin.join.store.file.StoreDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each prediction's first record, written once. Rows go to one of eight series: by whether they are
- * in the training sample, so that the trainer reads few blocks, and by their age on arrival, so
- * that late rows do not widen the time range of the others' blocks.
- *
- * <p>A checkpoint does not seal the open blocks, since that would make tiny blocks at low rates. It
- * copies them to a tail file, which the next checkpoint replaces.
+ * Each prediction's first record: the blocks that {@link BlockAppender} writes, their files on the
+ * disk and in the bucket, and their expiry.
  */
 public final class BlockStore {
   /**
@@ -57,58 +49,34 @@ public final class BlockStore {
 
   static final String FILE_EXTENSION = "blocks";
 
-  /**
-   * An open block is sealed once this many later ones exist. So the row ids of an index run are
-   * close together, and leave its entries more bits of the hash.
-   */
-  private static final int MAX_OPEN_BLOCK_AGE = 64;
-
-  private static final int AGE_CLASS_COUNT = 4;
-  private static final int AGE_CLASS_RATIO = 8;
-  private static final long MIN_LATE_AGE_MILLIS = 15 * 60_000;
-  private static final long LATE_AGE_WALL_MILLIS = 5000;
-
   private final StoreDirectory directory;
   private final StoreOptions options;
-  private final long lateAgeMillis;
   private final RunSet<BlockFile> files;
   private final BlockFileIndex fileIndex;
   private final ColdReader coldReader;
   private final List<ReplacedUpload> replacedUploads;
   private final @Nullable BlockTiering tiering;
-  private final OpenBlock[] openBlocks = new OpenBlock[2 * AGE_CLASS_COUNT];
+  private final BlockAppender appender;
   private final SealedBlock.Buffers buffers = new SealedBlock.Buffers();
-  private ByteWriter encoded = new ByteWriter(0);
-  private @Nullable BlockEncoder encoder;
-  private @Nullable BlockFile currentFile;
 
   /** Keeps its parsed header for the next look-up: the rows of a retried batch share a block. */
   private @Nullable SealedBlock lastFoundBlock;
 
-  private @Nullable BlockFile tailFile;
-  private boolean tailStale;
-  private FeatureType[] featureTypes = new FeatureType[0];
   private Predicate<BlockFile> isErasureDue = _ -> false;
-  private long nextBlockId;
   private long droppedTime;
   private long droppedCut;
 
   public BlockStore(StoreDirectory directory, StoreOptions options, State state) {
     this.directory = directory;
     this.options = options;
-    PipelineConfig config = options.config();
-    lateAgeMillis =
-        Math.max(MIN_LATE_AGE_MILLIS, (long) (LATE_AGE_WALL_MILLIS * config.clockSpeed()));
     long maxBytes = options.maxFileBytes();
     files =
         new RunSet<>(
             directory,
-            // At high rates a checkpoint's file is large already. Merging those would write and
-            // delete
-            // every row once more, so it waits until the partition has many; see
-            // journal/disk-contention.md.
+            // Only the files that a failover or an erasure has ended early are small enough to
+            // merge.
             new RunSet.Policy(
-                12, maxBytes >> 10, maxBytes / 2, 32, () -> BlockTiering.getMaxSpanMillis(options)),
+                12, maxBytes >> 10, maxBytes / 2, 16, () -> BlockTiering.getMaxSpanMillis(options)),
             new BlockMerger());
     fileIndex = new BlockFileIndex(files);
     coldReader = new ColdReader(options);
@@ -118,15 +86,11 @@ public final class BlockStore {
             ? null
             : new BlockTiering(
                 directory, options, options.cold(), files, coldReader, replacedUploads);
-    Arrays.setAll(openBlocks, series -> new OpenBlock(series, options.range(), options.hasher()));
     state.files.forEach(file -> files.restoreRun(new BlockFile(directory, file)));
-    nextBlockId = state.nextBlockId;
     droppedTime = state.droppedTime;
     droppedCut = state.droppedCut;
     dropLostObjects(Objects.requireNonNullElse(state.lostKeys, List.of()));
-    if (state.tail != null) {
-      restoreTail(new BlockFile(directory, state.tail));
-    }
+    appender = new BlockAppender(directory, options, files, state.nextBlockId, state.tail);
   }
 
   /** Takes the blocks in these objects for absent. Their files are then rewritten without them. */
@@ -147,34 +111,13 @@ public final class BlockStore {
   }
 
   public void setFeatureTypes(FeatureType[] featureTypes) {
-    this.featureTypes = featureTypes;
+    appender.setFeatureTypes(featureTypes);
   }
 
   /** Appends an encoded record, and returns its row id. */
   public long appendRow(
       byte[] array, int offset, int length, long idHash, long eventTime, long cut) {
-    int ageClass = 0;
-    long age = directory.getTime() - eventTime;
-    for (long limit = lateAgeMillis; age > limit && ageClass < AGE_CLASS_COUNT - 1; ageClass++) {
-      limit *= AGE_CLASS_RATIO;
-    }
-    OpenBlock block = openBlocks[2 * ageClass + (BlockInfo.isSampledHash(idHash) ? 0 : 1)];
-    if (block.rowCount == 0) {
-      block.reset(nextBlockId++);
-      visitOpenBlocks(
-          other -> {
-            if (other.id < block.id - MAX_OPEN_BLOCK_AGE) {
-              sealBlock(other);
-            }
-          });
-    }
-    long rowId = RowIds.createRowId(block.id, block.rowCount);
-    block.appendRow(array, offset, length, eventTime, cut);
-    tailStale = true;
-    if (block.isFull(options.blockRowCount())) {
-      sealBlock(block);
-    }
-    return rowId;
+    return appender.appendRow(array, offset, length, idHash, eventTime, cut);
   }
 
   /**
@@ -244,12 +187,7 @@ public final class BlockStore {
 
   /** Returns a row id below which every row has been dropped. */
   public long getMinRowId() {
-    long minId = Math.min(nextBlockId, fileIndex.getMinId());
-    minId = currentFile == null ? minId : Math.min(minId, currentFile.getSummary().minId());
-    for (OpenBlock block : openBlocks) {
-      minId = block.rowCount > 0 ? Math.min(minId, block.id) : minId;
-    }
-    return RowIds.createRowId(minId, 0);
+    return RowIds.createRowId(Math.min(appender.getMinBlockId(), fileIndex.getMinId()), 0);
   }
 
   /** Returns the highest id of a block in the bucket, or -1. */
@@ -294,12 +232,10 @@ public final class BlockStore {
   }
 
   private @Nullable Block findLocalBlock(long id) {
-    for (OpenBlock block : openBlocks) {
-      if (block.rowCount > 0 && block.id == id) {
-        return block;
-      }
+    Block block = appender.findOpenBlock(id);
+    if (block == null && appender.getCurrentFile() != null) {
+      block = findInFile(appender.getCurrentFile(), id);
     }
-    Block block = currentFile == null ? null : findInFile(currentFile, id);
     BlockFile file = block == null ? findFile(id) : null;
     return file == null ? block : findInFile(file, id);
   }
@@ -319,7 +255,7 @@ public final class BlockStore {
           }
         });
     List<BlockInfo> blocks = new ArrayList<>();
-    visitOpenBlocks(block -> blocks.add(block.getInfo()));
+    appender.visitOpenBlocks(block -> blocks.add(block.getInfo()));
     blocks.removeIf(block -> block.id() < fromId || !filter.test(block.extent()));
     LongSummaryStatistics ids =
         LongStream.concat(
@@ -354,7 +290,8 @@ public final class BlockStore {
   public long estimateRowCount(long fromTime) {
     double[] rowsPerSlot = {0};
     visitFiles(file -> rowsPerSlot[0] += file.estimateRowsPerSlot(fromTime));
-    visitOpenBlocks(block -> rowsPerSlot[0] += block.getInfo().estimateRowsPerSlot(fromTime));
+    appender.visitOpenBlocks(
+        block -> rowsPerSlot[0] += block.getInfo().estimateRowsPerSlot(fromTime));
     return Math.round(rowsPerSlot[0] * options.range().getSlotCount());
   }
 
@@ -362,7 +299,7 @@ public final class BlockStore {
   public boolean mayHaveRecords(long fromTime, long toTime) {
     List<Extent> extents = new ArrayList<>();
     visitFiles(file -> extents.add(file.getSummary().extent()));
-    visitOpenBlocks(block -> extents.add(block.getInfo().extent()));
+    appender.visitOpenBlocks(block -> extents.add(block.getInfo().extent()));
     return extents.stream()
         .anyMatch(extent -> extent.minTime() < toTime && extent.maxTime() >= fromTime);
   }
@@ -400,19 +337,14 @@ public final class BlockStore {
           droppedTime = Math.max(droppedTime, time - 1);
           droppedCut = Math.max(droppedCut, file.getSummary().extent().maxCut());
           return new BlockFileErasure(
-              file, createFile(FILE_EXTENSION), time, options.hasher(), this::writeBlock);
+              file, createFile(), time, options.hasher(), appender::writeBlock);
         });
   }
 
   /** Marks for {@link #purgeFile} each file that may have a row of {@code eraser}. */
   public void startPurge(RowEraser eraser) {
-    visitOpenBlocks(
-        block -> {
-          if (eraser.mayHaveErasedRows(block.getInfo())) {
-            sealBlock(block);
-          }
-        });
-    finishCurrentFile();
+    appender.sealBlocks(eraser::mayHaveErasedRows);
+    appender.finishCurrentFile();
     // The blocks of these uploads are not known.
     replacedUploads.clear();
     files.markRuns(
@@ -427,17 +359,16 @@ public final class BlockStore {
     return files.purgeRun(
         file -> !file.isCold(),
         file ->
-            new BlockFilePurge(
-                file, createFile(FILE_EXTENSION), eraser, options.hasher(), this::writeBlock));
+            new BlockFilePurge(file, createFile(), eraser, options.hasher(), appender::writeBlock));
   }
 
-  /** Seals the blocks that were opened before {@code cut}, so that a slow series expires too. */
+  /**
+   * Seals the blocks that were opened before {@code cut}, and finishes an old file, so that a slow
+   * series expires too.
+   */
   public void sealBlocksBefore(long cut) {
-    for (OpenBlock block : openBlocks) {
-      if (block.rowCount > 0 && block.arrivalCuts[0] < cut) {
-        sealBlock(block);
-      }
-    }
+    appender.sealBlocks(block -> block.extent().minCut() < cut);
+    appender.finishFileIfOld();
   }
 
   /** Frees the read buffers if a block of large records has made them grow. */
@@ -447,10 +378,7 @@ public final class BlockStore {
 
   /** Returns the state, and adds the files that it refers to to {@code output}. */
   public State saveState(List<PagedFile> output) {
-    finishCurrentFile();
-    if (tailStale) {
-      writeTail();
-    }
+    appender.saveBlocks();
     if (!coldReader.lostKeys.isEmpty()) {
       coldReader.lostKeys.retainAll(
           listColdFiles().stream()
@@ -458,96 +386,28 @@ public final class BlockStore {
               .filter(coldReader.lostKeys::contains)
               .collect(Collectors.toSet()));
     }
-    files.collectFiles(output);
+    List<BlockFile.Descriptor> descriptors = new ArrayList<>();
+    visitFiles(
+        file -> {
+          output.add(file.getFile());
+          descriptors.add(file.getDescriptor());
+        });
+    BlockFile tailFile = appender.getTailFile();
     if (tailFile != null) {
       output.add(tailFile.getFile());
     }
     return new State(
-        files.getRuns().stream().map(BlockFile::getDescriptor).toList(),
+        descriptors,
         tailFile == null ? null : tailFile.getDescriptor(),
-        nextBlockId,
+        appender.getNextBlockId(),
         droppedTime,
         droppedCut,
         List.copyOf(new TreeSet<>(coldReader.lostKeys)),
         List.copyOf(replacedUploads));
   }
 
-  /** Reopens the tail's blocks. After a split they hold foreign rows, and stay sealed instead. */
-  private void restoreTail(BlockFile tail) {
-    if (!tail.getLocations().getFirst().info().range().equals(options.range())) {
-      files.restoreRun(tail);
-      return;
-    }
-    tailFile = tail;
-    for (BlockLocation location : tail.getLocations()) {
-      Block source = new SealedBlock(tail.getFile(), location, options.hasher(), buffers);
-      OpenBlock block = openBlocks[location.info().series()];
-      block.reset(location.info().id());
-      for (int row = 0; row < location.info().rowCount(); row++) {
-        byte[] record = source.readRecord(row);
-        block.appendRow(
-            record, 0, record.length, source.getEventTime(row), source.getArrivalCut(row));
-      }
-    }
-  }
-
-  private void writeTail() {
-    if (tailFile != null) {
-      directory.releaseFile(tailFile.getFile());
-      tailFile = null;
-    }
-    if (Arrays.stream(openBlocks).anyMatch(block -> block.rowCount > 0)) {
-      BlockFile tail = createFile("tail");
-      visitOpenBlocks(block -> writeBlock(block, tail));
-      finishFile(tail);
-      tailFile = tail;
-    }
-    tailStale = false;
-  }
-
-  private void sealBlock(OpenBlock block) {
-    if (currentFile == null) {
-      currentFile = createFile(FILE_EXTENSION);
-    }
-    writeBlock(block, currentFile);
-    block.clearRows();
-    tailStale = true;
-    if (currentFile.getFile().getEndPosition() >= options.maxFileBytes() / 2) {
-      finishCurrentFile();
-    }
-  }
-
-  private void writeBlock(OpenBlock block, BlockFile file) {
-    if (encoder == null || encoder.getCapacity() < block.rowCount) {
-      encoder = new BlockEncoder(block.eventTimes.length);
-    }
-    encoded.truncate(0);
-    int keyBytes = encoder.encodeBlock(block, featureTypes, encoded);
-    file.appendBlock(block.getInfo(), keyBytes, encoded.getArray(), 0, encoded.getSize());
-    if (encoded.getSize() > SealedBlock.MAX_SCRATCH_BYTES) {
-      encoder = null;
-      encoded = new ByteWriter(0);
-    }
-  }
-
-  private void finishCurrentFile() {
-    BlockFile file = currentFile;
-    if (file != null) {
-      currentFile = null;
-      finishFile(file);
-      files.addRun(file);
-    }
-  }
-
-  private void finishFile(BlockFile file) {
-    long time = directory.getTime();
-    Extent extent = file.getSummary().extent();
-    file.finishFile(
-        identity -> new RunHeader(identity, time, time, extent.maxTime(), extent.minTime()));
-  }
-
-  private BlockFile createFile(String extension) {
-    return new BlockFile(directory.createFile(extension));
+  private BlockFile createFile() {
+    return new BlockFile(directory.createFile(FILE_EXTENSION));
   }
 
   private @Nullable Block findInFile(BlockFile file, long id) {
@@ -565,7 +425,7 @@ public final class BlockStore {
   private final class BlockMerger implements RunSet.Merger<BlockFile> {
     @Override
     public Merge<BlockFile> startMerge(List<BlockFile> inputs) {
-      return new BlockFileMerge(inputs, createFile(FILE_EXTENSION));
+      return new BlockFileMerge(inputs, createFile());
     }
 
     @Override
@@ -577,16 +437,8 @@ public final class BlockStore {
 
   private void visitFiles(Consumer<BlockFile> visitor) {
     files.getRuns().forEach(visitor);
-    if (currentFile != null) {
-      visitor.accept(currentFile);
-    }
-  }
-
-  private void visitOpenBlocks(Consumer<OpenBlock> visitor) {
-    for (OpenBlock block : openBlocks) {
-      if (block.rowCount > 0) {
-        visitor.accept(block);
-      }
+    if (appender.getCurrentFile() != null) {
+      visitor.accept(appender.getCurrentFile());
     }
   }
 }

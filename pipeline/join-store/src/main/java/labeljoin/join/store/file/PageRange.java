@@ -21,6 +21,11 @@ record PageRange(long startPosition, byte[] bytes) implements DiskFile {
   }
 
   @Override
+  public void truncate(long size) {
+    throw new UnsupportedOperationException("a page range is read-only");
+  }
+
+  @Override
   public void sync() {}
 
   @Override

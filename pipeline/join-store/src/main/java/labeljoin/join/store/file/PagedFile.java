@@ -3,11 +3,14 @@ package labeljoin.join.store.file;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
 import labeljoin.join.store.CorruptFileException;
@@ -16,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only file of checksummed pages, so that a read at any position is verified without
- * reading more than a page or two. Positions count content bytes only.
+ * reading more than a page or two. Positions count content bytes only. A checkpoint can name a
+ * {@link FileVersion} of it before it is finished.
  *
  * <pre>
- * page:    content (1,020 bytes) | CRC-32C of the content + page index + hash of the name (i32)
+ * page:    content (1,020 bytes) | CRC-32C of the content + page index + hash of the base name (i32)
  * content: magic "LJPF" | format version (i32) | the owner's data
  * </pre>
  */
@@ -35,10 +39,15 @@ public final class PagedFile {
 
   private final Supplier<DiskFile> opener;
   private final String name;
+  private final int nameHash;
   private final CRC32C pageChecksum = new CRC32C();
   private final CRC32C fileChecksum = new CRC32C();
   private @Nullable DiskFile handle;
   private @Nullable StoreFile identity;
+
+  /** Gives the file a further name; null unless it is being written. */
+  private @Nullable Consumer<String> linker;
+
   private ByteWriter writeBuffer = new ByteWriter(0);
   private long writtenBytes;
   private long syncedBytes;
@@ -47,6 +56,7 @@ public final class PagedFile {
   PagedFile(Disk disk, String path, StoreFile identity) {
     opener = () -> disk.open(path);
     this.name = identity.name();
+    nameHash = FileVersion.getBaseName(name).hashCode();
     this.identity = identity;
     writtenBytes = identity.size();
     syncedBytes = writtenBytes;
@@ -56,6 +66,9 @@ public final class PagedFile {
   PagedFile(Disk disk, String path, String name) {
     opener = () -> disk.open(path);
     this.name = name;
+    nameHash = FileVersion.getBaseName(name).hashCode();
+    String parentPath = path.substring(0, path.length() - name.length());
+    linker = linkName -> disk.link(path, parentPath + linkName);
     handle = disk.create(path);
     writeBuffer.writeInt(MAGIC);
     writeBuffer.writeInt(FORMAT_VERSION);
@@ -64,6 +77,7 @@ public final class PagedFile {
   private PagedFile(String name, PageRange pages) {
     opener = () -> pages;
     this.name = name;
+    nameHash = FileVersion.getBaseName(name).hashCode();
     handle = pages;
     writtenBytes = pages.getSize();
     syncedBytes = writtenBytes;
@@ -82,6 +96,15 @@ public final class PagedFile {
     return name;
   }
 
+  /** Returns the names that the file needs on the disk. */
+  List<String> listNames() {
+    if (identity == null) {
+      return List.of(name);
+    }
+    return linker == null ? List.of(identity.name()) : List.of(name, identity.name());
+  }
+
+  /** Returns the finished file, or else its last version. */
   public StoreFile getIdentity() {
     return Objects.requireNonNull(identity, "the file is not finished");
   }
@@ -119,12 +142,27 @@ public final class PagedFile {
     writePages();
   }
 
+  /** Syncs the bytes that have been appended, and names them. More may be appended afterwards. */
+  public StoreFile addVersion() {
+    flush();
+    sync();
+    var version = new FileVersion(name, writtenBytes, (int) fileChecksum.getValue());
+    Objects.requireNonNull(linker, "the file is finished").accept(version.formatName());
+    identity = new StoreFile(version.formatName(), version.size(), version.checksum());
+    return identity;
+  }
+
   /** Makes the file immutable. It is durable after {@link #sync}. */
   public StoreFile finish() {
     flush();
+    if (identity == null) {
+      identity = new StoreFile(name, writtenBytes, (int) fileChecksum.getValue());
+    } else if (identity.size() < writtenBytes) {
+      addVersion();
+    }
+    linker = null;
     writeBuffer = new ByteWriter(0);
-    identity = new StoreFile(name, writtenBytes, (int) fileChecksum.getValue());
-    return identity;
+    return getIdentity();
   }
 
   public void sync() {
@@ -206,7 +244,7 @@ public final class PagedFile {
   private int computePageChecksum(byte[] array, int offset, long pageIndex) {
     pageChecksum.reset();
     pageChecksum.update(array, offset, CONTENT_BYTES);
-    return (int) (pageChecksum.getValue() + pageIndex + name.hashCode());
+    return (int) (pageChecksum.getValue() + pageIndex + nameHash);
   }
 
   private DiskFile getHandle() {
@@ -225,7 +263,7 @@ public final class PagedFile {
   }
 
   private void verifyHeader(long actualSize) {
-    if (actualSize != writtenBytes) {
+    if (!FileVersion.isValidSize(name, writtenBytes, actualSize)) {
       throw CorruptFileException.createReport(
           name, "size is " + actualSize + "; expected " + writtenBytes, null);
     }

@@ -78,6 +78,11 @@ public final class RunSet<R extends Run> {
     return runs;
   }
 
+  /** Returns the size up to which a run that is added now would be merged. */
+  public long getMaxNewRunBytes() {
+    return policy.getMaxOutputBytes(runs.stream().mapToLong(Run::getSizeBytes).sum());
+  }
+
   /** Returns a number that rises whenever {@link #getRuns} changes. */
   public long getChangeCount() {
     return changeCount;

@@ -65,7 +65,9 @@ public final class StoreDirectory {
   }
 
   public Set<String> getFileNames() {
-    return new TreeSet<>(files.keySet());
+    Set<String> names = new TreeSet<>();
+    files.values().forEach(file -> names.addAll(file.listNames()));
+    return names;
   }
 
   /** Writes a manifest, and makes it and the entries of all earlier files durable. */
