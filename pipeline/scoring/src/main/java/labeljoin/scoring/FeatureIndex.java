@@ -35,6 +35,7 @@ public final class FeatureIndex {
 
   private final FeatureType[] types;
   private final boolean[] retired;
+  private final boolean[] isAggregate;
   private final String[] fieldNames;
 
   /** The indexes of the features that are or were retired. */
@@ -60,6 +61,7 @@ public final class FeatureIndex {
                         || !schema.features().get(index).changeTimes().isEmpty())
             .toArray();
     retired = new boolean[schema.features().size()];
+    isAggregate = new boolean[retired.length];
     fieldNames = new String[retired.length];
     types = schema.getTypes();
     names = new byte[retired.length][];
@@ -74,6 +76,7 @@ public final class FeatureIndex {
       slots[findSlot(names[index], 0, length)] = index + 1;
       fieldNames[index] = "features." + schema.features().get(index).name();
       retired[index] = schema.features().get(index).retired();
+      isAggregate[index] = schema.features().get(index).isAggregate();
     }
   }
 
@@ -99,27 +102,34 @@ public final class FeatureIndex {
 
   /** Does the same for a name in UTF-8. */
   public int getIndex(byte[] array, int offset, int length) {
-    int index = slots[findSlot(array, offset, length)] - 1;
+    int index = findIndex(array, offset, length);
     if (index < 0) {
-      String message =
-          "features has the unknown feature "
-              + RequestRules.quoteName(new String(array, offset, length, StandardCharsets.UTF_8));
-      throw isSchemaCurrent.getAsBoolean()
-          ? ServiceException.invalid(message)
-          : ServiceException.unavailable(
-              message + ", but this scorer's features may be outdated; retry on any scorer");
-    } else if (schema.features().get(index).isAggregate()) {
+      throw refuseUnknown(new String(array, offset, length, StandardCharsets.UTF_8));
+    } else if (isAggregate[index]) {
       throw ServiceException.invalid(
           fieldNames[index] + " is an aggregate, which the cluster computes");
     }
     return index;
   }
 
+  /** Returns the index of the feature or aggregate with a name in UTF-8, or -1. */
+  public int findIndex(byte[] array, int offset, int length) {
+    return slots[findSlot(array, offset, length)] - 1;
+  }
+
+  private ServiceException refuseUnknown(String name) {
+    String message = "features has the unknown feature " + RequestRules.quoteName(name);
+    return isSchemaCurrent.getAsBoolean()
+        ? ServiceException.invalid(message)
+        : ServiceException.unavailable(
+            message + ", but this scorer's features may be outdated; retry on any scorer");
+  }
+
   /** Returns the index of the aggregate {@code name}, or -1. */
   public int findAggregate(String name) {
     byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
-    int index = slots[findSlot(utf8, 0, utf8.length)] - 1;
-    return index >= 0 && schema.features().get(index).isAggregate() ? index : -1;
+    int index = findIndex(utf8, 0, utf8.length);
+    return index >= 0 && isAggregate[index] ? index : -1;
   }
 
   /** Returns the schema indexes of the aggregates, in a shared array that must not be changed. */

@@ -1,7 +1,6 @@
 package labeljoin.server.grpc;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.api.v1.StringColumn;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.ByteReader;
 
 /**
  * One column of a {@link PaymentBatch}. Its values stay in their wire encoding, in a buffer that
@@ -61,14 +61,16 @@ final class BatchColumn {
     wireType = valueWireType;
     if (WireFormat.getTagWireType(tag) == wireType) {
       int start = input.position;
-      readValue(input);
+      input.readNumber(wireType);
       appendValues(input, start, 1);
     } else if (WireFormat.getTagWireType(tag) == WIRETYPE_LENGTH_DELIMITED) {
       int outerEnd = input.enterDelimited();
       int start = input.position;
-      int count = 0;
+      int width = wireType == WIRETYPE_FIXED32 ? Float.BYTES : Long.BYTES;
+      int count = wireType == WIRETYPE_VARINT ? 0 : (input.end - start) / width;
+      input.position += count * width;
       for (; input.hasField(); count++) {
-        readValue(input);
+        input.readNumber(wireType);
       }
       appendValues(input, start, count);
       input.end = outerEnd;
@@ -112,9 +114,23 @@ final class BatchColumn {
   long getValue(int row) {
     for (; cursorRow < row; cursorRow++) {
       cursorOffset += (int) cursorValue;
-      cursorValue = readValue(cursor);
+      cursorValue = cursor.readNumber(wireType);
     }
     return cursorValue;
+  }
+
+  /** Returns the same for a column of 32-bit values, in any order of rows. */
+  int getFixed32(int row) {
+    return ByteReader.getInt(packed, row * Float.BYTES);
+  }
+
+  /** Returns whether a column of float32 values has no missing, infinite or NaN value. */
+  boolean hasOnlyFiniteFloats() {
+    int maxMagnitude = 0;
+    for (int row = 0; row < valueCount; row++) {
+      maxMagnitude = Math.max(maxMagnitude, getFixed32(row) & Integer.MAX_VALUE);
+    }
+    return missingLength == 0 && Float.isFinite(Float.intBitsToFloat(maxMagnitude));
   }
 
   int getStringStart(int row) {
@@ -135,12 +151,6 @@ final class BatchColumn {
   boolean isMissing(int row, WireReader input) {
     return row >> 3 < missingLength
         && (input.array[missingStart + (row >> 3)] >> (row & 7) & 1) != 0;
-  }
-
-  private long readValue(WireReader input) {
-    return wireType == WIRETYPE_FIXED32
-        ? input.readFixed32()
-        : wireType == WIRETYPE_FIXED64 ? input.readFixed64() : input.readVarint();
   }
 
   /** Copies the input from {@code start}. Beyond the largest batch, values are only counted. */

@@ -29,6 +29,9 @@ final class CallRouter {
 
   private Authorizer.@Nullable Grant grant;
 
+  /** Those of the last call if it was one of {@code Score}, which the next one usually repeats. */
+  private @Nullable CallHeaders scoreHeaders;
+
   CallRouter(
       Authorizer authorizer, ScoringCalls scoring, ImportCalls imports, WorkerCalls workerCalls) {
     this.imports = imports;
@@ -38,18 +41,32 @@ final class CallRouter {
   }
 
   /** Gives {@code stream} its call, or closes it. */
-  void startCall(GrpcStream stream, CallHeadersDecoder.CallHeaders headers) {
-    if (!isGrpcContentType(headers.contentType)) {
+  @SuppressWarnings("ReferenceEquality") // The decoder returns one object while its fields repeat.
+  void startCall(GrpcStream stream, CallHeaders headers) {
+    try {
+      if (headers == scoreHeaders && grant != null && !grant.isRevoked()) {
+        scoring.startScore(stream, grant);
+      } else {
+        scoreHeaders = null;
+        routeCall(stream, headers);
+      }
+    } catch (RuntimeException failure) {
+      stream.close(GrpcErrors.toStatus(failure));
+    }
+  }
+
+  private void routeCall(GrpcStream stream, CallHeaders headers) {
+    if (!isGrpcContentType(headers.contentType())) {
       stream.refuseRequest(
           HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
           "this port serves gRPC, whose content type is application/grpc; the HTTP API has the port before it");
       return;
     }
-    if (!HttpMethod.POST.asciiName().contentEquals(headers.method)) {
+    if (!HttpMethod.POST.asciiName().contentEquals(headers.method())) {
       stream.refuseRequest(HttpResponseStatus.METHOD_NOT_ALLOWED, "a gRPC call is a POST");
       return;
     }
-    CharSequence encoding = headers.encoding;
+    CharSequence encoding = headers.encoding();
     if (encoding != null
         && !HttpHeaderValues.GZIP.contentEquals(encoding)
         && !HttpHeaderValues.IDENTITY.contentEquals(encoding)) {
@@ -58,21 +75,18 @@ final class CallRouter {
               "grpc-encoding must be gzip or identity, not " + encoding));
       return;
     }
-    try {
-      CharSequence path = headers.path;
-      if (SCORE_PATH.contentEquals(path)) {
-        scoring.startScore(stream, authenticate(headers.authorization));
-      } else if (BATCHES_PATH.contentEquals(path)) {
-        scoring.startBatches(stream, authenticate(headers.authorization));
-      } else if (IMPORT_PATH.contentEquals(path)) {
-        imports.startCall(stream, authenticate(headers.authorization));
-      } else if (String.valueOf(path).startsWith(HEALTH_PATH_PREFIX)) {
-        workerCalls.startPublicCall(stream, String.valueOf(path));
-      } else {
-        workerCalls.startCall(stream, String.valueOf(path), authenticate(headers.authorization));
-      }
-    } catch (RuntimeException failure) {
-      stream.close(GrpcErrors.toStatus(failure));
+    CharSequence path = headers.path();
+    if (SCORE_PATH.contentEquals(path)) {
+      scoring.startScore(stream, authenticate(headers.authorization()));
+      scoreHeaders = headers;
+    } else if (BATCHES_PATH.contentEquals(path)) {
+      scoring.startBatches(stream, authenticate(headers.authorization()));
+    } else if (IMPORT_PATH.contentEquals(path)) {
+      imports.startCall(stream, authenticate(headers.authorization()));
+    } else if (String.valueOf(path).startsWith(HEALTH_PATH_PREFIX)) {
+      workerCalls.startPublicCall(stream, String.valueOf(path));
+    } else {
+      workerCalls.startCall(stream, String.valueOf(path), authenticate(headers.authorization()));
     }
   }
 

@@ -51,13 +51,15 @@ final class DerivedValues {
     present.clear(row * columnCount, (row + 1) * columnCount);
   }
 
-  /** Adds the values of row 0. */
-  void addEntries(PaymentScore.Builder reply) {
+  /** Returns a reply with only the values of row 0. */
+  PaymentScore toEntries() {
+    PaymentScore.Builder reply = PaymentScore.newBuilder();
     for (int column = 0; column < columnCount; column++) {
       if (present.get(column)) {
         reply.putDerivedFeatures(getName(column), toValue(getType(column), bits[column]));
       }
     }
+    return reply.build();
   }
 
   void addColumns(ScoreBatch.Builder reply) {

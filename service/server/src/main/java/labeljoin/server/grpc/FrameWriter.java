@@ -4,7 +4,6 @@ import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
 import com.google.common.primitives.Bytes;
 import io.grpc.Status;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -15,12 +14,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
-import org.jspecify.annotations.Nullable;
+import labeljoin.server.api.ChannelOutput;
+import labeljoin.server.api.FlushQueue;
 
 /**
- * Collects the HTTP/2 frames of one connection, so that all replies of an event-loop iteration
- * share one buffer and one system call. Header blocks use no dynamic table, so the usual ones are
- * constants.
+ * Writes the HTTP/2 frames of one connection. Header blocks use no dynamic table, so the usual ones
+ * are constants.
  */
 final class FrameWriter {
   /** Every peer accepts frames of this size. */
@@ -31,8 +30,6 @@ final class FrameWriter {
       Bytes.concat(new byte[] {(byte) 0x88, 0x0f, 0x10}, encodeString("application/grpc"));
 
   static final byte[] OK_TRAILERS = encodeHeader("grpc-status", "0");
-
-  private static final int MAX_BUFFER_BYTES = 64 << 10;
 
   /** Data waits for the socket, so only a client that reads nothing causes this much output. */
   private static final long MAX_UNSENT_BYTES = 2 << 20;
@@ -45,13 +42,12 @@ final class FrameWriter {
       new PercentEscaper(" !\"#$&'()*+,-./:;<=>?@[\\]^_`{|}~", false);
 
   private final Channel channel;
-  private final Runnable flushTask = this::flush;
-  private @Nullable ByteBuf output;
-  private boolean flushScheduled;
+  private final ChannelOutput output;
   private boolean tableUpdateDue;
 
-  FrameWriter(Channel channel) {
+  FrameWriter(Channel channel, FlushQueue flushQueue) {
     this.channel = channel;
+    output = new ChannelOutput(channel, flushQueue, MAX_UNSENT_BYTES);
   }
 
   static byte[] encodeTrailers(Status status) {
@@ -96,7 +92,7 @@ final class FrameWriter {
 
   void writeHeaders(int streamId, byte[] block, boolean endsStream) {
     int flags = Http2Flags.END_HEADERS | (endsStream ? Http2Flags.END_STREAM : 0);
-    ByteBuf frame =
+    ByteWriter frame =
         beginFrame(
             Http2FrameTypes.HEADERS, flags, streamId, block.length + (tableUpdateDue ? 1 : 0));
     if (tableUpdateDue) {
@@ -107,22 +103,28 @@ final class FrameWriter {
   }
 
   void writeData(int streamId, byte[] array, int offset, int length) {
-    beginFrame(Http2FrameTypes.DATA, 0, streamId, length).writeBytes(array, offset, length);
+    beginFrame(Http2FrameTypes.DATA, 0, streamId, length);
+    output.writeBytes(array, offset, length);
   }
 
   void writeReset(int streamId, Http2Error error) {
-    beginFrame(Http2FrameTypes.RST_STREAM, 0, streamId, Integer.BYTES).writeInt((int) error.code());
+    writeInt(
+        beginFrame(Http2FrameTypes.RST_STREAM, 0, streamId, Integer.BYTES), (int) error.code());
   }
 
   void writeWindowUpdate(int streamId, int byteCount) {
-    beginFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, Integer.BYTES).writeInt(byteCount);
+    writeInt(beginFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, Integer.BYTES), byteCount);
   }
 
   void writeSettings(Http2Settings settings) {
-    ByteBuf frame =
+    ByteWriter frame =
         beginFrame(
             Http2FrameTypes.SETTINGS, 0, 0, Http2CodecUtil.SETTING_ENTRY_LENGTH * settings.size());
-    settings.forEach((key, value) -> frame.writeChar(key).writeInt(value.intValue()));
+    settings.forEach(
+        (key, value) -> {
+          frame.writeShort(Character.reverseBytes(key));
+          writeInt(frame, value.intValue());
+        });
   }
 
   void writeSettingsAck() {
@@ -130,53 +132,34 @@ final class FrameWriter {
   }
 
   void writePing(long data, boolean isAck) {
-    beginFrame(Http2FrameTypes.PING, isAck ? Http2Flags.ACK : 0, 0, Long.BYTES).writeLong(data);
+    beginFrame(Http2FrameTypes.PING, isAck ? Http2Flags.ACK : 0, 0, Long.BYTES)
+        .writeLong(Long.reverseBytes(data));
   }
 
   void writeGoAway(int lastStreamId, Http2Error error) {
-    beginFrame(Http2FrameTypes.GO_AWAY, 0, 0, 2 * Integer.BYTES)
-        .writeInt(lastStreamId)
-        .writeInt((int) error.code());
+    ByteWriter frame = beginFrame(Http2FrameTypes.GO_AWAY, 0, 0, 2 * Integer.BYTES);
+    writeInt(frame, lastStreamId);
+    writeInt(frame, (int) error.code());
   }
 
   /** Sends what is collected, and closes the connection. */
   void goAway(int lastStreamId, Http2Error error) {
     writeGoAway(lastStreamId, error);
-    flush();
+    output.flush();
     channel.close();
   }
 
-  private ByteBuf beginFrame(byte type, int flags, int streamId, int length) {
-    if (output != null && output.readableBytes() >= MAX_BUFFER_BYTES) {
-      passOutput();
-    }
-    if (output == null) {
-      output =
-          channel
-              .alloc()
-              .ioBuffer(Math.max(256, length >= MAX_FRAME_BYTES ? MAX_BUFFER_BYTES + 256 : length));
-    }
-    if (!flushScheduled) {
-      flushScheduled = true;
-      channel.eventLoop().execute(flushTask);
-    }
-    return output.writeInt(length << 8 | type).writeByte(flags).writeInt(streamId);
+  private ByteWriter beginFrame(byte type, int flags, int streamId, int length) {
+    ByteWriter frame = output.getBuffer();
+    int offset = frame.reserve(Http2CodecUtil.FRAME_HEADER_LENGTH);
+    byte[] array = frame.getArray();
+    ByteWriter.setInt(array, offset, Integer.reverseBytes(length << Byte.SIZE | type));
+    array[offset + 4] = (byte) flags;
+    ByteWriter.setInt(array, offset + 5, Integer.reverseBytes(streamId));
+    return frame;
   }
 
-  private void passOutput() {
-    ByteBuf frames = output;
-    output = null;
-    if (frames != null) {
-      channel.write(frames, channel.voidPromise());
-    }
-  }
-
-  private void flush() {
-    flushScheduled = false;
-    passOutput();
-    channel.flush();
-    if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
-      channel.close();
-    }
+  private static void writeInt(ByteWriter frame, int value) {
+    frame.writeInt(Integer.reverseBytes(value));
   }
 }

@@ -31,6 +31,7 @@ import labeljoin.scoring.MemoryPool;
 import labeljoin.server.ServerResources;
 import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.ConnectionLimit;
+import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
@@ -48,6 +49,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   private final Duration messageTimeout;
   private final Function<BatchScorer, ScoringCalls> scoringFactory;
   private final Map<BatchScorer, ScoringCalls> scoringByTrafficClass = new ConcurrentHashMap<>();
+  private final Map<Executor, FlushQueue> flushQueues = new ConcurrentHashMap<>();
   private final HealthService health;
   private final ImportCalls imports;
   private final WorkerCalls workerCalls;
@@ -167,6 +169,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
         .addLast(
             new GrpcConnection(
                 channel,
+                flushQueues.computeIfAbsent(channel.eventLoop(), FlushQueue::new),
                 new CallRouter(authorizer, scoring, imports, workerCalls),
                 messageTimeout,
                 unreadReplies));

@@ -1,30 +1,25 @@
 package labeljoin.server.grpc;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameAdapter;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import labeljoin.scoring.MemoryPool;
+import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.OutOfMemoryGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,18 +27,17 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * The server side of one HTTP/2 connection, on its event loop. Netty parses the frames and header
- * blocks. The stream table and flow control are here, since Netty's and grpc-java's general ones
- * cost a small call several times as much as scoring it; see journal/grpc-on-frames.md.
+ * The server side of one HTTP/2 connection, on its event loop. The stream table and flow control
+ * are here, since Netty's and grpc-java's general ones cost a small call several times as much as
+ * scoring it; see journal/grpc-on-frames.md.
  *
  * <p>The connection's receive window is refilled at once, so a stream that is not being read never
  * blocks another. Memory is bounded by the {@link MemoryPool} instead.
  */
-final class GrpcConnection extends ByteToMessageDecoder {
+final class GrpcConnection extends ChannelInboundHandlerAdapter {
   static final int RECEIVE_WINDOW_BYTES = 2 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GrpcConnection.class);
-  private static final byte[] PREFACE = ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf());
   private static final int MAX_STREAM_COUNT = 1024;
   private static final int CHECKS_PER_TIMEOUT = 10;
 
@@ -68,9 +62,7 @@ final class GrpcConnection extends ByteToMessageDecoder {
   private final long messageTimeoutNanos;
   private final long writeTimeoutNanos;
   private final MemoryPool.Account unreadReplies;
-  private final DefaultHttp2FrameReader reader =
-      new DefaultHttp2FrameReader(new CallHeadersDecoder());
-  private final FrameListener listener = new FrameListener();
+  private final FrameListener reader = new FrameListener();
   private final Int2ObjectMap<GrpcStream> streams = new Int2ObjectOpenHashMap<>();
   private @Nullable ScheduledFuture<?> timeoutCheck;
   private int initialSendWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
@@ -79,7 +71,6 @@ final class GrpcConnection extends ByteToMessageDecoder {
   private int lastStreamId;
   private int sendRoundCount;
   private boolean refusesStreams;
-  private boolean hasPreface;
   private boolean hasBlockedStream;
   private boolean readSinceCheck;
   private int checkedStreamId;
@@ -92,13 +83,14 @@ final class GrpcConnection extends ByteToMessageDecoder {
    */
   GrpcConnection(
       Channel channel,
+      FlushQueue flushQueue,
       CallRouter router,
       Duration messageTimeout,
       MemoryPool.Account unreadReplies) {
     this.unreadReplies = unreadReplies;
     this.channel = channel;
     this.router = router;
-    writer = new FrameWriter(channel);
+    writer = new FrameWriter(channel, flushQueue);
     messageTimeoutNanos = messageTimeout.toNanos();
     writeTimeoutNanos = messageTimeoutNanos / 3 * 4;
   }
@@ -118,8 +110,7 @@ final class GrpcConnection extends ByteToMessageDecoder {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) throws Exception {
-    super.channelInactive(context);
+  public void channelInactive(ChannelHandlerContext context) {
     if (timeoutCheck != null) {
       timeoutCheck.cancel(false);
     }
@@ -144,24 +135,24 @@ final class GrpcConnection extends ByteToMessageDecoder {
                 : Level.ERROR)
         .setCause(cause)
         .log("the gRPC connection from {} failed", channel.remoteAddress());
+    reader.close();
     channel.close();
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
     readSinceCheck = true;
     try {
-      if (!channel.isActive()) {
-        input.skipBytes(input.readableBytes());
-      } else if (hasPreface || readPreface(input)) {
-        reader.readFrame(context, input, listener);
+      if (channel.isActive()) {
+        reader.readInput(context, input);
       }
-    } catch (Http2Exception.StreamException e) {
-      resetStream(e.streamId(), e.error());
     } catch (Http2Exception e) {
       LOGGER.debug("the gRPC connection from {} is malformed", channel.remoteAddress(), e);
-      input.skipBytes(input.readableBytes());
+      reader.close();
       writer.goAway(lastStreamId, e.error());
+    } finally {
+      input.release();
     }
   }
 
@@ -215,18 +206,6 @@ final class GrpcConnection extends ByteToMessageDecoder {
 
   void removeStream(int streamId) {
     streams.remove(streamId);
-  }
-
-  private boolean readPreface(ByteBuf input) throws Http2Exception {
-    int length = Math.min(input.readableBytes(), PREFACE.length);
-    if (!Arrays.equals(
-        ByteBufUtil.getBytes(input, input.readerIndex(), length), 0, length, PREFACE, 0, length)) {
-      throw Http2Exception.connectionError(
-          Http2Error.PROTOCOL_ERROR, "the connection does not start with HTTP/2's preface");
-    }
-    hasPreface = length == PREFACE.length;
-    input.skipBytes(hasPreface ? length : 0);
-    return hasPreface;
   }
 
   private void resetStream(int streamId, Http2Error error) {
@@ -283,29 +262,9 @@ final class GrpcConnection extends ByteToMessageDecoder {
   }
 
   /** Frames of an unknown stream are ignored, since they may have crossed its reset. */
-  private final class FrameListener extends Http2FrameAdapter {
+  private final class FrameListener extends FrameReader {
     @Override
-    public void onHeadersRead(
-        ChannelHandlerContext context,
-        int streamId,
-        Http2Headers headers,
-        int dependency,
-        short weight,
-        boolean exclusive,
-        int padding,
-        boolean endsStream)
-        throws Http2Exception {
-      onHeadersRead(context, streamId, headers, padding, endsStream);
-    }
-
-    @Override
-    public void onHeadersRead(
-        ChannelHandlerContext context,
-        int streamId,
-        Http2Headers headers,
-        int padding,
-        boolean endsStream)
-        throws Http2Exception {
+    void onHeaders(int streamId, CallHeaders headers, boolean endsStream) throws Http2Exception {
       if (streamId % 2 == 0) {
         throw Http2Exception.connectionError(
             Http2Error.PROTOCOL_ERROR, "a client's stream id must be odd");
@@ -318,18 +277,17 @@ final class GrpcConnection extends ByteToMessageDecoder {
         lastStreamId = streamId;
         GrpcStream stream = new GrpcStream(GrpcConnection.this, streamId, initialSendWindowBytes);
         streams.put(streamId, stream);
-        router.startCall(stream, (CallHeadersDecoder.CallHeaders) headers);
+        router.startCall(stream, headers);
       }
       if (endsStream) {
-        onDataRead(context, streamId, Unpooled.EMPTY_BUFFER, 0, true);
+        onData(streamId, GrpcStream.NO_BYTES, 0, 0, 0, true);
       }
     }
 
     @Override
-    public int onDataRead(
-        ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endsStream)
+    void onData(int streamId, byte[] data, int offset, int length, int padding, boolean endsStream)
         throws Http2Exception {
-      int byteCount = data.readableBytes() + padding;
+      int byteCount = length + padding;
       unacknowledgedBytes += byteCount;
       if (unacknowledgedBytes >= RECEIVE_WINDOW_BYTES / 2) {
         writer.writeWindowUpdate(0, unacknowledgedBytes);
@@ -337,9 +295,13 @@ final class GrpcConnection extends ByteToMessageDecoder {
       }
       GrpcStream stream = streams.get(streamId);
       if (stream != null) {
-        stream.readData(data, byteCount, endsStream);
+        stream.readData(data, offset, length, byteCount, endsStream);
       }
-      return byteCount;
+    }
+
+    @Override
+    void onStreamError(int streamId, Http2Error error) {
+      resetStream(streamId, error);
     }
 
     @Override
@@ -388,17 +350,6 @@ final class GrpcConnection extends ByteToMessageDecoder {
         stream.sendWindowBytes = addWindow(stream.sendWindowBytes, increment);
       }
       sendBlockedData();
-    }
-
-    @Override
-    public void onPushPromiseRead(
-        ChannelHandlerContext context,
-        int streamId,
-        int promisedId,
-        Http2Headers headers,
-        int padding)
-        throws Http2Exception {
-      throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "a client must not push");
     }
   }
 }

@@ -4,8 +4,6 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -13,14 +11,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.scoring.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP/2 stream of one {@link GrpcCall}. Use it on its connection's event loop. */
 final class GrpcStream {
+  static final byte[] NO_BYTES = {};
+
   int sendWindowBytes;
 
   private final GrpcConnection connection;
@@ -98,6 +100,15 @@ final class GrpcStream {
 
   /** Sends the result of {@link #frameMessage}, unless the stream is closed. */
   void sendMessage(byte[] framed) {
+    sendMessage(framed, framed.length, /* isReused= */ false);
+  }
+
+  /** Does the same for a message with its prefix, in a buffer that the caller reuses. */
+  void sendMessage(ByteWriter framed) {
+    sendMessage(framed.getArray(), framed.getSize(), /* isReused= */ true);
+  }
+
+  private void sendMessage(byte[] array, int length, boolean isReused) {
     if (!isOpen()) {
       return;
     }
@@ -105,10 +116,14 @@ final class GrpcStream {
       headersSent = true;
       connection.writer.writeHeaders(id, responseHeaders, false);
     }
-    if (queuedBytes == 0 && framed.length <= getSendableBytes()) {
-      writeData(framed, 0, framed.length);
-      return;
+    if (queuedBytes == 0 && length <= getSendableBytes()) {
+      writeData(array, 0, length);
+    } else {
+      queueMessage(isReused ? Arrays.copyOf(array, length) : array);
     }
+  }
+
+  private void queueMessage(byte[] framed) {
     replies = replies == null ? new ArrayDeque<>() : replies;
     sentSinceCheck |= queuedBytes == 0;
     replies.add(framed);
@@ -158,11 +173,12 @@ final class GrpcStream {
 
   /** Passes on the requests that have waited for {@link GrpcCall#acceptsMessage}. */
   void resume() {
-    readRequests(Unpooled.EMPTY_BUFFER);
+    readRequests(NO_BYTES, 0, 0);
   }
 
   /** {@code byteCount} includes the padding. */
-  void readData(ByteBuf data, int byteCount, boolean endsStream) throws Http2Exception {
+  void readData(byte[] data, int offset, int length, int byteCount, boolean endsStream)
+      throws Http2Exception {
     unacknowledgedBytes += byteCount;
     if (inputEnded || unacknowledgedBytes > GrpcConnection.RECEIVE_WINDOW_BYTES) {
       throw Http2Exception.streamError(
@@ -171,7 +187,7 @@ final class GrpcStream {
           "unexpected data");
     }
     inputEnded = endsStream;
-    readRequests(data);
+    readRequests(data, offset, length);
   }
 
   /** Returns whether it has sent one. */
@@ -229,14 +245,14 @@ final class GrpcStream {
     }
   }
 
-  private void readRequests(ByteBuf data) {
+  private void readRequests(byte[] data, int offset, int length) {
     // A call that replies while it takes a request resumes the stream from within this method.
     if (!isOpen() || inputFailed || reading || call == null || requests == null) {
       return;
     }
     reading = true;
     try {
-      requests.readData(data, inputEnded, connection.channel.alloc());
+      requests.readData(data, offset, length, inputEnded);
       if (!isOpen()) {
         requests.release();
       } else if (inputEnded) {

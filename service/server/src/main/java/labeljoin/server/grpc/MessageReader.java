@@ -2,8 +2,8 @@ package labeljoin.server.grpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.util.concurrent.FastThreadLocal;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.request.RequestRules;
 import labeljoin.scoring.MemoryPool;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +16,6 @@ final class MessageReader {
   static final int PREFIX_BYTES = 5;
 
   private static final int INITIAL_BUFFER_BYTES = 64 << 10;
-
-  /** Holds one frame of a connection of this thread. */
-  private static final FastThreadLocal<byte[]> FRAME =
-      new FastThreadLocal<>() {
-        @Override
-        protected byte[] initialValue() {
-          return new byte[FrameWriter.MAX_FRAME_BYTES];
-        }
-      };
 
   private final GrpcCall call;
   private final MemoryPool.Account memory;
@@ -50,38 +41,40 @@ final class MessageReader {
   boolean hasBufferedMessage() {
     return buffer != null
         && buffer.readableBytes() >= PREFIX_BYTES
-        && buffer.readableBytes() >= getFramedLength(buffer);
+        && buffer.readableBytes() >= getFramedLength(buffer.array(), getOffset(buffer));
   }
 
   /** Adds a frame's data, and passes on the messages that the call accepts. */
-  void readData(ByteBuf data, boolean inputEnded, ByteBufAllocator allocator) {
-    while (buffer == null && hasMessage(data, inputEnded)) {
-      boolean compressed = data.readBoolean();
-      int length = data.readInt();
-      byte[] frame = FRAME.get();
-      data.readBytes(frame, 0, length);
-      messageCount++;
-      call.onMessage(frame, 0, length, compressed);
+  void readData(byte[] data, int offset, int length, boolean inputEnded) {
+    int position = offset;
+    int end = offset + length;
+    while (buffer == null && hasMessage(data, position, end - position, inputEnded)) {
+      int start = position;
+      position += getFramedLength(data, start);
+      passMessage(data, start, position - start);
     }
-    if (data.isReadable()) {
-      reserveBytes(data, allocator).writeBytes(data);
+    if (position < end) {
+      reserveBytes(data, position, end - position).writeBytes(data, position, end - position);
     }
-    readBuffered(inputEnded);
+    if (buffer != null) {
+      readBuffered(inputEnded);
+    }
   }
 
   /** Passes on the buffered messages that the call accepts. */
-  void readBuffered(boolean inputEnded) {
-    for (ByteBuf input = buffer; input != null && hasMessage(input, inputEnded); input = buffer) {
-      boolean compressed = input.readBoolean();
-      int length = input.readInt();
-      int offset = input.arrayOffset() + input.readerIndex();
+  private void readBuffered(boolean inputEnded) {
+    for (ByteBuf input = buffer;
+        input != null
+            && hasMessage(input.array(), getOffset(input), input.readableBytes(), inputEnded);
+        input = buffer) {
+      int offset = getOffset(input);
+      int length = getFramedLength(input.array(), offset);
       input.skipBytes(length).retain();
       if (!input.isReadable()) {
         release();
       }
       try {
-        messageCount++;
-        call.onMessage(input.array(), offset, length, compressed);
+        passMessage(input.array(), offset, length);
       } finally {
         input.release();
       }
@@ -96,22 +89,32 @@ final class MessageReader {
     }
   }
 
-  private boolean hasMessage(ByteBuf input, boolean inputEnded) {
-    if (input.readableBytes() < PREFIX_BYTES) {
+  private void passMessage(byte[] array, int offset, int framedLength) {
+    messageCount++;
+    call.onMessage(array, offset + PREFIX_BYTES, framedLength - PREFIX_BYTES, array[offset] != 0);
+  }
+
+  private static int getOffset(ByteBuf heapBuffer) {
+    return heapBuffer.arrayOffset() + heapBuffer.readerIndex();
+  }
+
+  private boolean hasMessage(byte[] array, int offset, int length, boolean inputEnded) {
+    if (length < PREFIX_BYTES) {
       return false;
     }
-    int surplus = input.readableBytes() - getFramedLength(input);
+    int surplus = length - getFramedLength(array, offset);
     if (call.hasOneRequest() && surplus > 0) {
       throw ServiceException.invalid("the call has more than one request");
     }
     return surplus >= 0 && (inputEnded || !call.hasOneRequest()) && call.acceptsMessage();
   }
 
-  private static int getFramedLength(ByteBuf input) {
-    long length = input.getUnsignedInt(input.readerIndex() + 1);
+  private static int getFramedLength(byte[] array, int offset) {
+    long length =
+        Integer.toUnsignedLong(Integer.reverseBytes(ByteReader.getInt(array, offset + 1)));
     if (length > RequestRules.MAX_BODY_BYTES) {
       throw Decompression.refuseTooLarge();
-    } else if (input.getUnsignedByte(input.readerIndex()) > 1) {
+    } else if ((array[offset] & 0xFF) > 1) {
       throw ServiceException.invalid(
           "the request is not a valid message: its compression flag is not 0 or 1");
     }
@@ -119,14 +122,19 @@ final class MessageReader {
   }
 
   /** Grows with the bytes that have arrived, and not beyond the end of the message. */
-  private ByteBuf reserveBytes(ByteBuf data, ByteBufAllocator allocator) {
+  private ByteBuf reserveBytes(byte[] data, int offset, int length) {
     ByteBuf old = buffer;
-    if (old != null && old.writableBytes() >= data.readableBytes()) {
+    if (old != null && old.writableBytes() >= length) {
       return old;
     }
-    ByteBuf start = old == null ? data : old;
-    int neededBytes = data.readableBytes() + (old == null ? 0 : old.readableBytes());
-    int messageBytes = start.readableBytes() < PREFIX_BYTES ? 0 : getFramedLength(start);
+    int neededBytes = length + (old == null ? 0 : old.readableBytes());
+    int messageBytes = 0;
+    if ((old == null ? length : old.readableBytes()) >= PREFIX_BYTES) {
+      messageBytes =
+          old == null
+              ? getFramedLength(data, offset)
+              : getFramedLength(old.array(), getOffset(old));
+    }
     int capacity = Math.max(INITIAL_BUFFER_BYTES, 2 * neededBytes);
     if (messageBytes >= neededBytes) {
       // The frame that ends a message may start the next.
@@ -137,7 +145,7 @@ final class MessageReader {
       capacity = 2 * neededBytes;
     }
     memory.acquire(capacity - (old == null ? 0 : old.capacity()));
-    buffer = allocator.heapBuffer(capacity, capacity);
+    buffer = ByteBufAllocator.DEFAULT.heapBuffer(capacity, capacity);
     if (old != null) {
       buffer.writeBytes(old);
       old.release();

@@ -57,6 +57,9 @@ final class PaymentBatchReader {
     String field = "";
     boolean retired;
     boolean isAggregate;
+
+    /** Whether every row has a float32 that needs no further check. */
+    boolean hasOnlyValidFloats;
   }
 
   private final WireReader input = new WireReader();
@@ -174,16 +177,35 @@ final class PaymentBatchReader {
     }
     for (int position = 0; position < featureCount; position++) {
       Feature feature = features[position];
-      try {
-        if (feature.column.valueCount > 0 && !feature.column.isMissing(row, input)) {
-          readValue(feature, row, record);
-        }
-      } catch (ServiceException refusal) {
-        if (!feature.retired) {
-          throw refusal;
-        }
+      if (feature.hasOnlyValidFloats) {
+        record.setBits(feature.index, feature.column.getFixed32(row));
+      } else {
+        readCell(feature, row, record);
       }
     }
+  }
+
+  private void readCell(Feature feature, int row, PredictionRecord record) {
+    try {
+      if (feature.column.valueCount > 0 && !feature.column.isMissing(row, input)) {
+        readValue(feature, row, record);
+      }
+    } catch (ServiceException refusal) {
+      if (!feature.retired) {
+        throw refusal;
+      }
+    }
+  }
+
+  /** Returns a record's bits for the wire bits of a number, or refuses it. */
+  static long decodeNumber(String field, FeatureType type, long bits) {
+    if (type == FeatureType.INT64) {
+      return CodedInputStream.decodeZigZag64(bits);
+    } else if (type == FeatureType.BOOL) {
+      return bits == 0 ? 0 : 1;
+    }
+    PaymentReader.checkFinite(field, type, bits);
+    return bits;
   }
 
   /** Ends the batch. */
@@ -262,6 +284,7 @@ final class PaymentBatchReader {
     Feature feature = features[featureCount++];
     feature.column.clear();
     feature.index = index;
+    feature.hasOnlyValidFloats = false;
     feature.isAggregate = schema.getSchema().features().get(index).isAggregate();
     feature.retired = schema.isRetired(index);
     feature.type = schema.getType(index);
@@ -330,6 +353,10 @@ final class PaymentBatchReader {
     if (feature.type == FeatureType.STRING) {
       feature.column.locateStrings(feature.field, input);
     }
+    feature.hasOnlyValidFloats =
+        feature.type == FeatureType.FLOAT32
+            && !feature.isAggregate
+            && feature.column.hasOnlyFiniteFloats();
   }
 
   private void checkValueCount(String field, BatchColumn column) {
@@ -356,13 +383,8 @@ final class PaymentBatchReader {
       int length = column.getValidLength(feature.field, row, input);
       RequestRules.checkStringLength(feature.field, length);
       record.setString(feature.index, input.array, column.getStringStart(row), length);
-    } else if (feature.type == FeatureType.INT64) {
-      record.setBits(feature.index, CodedInputStream.decodeZigZag64(bits));
-    } else if (feature.type == FeatureType.BOOL) {
-      record.setBits(feature.index, bits == 0 ? 0 : 1);
     } else {
-      PaymentReader.checkFinite(feature.field, feature.type, bits);
-      record.setBits(feature.index, bits);
+      record.setBits(feature.index, decodeNumber(feature.field, feature.type, bits));
     }
   }
 }

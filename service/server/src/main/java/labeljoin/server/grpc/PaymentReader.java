@@ -8,7 +8,6 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import labeljoin.api.v1.FeatureValue;
 import labeljoin.api.v1.Payment;
 import labeljoin.core.ServiceException;
-import labeljoin.core.format.ByteReader;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.request.RequestRules;
@@ -39,13 +38,8 @@ final class PaymentReader {
   private static final int STRING =
       FeatureValue.STRING_VALUE_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
 
-  /** The tag and length of a map's value, and the tag of the float32 in it. */
-  private static final int FLOAT_VALUE_PREFIX = FLOAT32 << 16 | (1 + Float.BYTES) << 8 | MAP_VALUE;
-
-  /** Those three bytes, the float, and the tag and length of the name. */
-  private static final int FLOAT_ENTRY_BYTES = 3 + Float.BYTES + 2;
-
   private final WireReader input = new WireReader();
+  private @Nullable FloatFieldReader floats;
 
   /** The current feature's value; its type is null if it has none. */
   private @Nullable FeatureType valueType;
@@ -58,9 +52,15 @@ final class PaymentReader {
   /** Fills an empty record, or refuses the payment. */
   void readPayment(
       byte[] array, int offset, int length, FeatureIndex features, PredictionRecord record) {
+    if (floats == null || !floats.features.equals(features)) {
+      FeatureValue zero = FeatureValue.newBuilder().setFloat32Value(0).build();
+      floats =
+          new FloatFieldReader(
+              features, name -> Payment.newBuilder().putFeatures(name, zero).build());
+    }
     input.reset(array, offset, length);
     try {
-      readFields(features, record);
+      readFields(floats, record);
     } finally {
       input.release();
     }
@@ -80,17 +80,22 @@ final class PaymentReader {
     }
   }
 
-  private void readFields(FeatureIndex features, PredictionRecord record) {
+  private void readFields(FloatFieldReader floats, PredictionRecord record) {
     boolean hasEventTime = false;
     returnsDerivedFeatures = false;
+    floats.beginMessage();
     for (int featureCount = 0; input.hasField(); ) {
+      int floatCount =
+          input.array[input.position] == FEATURE ? floats.readFields(input, record) : 0;
+      if (floatCount > 0) {
+        BoundedParsing.checkFieldCount(featureCount += floatCount);
+        continue;
+      }
       int tag = input.readTag();
       switch (tag) {
         case FEATURE -> {
           BoundedParsing.checkFieldCount(++featureCount);
-          if (!tryReadFloatFeature(features, record)) {
-            readFeature(features, record);
-          }
+          readFeature(floats.features, record);
         }
         case REQUEST_ID -> record.requestIdLength = readId("request_id", record.requestId);
         case MERCHANT_ID -> record.merchantIdLength = readId("merchant_id", record.merchantId);
@@ -119,35 +124,6 @@ final class PaymentReader {
     input.checkUtf8(field, start, length);
     System.arraycopy(input.array, start, target, 0, length);
     return length;
-  }
-
-  /**
-   * Reads a map entry that has a short name and then a finite float32, as every library encodes it.
-   * That is most of a payment. For any other entry it reads nothing, and returns false.
-   */
-  private boolean tryReadFloatFeature(FeatureIndex features, PredictionRecord record) {
-    byte[] array = input.array;
-    int start = input.position;
-    int length = start < input.end ? array[start] : 0;
-    int nameLength = length - FLOAT_ENTRY_BYTES;
-    int end = start + 1 + length;
-    if (nameLength <= 0
-        || end > input.end
-        || ByteReader.getUnsignedShort(array, start + 1) != (nameLength << 8 | MAP_KEY)) {
-      return false;
-    }
-    long tail = ByteReader.getLong(array, end - Long.BYTES);
-    float value = Float.intBitsToFloat((int) (tail >>> Integer.SIZE));
-    if ((int) tail >>> Byte.SIZE != FLOAT_VALUE_PREFIX || !Float.isFinite(value)) {
-      return false;
-    }
-    int index = features.getIndex(array, start + 3, nameLength);
-    if (features.getType(index) != FeatureType.FLOAT32) {
-      return false;
-    }
-    record.setFloat32(index, value);
-    input.position = end;
-    return true;
   }
 
   private void readFeature(FeatureIndex features, PredictionRecord record) {

@@ -82,6 +82,12 @@ final class ScoreStream implements GrpcCall {
       return;
     }
     grant.check(Authorizer.SCORE);
+    FeatureIndex features = batchScorer.refreshFeatures();
+    if (calls.rowReader.tryRead(array, offset, length, features, batchScorer.resetRecord())) {
+      waitsOnOverload = false;
+      submitSingleRow(calls.rowReader.getBatchId(), length);
+      return;
+    }
     PaymentBatchReader reader = calls.batchReader;
     try {
       reader.readHeader(array, offset, length);
@@ -156,6 +162,27 @@ final class ScoreStream implements GrpcCall {
     }
   }
 
+  /** Submits the batch scorer's next record, which is a whole batch of {@code byteCount}. */
+  private void submitSingleRow(long batchId, int byteCount) {
+    try {
+      if (!admission.tryAdmit(byteCount) || !batchScorer.tryAdmit()) {
+        sendRefusal(batchId, OVERLOAD_REFUSAL);
+        return;
+      }
+    } catch (ServiceException refusal) {
+      sendRefusal(batchId, GrpcErrors.toRefusal(refusal));
+      return;
+    }
+    batchScorer.countAdmittedRows(1);
+    PendingReply reply = new PendingReply(batchId, 1, null);
+    try {
+      batchScorer.submit(reply, 0);
+    } catch (RuntimeException failure) {
+      reply.onFailed(0, GrpcErrors.toServiceException(failure));
+    }
+    reply.countDown();
+  }
+
   private void submitBatch(PaymentBatchReader reader) {
     FeatureIndex features;
     try {
@@ -189,7 +216,6 @@ final class ScoreStream implements GrpcCall {
     DerivedValues derivedValues =
         reader.returnsDerivedFeatures() ? new DerivedValues(features, reader.getRowCount()) : null;
     PendingReply reply = new PendingReply(reader.getBatchId(), reader.getRowCount(), derivedValues);
-    pendingBatchCount++;
     for (int row = 0; row < reader.getRowCount(); row++) {
       try {
         reader.readRow(row, batchScorer.resetRecord());
@@ -207,11 +233,12 @@ final class ScoreStream implements GrpcCall {
   }
 
   private void sendRefusal(long batchId, Refusal refusal) {
-    sendReply(ScoreBatch.newBuilder().setBatchId(batchId).setBatchError(refusal).build());
+    ScoreBatch reply = ScoreBatch.newBuilder().setBatchId(batchId).setBatchError(refusal).build();
+    stream.sendMessage(GrpcStream.frameMessage(reply));
+    continueAfterReply();
   }
 
-  private void sendReply(ScoreBatch reply) {
-    stream.sendMessage(GrpcStream.frameMessage(reply));
+  private void continueAfterReply() {
     stream.resume();
     completeIfAnswered();
   }
@@ -226,24 +253,26 @@ final class ScoreStream implements GrpcCall {
     private final long batchId;
     private final float[] scores;
     private final int[] modelVersions;
-    private final float[] decisions;
     private final @Nullable DerivedValues derivedValues;
-    private final Map<String, RowError.Builder> errorsByMessage = new LinkedHashMap<>();
+
+    /** Each is null until a row has one. */
+    private float @Nullable [] decisions;
+
+    private @Nullable Map<String, RowError.Builder> errorsByMessage;
 
     /** The unanswered rows, plus one until all are submitted. */
     private int remainingCount;
 
     private long replyBytes;
-    private boolean hasDecisions;
 
     PendingReply(long batchId, int rowCount, @Nullable DerivedValues derivedValues) {
       this.derivedValues = derivedValues;
       replyBytes = derivedValues == null ? 0 : derivedValues.getByteCount();
       pendingReplyBytes += replyBytes;
+      pendingBatchCount++;
       this.batchId = batchId;
       scores = new float[rowCount];
       modelVersions = new int[rowCount];
-      decisions = new float[rowCount];
       remainingCount = rowCount + 1;
     }
 
@@ -256,8 +285,13 @@ final class ScoreStream implements GrpcCall {
 
     @Override
     public void onScored(int row, float score, int modelVersion, float decision) {
-      decisions[row] = decision;
-      hasDecisions |= Decisions.isPresent(decision);
+      if (Decisions.isPresent(decision)) {
+        if (decisions == null) {
+          decisions = new float[scores.length];
+          Arrays.fill(decisions, Decisions.NONE);
+        }
+        decisions[row] = decision;
+      }
       scores[row] = score;
       modelVersions[row] = modelVersion;
       countDown();
@@ -265,6 +299,7 @@ final class ScoreStream implements GrpcCall {
 
     @Override
     public void onFailed(int row, ServiceException failure) {
+      errorsByMessage = errorsByMessage == null ? new LinkedHashMap<>() : errorsByMessage;
       errorsByMessage
           .computeIfAbsent(
               failure.getMessage(),
@@ -284,22 +319,26 @@ final class ScoreStream implements GrpcCall {
       if (--remainingCount > 0) {
         return;
       }
-      ScoreBatch.Builder reply = ScoreBatch.newBuilder().setBatchId(batchId);
-      for (int row = 0; row < scores.length; row++) {
-        reply.addScores(scores[row]).addModelVersions(modelVersions[row]);
+      pendingBatchCount--;
+      pendingReplyBytes -= replyBytes;
+      stream.sendMessage(
+          calls.replyWriter.encodeBatch(
+              batchId, scores, modelVersions, decisions, buildRareFields()));
+      continueAfterReply();
+    }
+
+    private @Nullable ScoreBatch buildRareFields() {
+      if (derivedValues == null && errorsByMessage == null) {
+        return null;
       }
-      for (int row = 0; hasDecisions && row < decisions.length; row++) {
-        reply
-            .addDecisions(ClusterMessages.toDecision(decisions[row]))
-            .addApproveProbabilities(Decisions.getApproveProbability(decisions[row]));
-      }
+      ScoreBatch.Builder reply = ScoreBatch.newBuilder();
       if (derivedValues != null) {
         derivedValues.addColumns(reply);
       }
-      errorsByMessage.values().forEach(reply::addRowErrors);
-      pendingBatchCount--;
-      pendingReplyBytes -= replyBytes;
-      sendReply(reply.build());
+      if (errorsByMessage != null) {
+        errorsByMessage.values().forEach(reply::addRowErrors);
+      }
+      return reply.build();
     }
   }
 }

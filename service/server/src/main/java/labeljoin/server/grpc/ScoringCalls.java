@@ -1,11 +1,9 @@
 package labeljoin.server.grpc;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import labeljoin.api.v1.PaymentScore;
+import java.util.Arrays;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.FeatureIndex;
@@ -21,6 +19,8 @@ final class ScoringCalls {
   final BatchScorer batchScorer;
   final MemoryPool.Account memory;
   final PaymentBatchReader batchReader = new PaymentBatchReader();
+  final SingleRowReader rowReader = new SingleRowReader();
+  final ScoreReplyWriter replyWriter = new ScoreReplyWriter();
 
   private static final Status OVERLOAD_STATUS =
       GrpcErrors.toStatus(BatchScorer.createOverloadFailure());
@@ -56,7 +56,7 @@ final class ScoringCalls {
   private final class ScoreCall implements GrpcCall, ScoreListener {
     private final GrpcStream stream;
     private final Authorizer.Grant grant;
-    private ByteString requestId = ByteString.EMPTY;
+    private byte[] requestId = GrpcStream.NO_BYTES;
     private @Nullable DerivedValues derivedValues;
 
     ScoreCall(GrpcStream stream, Authorizer.Grant grant) {
@@ -78,7 +78,7 @@ final class ScoringCalls {
         FeatureIndex features = batchScorer.refreshFeatures();
         PredictionRecord record = batchScorer.resetRecord();
         paymentReader.readPayment(array, offset, length, features, record);
-        requestId = ByteString.copyFrom(record.requestId, 0, record.requestIdLength);
+        requestId = Arrays.copyOf(record.requestId, record.requestIdLength);
         derivedValues =
             paymentReader.returnsDerivedFeatures() ? new DerivedValues(features, 1) : null;
         batchScorer.submit(this, 0);
@@ -96,20 +96,13 @@ final class ScoringCalls {
 
     @Override
     public void onScored(int row, float score, int modelVersion, float decision) {
-      PaymentScore.Builder reply =
-          PaymentScore.newBuilder()
-              .setRequestIdBytes(requestId)
-              .setScore(score)
-              .setModelVersion(modelVersion);
-      if (Decisions.isPresent(decision)) {
-        reply
-            .setDecision(ClusterMessages.toDecision(decision))
-            .setApproveProbability(Decisions.getApproveProbability(decision));
-      }
-      if (derivedValues != null) {
-        derivedValues.addEntries(reply);
-      }
-      stream.sendMessage(GrpcStream.frameMessage(reply.build()));
+      stream.sendMessage(
+          replyWriter.encodeScore(
+              requestId,
+              score,
+              modelVersion,
+              decision,
+              derivedValues == null ? null : derivedValues.toEntries()));
       stream.close(Status.OK);
     }
 

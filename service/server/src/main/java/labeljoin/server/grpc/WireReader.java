@@ -8,6 +8,7 @@ import labeljoin.core.format.ByteReader;
 /** Reads protobuf fields in place. Malformed input is refused with {@link #refuseMalformed}. */
 final class WireReader {
   private static final String MALFORMED = "the request is not a valid message: ";
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final byte[] NO_BYTES = new byte[0];
 
   byte[] array = NO_BYTES;
@@ -51,6 +52,10 @@ final class WireReader {
     if (position < end && array[position] >= 0) {
       return array[position++];
     }
+    return readLongVarint();
+  }
+
+  private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
       byte next = array[position++];
@@ -68,6 +73,13 @@ final class WireReader {
 
   long readFixed64() {
     return ByteReader.getLong(array, skipBytes(Long.BYTES));
+  }
+
+  /** Returns the bits of a value that is not length-delimited. */
+  long readNumber(int wireType) {
+    return wireType == WireFormat.WIRETYPE_FIXED32
+        ? readFixed32()
+        : wireType == WireFormat.WIRETYPE_FIXED64 ? readFixed64() : readVarint();
   }
 
   /** Skips a length-delimited value, and returns its start. It ends at {@link #position}. */
@@ -99,11 +111,21 @@ final class WireReader {
   }
 
   boolean isAscii(int start, int length) {
-    int allBits = 0;
-    for (int index = start; index < start + length; index++) {
-      allBits |= array[index];
+    long allBits = 0;
+    int index = start;
+    for (; index < start + length - Long.BYTES; index += Long.BYTES) {
+      allBits |= ByteReader.getLong(array, index);
     }
-    return allBits >= 0;
+    int restLength = start + length - index;
+    if (index <= array.length - Long.BYTES && restLength > 0) {
+      // The shift drops the bytes after the string.
+      allBits |= ByteReader.getLong(array, index) << (Byte.SIZE * -restLength);
+    } else {
+      for (; index < start + length; index++) {
+        allBits |= array[index];
+      }
+    }
+    return (allBits & HIGH_BITS) == 0;
   }
 
   void checkUtf8(String field, int start, int length) {

@@ -20,6 +20,7 @@ import labeljoin.server.ServerResources;
 import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConnectionLimit;
+import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
@@ -42,6 +43,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
   private final @Nullable Supplier<SslContext> tls;
   private final @Nullable BatchScorers batchScorers;
   private final Map<BatchScorer, ScoreHandler> scoreHandlers = new ConcurrentHashMap<>();
+  private final Map<Executor, FlushQueue> flushQueues = new ConcurrentHashMap<>();
 
   private HttpApi(
       NodeContext context,
@@ -167,7 +169,14 @@ public final class HttpApi extends ChannelInitializer<Channel> {
         batchScorers == null
             ? null
             : scoreHandlers.computeIfAbsent(batchScorers.getCurrentScorer(), ScoreHandler::new);
-    HttpConnection connection = new HttpConnection(channel, router, limits, workers, scoreHandler);
+    HttpConnection connection =
+        new HttpConnection(
+            channel,
+            flushQueues.computeIfAbsent(channel.eventLoop(), FlushQueue::new),
+            router,
+            limits,
+            workers,
+            scoreHandler);
     channel.pipeline().addLast(connection.getReader(), connection);
   }
 

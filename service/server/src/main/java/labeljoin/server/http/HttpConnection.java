@@ -3,6 +3,7 @@ package labeljoin.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -19,6 +20,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.server.api.ChannelOutput;
+import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.OutOfMemoryGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,11 +52,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
   private final ArrayDeque<Exchange> started = new ArrayDeque<>();
   private final @Nullable CloseNotifyDelay closeNotifyDelay;
-  private final Runnable flushTask = this::flushReplies;
+  private final ChannelOutput output;
 
   private @Nullable ScheduledFuture<?> timeoutCheck;
   private boolean exclusiveCallRunning;
-  private boolean flushScheduled;
   private boolean inputClosed;
   private boolean closing;
   private boolean repliedSinceCheck;
@@ -65,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   HttpConnection(
       Channel channel,
+      FlushQueue flushQueue,
       Router router,
       HttpLimits limits,
       Executor workers,
@@ -73,6 +76,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.limits = limits;
     this.workers = workers;
     this.scoreHandler = scoreHandler;
+    output = new ChannelOutput(channel, flushQueue, Long.MAX_VALUE);
     closeNotifyDelay = channel.pipeline().get(CloseNotifyDelay.class);
     reader = new RequestReader(router, limits, this);
   }
@@ -158,25 +162,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void advance() {
-    boolean written = false;
     do {
       startRequests();
-      written |= writeReplies();
+      writeReplies();
     } while (canStartRequest());
     boolean idle = started.isEmpty() && waiting.isEmpty();
     if (idle && reader.takeContinueExpected()) {
-      channel.write(Unpooled.wrappedBuffer(ReplyEncoder.CONTINUE));
-      written = true;
+      output.getBuffer().writeBytes(ReplyEncoder.CONTINUE);
     }
     if (idle && closeNotifyDelay != null && closeNotifyDelay.hasHeldInput()) {
       releaseInputOnceSent();
     } else if (idle && inputClosed) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else if (written && !flushScheduled) {
-      // The current task may complete more replies. Those of this pipeline share one system call,
-      // and consecutive calls for many connections find the kernel's code in the caches.
-      flushScheduled = true;
-      channel.eventLoop().execute(flushTask);
+      flushOutput().addListener(ChannelFutureListener.CLOSE);
     }
     // At the end of the input Netty removes the socket from epoll, and a further read closes it.
     if (waiting.isEmpty()
@@ -191,9 +188,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void releaseInputOnceSent() {
     long attempt = ++releaseAttemptCount;
     // The listener may run inside the decoder, which is not reentrant.
-    channel
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
-        .addListener(_ -> channel.eventLoop().execute(() -> releaseHeldInput(attempt)));
+    flushOutput().addListener(_ -> channel.eventLoop().execute(() -> releaseHeldInput(attempt)));
   }
 
   private void releaseHeldInput(long attempt) {
@@ -202,9 +197,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void flushReplies() {
-    flushScheduled = false;
-    channel.flush();
+  /** Completes once the kernel has taken all output. */
+  private ChannelFuture flushOutput() {
+    output.passBuffer();
+    return channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
   }
 
   private boolean canStartRequest() {
@@ -230,6 +226,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     started.add(exchange);
     if (exchange.isExclusive()) {
       exclusiveCallRunning = true;
+      output.passBuffer();
       workers.execute(
           () -> {
             Reply.Complete reply = new BlockingCall(channel, exchange).run();
@@ -254,24 +251,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     advance();
   }
 
-  /** Writes the replies that are in order, in few buffers, and returns whether there were any. */
-  private boolean writeReplies() {
-    boolean written = false;
+  /** Writes the replies that are in order. */
+  private void writeReplies() {
     while (hasReply()) {
-      ByteBuf output = channel.alloc().ioBuffer();
-      Exchange exchange;
-      do {
-        exchange = started.remove();
-        output =
-            ReplyEncoder.appendComplete(output, exchange, Objects.requireNonNull(exchange.reply));
-      } while (exchange.keepAlive
-          && output.readableBytes() < ReplyEncoder.MAX_COPIED_BYTES
-          && hasReply());
-      channel.write(output);
+      Exchange exchange = started.remove();
+      ReplyEncoder.writeComplete(output, exchange, Objects.requireNonNull(exchange.reply));
       finishReply(exchange);
-      written = true;
     }
-    return written;
   }
 
   private boolean hasReply() {
@@ -283,7 +269,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!exchange.keepAlive) {
       stopReading();
       closing = true;
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> closeAfter(exchange));
+      flushOutput().addListener(_ -> closeAfter(exchange));
     }
   }
 
@@ -310,10 +296,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether the output that waits for the kernel has changed since the last call. */
   private boolean checkSendProgress() {
-    ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+    ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
     long byteCount =
-        output == null ? 0 : output.totalPendingWriteBytes() - output.currentProgress();
-    int bufferHash = output == null ? 0 : System.identityHashCode(output.current());
+        queued == null ? 0 : queued.totalPendingWriteBytes() - queued.currentProgress();
+    int bufferHash = queued == null ? 0 : System.identityHashCode(queued.current());
     boolean changed = byteCount != unsentByteCount || bufferHash != unsentBufferHash;
     unsentByteCount = byteCount;
     unsentBufferHash = bufferHash;

@@ -1,19 +1,20 @@
 package labeljoin.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.server.api.ChannelOutput;
+import labeljoin.server.http.json.JsonValues;
 
 /**
  * Encodes the HTTP/1.1 framing of replies. Netty's encoder would build a header map and several
- * buffers for each score; this writes one buffer.
+ * buffers for each score.
  */
 final class ReplyEncoder {
   static final byte[] CONTINUE = toAscii("HTTP/1.1 100 Continue\r\n\r\n");
   static final byte[] LAST_CHUNK = toAscii("0\r\n\r\n");
-  static final int MAX_COPIED_BYTES = 64 << 10;
 
   private static final byte[] CRLF = toAscii("\r\n");
   private static final byte[] CONTENT_LENGTH = toAscii("content-length: ");
@@ -23,30 +24,26 @@ final class ReplyEncoder {
 
   private ReplyEncoder() {}
 
-  /**
-   * Returns {@code output} with the reply appended, or a buffer that owns it if the body is large.
-   */
-  static ByteBuf appendComplete(ByteBuf output, Exchange exchange, Reply.Complete reply) {
-    appendHeaders(output, exchange, reply.status(), reply.contentType(), reply.extraHeaders());
-    output.writeBytes(CONTENT_LENGTH);
-    ByteBufUtil.writeAscii(output, Integer.toString(reply.body().length));
-    output.writeBytes(HEAD_END);
-    if (exchange.headOnly) {
-      return output;
+  static void writeComplete(ChannelOutput output, Exchange exchange, Reply.Complete reply) {
+    ByteWriter head = output.getBuffer();
+    appendHeaders(head, exchange, reply.status(), reply.contentType(), reply.extraHeaders());
+    head.writeBytes(CONTENT_LENGTH);
+    JsonValues.writeInteger(head, reply.body().length);
+    head.writeBytes(HEAD_END);
+    if (!exchange.headOnly) {
+      output.writeShared(reply.body());
     }
-    return reply.body().length > MAX_COPIED_BYTES
-        ? Unpooled.wrappedBuffer(output, Unpooled.wrappedBuffer(reply.body()))
-        : output.writeBytes(reply.body());
   }
 
   static ByteBuf encodeHead(Exchange exchange, int status, String contentType, String headers) {
-    ByteBuf output = Unpooled.buffer();
+    ByteWriter output = new ByteWriter(256);
     appendHeaders(output, exchange, status, contentType, headers);
-    return output.writeBytes(CRLF);
+    output.writeBytes(CRLF);
+    return Unpooled.wrappedBuffer(output.toByteArray());
   }
 
   private static void appendHeaders(
-      ByteBuf output, Exchange exchange, int status, String contentType, String headers) {
+      ByteWriter output, Exchange exchange, int status, String contentType, String headers) {
     boolean json = contentType.equals(Reply.JSON);
     if (json && status == 200) {
       output.writeBytes(JSON_OK);
@@ -56,12 +53,12 @@ final class ReplyEncoder {
       output.writeBytes(encodeStart(status, contentType));
     }
     if (!exchange.keepAlive) {
-      ByteBufUtil.writeAscii(output, "connection: close\r\n");
+      JsonValues.writeAscii(output, "connection: close\r\n");
     } else if (exchange.http10) {
-      ByteBufUtil.writeAscii(output, "connection: keep-alive\r\n");
+      JsonValues.writeAscii(output, "connection: keep-alive\r\n");
     }
     if (!headers.isEmpty()) {
-      ByteBufUtil.writeAscii(output, headers);
+      output.writeBytes(toAscii(headers));
     }
   }
 

@@ -2,11 +2,11 @@ package labeljoin.server.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.time.Duration;
 import labeljoin.scoring.MemoryPool;
+import labeljoin.server.api.FlushQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +15,14 @@ class GrpcStreamTest {
   private final MemoryPool memory = new MemoryPool(32 << 20);
   private final GrpcStream stream =
       new GrpcStream(
-          new GrpcConnection(channel, null, Duration.ofSeconds(90), memory.unreadReplies), 1, 0);
+          new GrpcConnection(
+              channel,
+              new FlushQueue(channel.eventLoop()),
+              null,
+              Duration.ofSeconds(90),
+              memory.unreadReplies),
+          1,
+          0);
 
   /** Is busy while its first frame is read, until another thread unloads its scorer. */
   private static final class BrieflyBusyCall implements GrpcCall {
@@ -59,7 +66,9 @@ class GrpcStreamTest {
     BrieflyBusyCall call = new BrieflyBusyCall(false);
     stream.setCall(call, memory.scoringInput);
     stream.readData(
-        Unpooled.wrappedBuffer(new byte[MessageReader.PREFIX_BYTES]),
+        new byte[MessageReader.PREFIX_BYTES],
+        0,
+        MessageReader.PREFIX_BYTES,
         MessageReader.PREFIX_BYTES,
         true);
     stream.resume();

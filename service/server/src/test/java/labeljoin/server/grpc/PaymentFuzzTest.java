@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import labeljoin.api.v1.FeatureValue;
 import labeljoin.api.v1.Payment;
 import labeljoin.core.ServiceException;
@@ -26,7 +29,7 @@ class PaymentFuzzTest {
               .map(type -> new Schema.Feature("f" + type.ordinal(), type, false))
               .toList());
 
-  private final FeatureIndex features = new FeatureIndex(SCHEMA);
+  private FeatureIndex features = new FeatureIndex(SCHEMA);
   private final PaymentReader reader = new PaymentReader();
 
   @Test
@@ -62,8 +65,34 @@ class PaymentFuzzTest {
         .isStrictlyBetween(0.3, 0.98);
   }
 
+  /** One reader gets every order of features, so its prediction of the next is often wrong. */
+  @Test
+  void readsFloatsWithSimilarNamesInAnyOrder() {
+    features = new FeatureIndex(SingleRowReaderTest.WIDE_SCHEMA);
+    SplittableRandom random = new SplittableRandom(1);
+    List<Schema.Feature> floats = new ArrayList<>(features.getSchema().features());
+    floats.removeIf(feature -> feature.type() != FeatureType.FLOAT32);
+    List<byte[]> inputs = new ArrayList<>();
+    for (int count = 0; count < 300; count++) {
+      if (count % 3 == 2) {
+        Collections.shuffle(floats, random);
+      }
+      Payment.Builder payment = Payment.newBuilder().setRequestId("a").setEventTimeMs(1);
+      for (Schema.Feature feature : floats.subList(0, random.nextInt(12))) {
+        payment.putFeatures(
+            feature.name(), FeatureValue.newBuilder().setFloat32Value(random.nextFloat()).build());
+      }
+      byte[] valid = payment.build().toByteArray();
+      inputs.add(count % 5 == 4 ? Bytes.concat(inputs.getLast(), valid) : valid);
+    }
+    inputs.forEach(this::checkPayment);
+
+    assertThat(new Fuzzer(inputs).checkInputs(30_000, ServiceException.class, this::checkPayment))
+        .isStrictlyBetween(0.3, 0.98);
+  }
+
   private void checkPayment(byte[] bytes) {
-    PredictionRecord actual = new PredictionRecord(SCHEMA);
+    PredictionRecord actual = new PredictionRecord(features.getSchema());
     reader.readPayment(bytes, 0, bytes.length, features, actual);
     Payment payment;
     try {
@@ -73,7 +102,7 @@ class PaymentFuzzTest {
       assertThat(e).hasMessageContaining("UTF-8");
       return;
     }
-    PredictionRecord expected = new PredictionRecord(SCHEMA);
+    PredictionRecord expected = new PredictionRecord(features.getSchema());
     expected.setRequestId(payment.getRequestId());
     expected.setMerchantId(payment.getMerchantId());
     expected.eventTime = payment.getEventTimeMs();
@@ -88,7 +117,10 @@ class PaymentFuzzTest {
   private static void setValue(PredictionRecord record, int index, FeatureValue value) {
     switch (value.getValueCase()) {
       case VALUE_NOT_SET -> {}
-      case FLOAT32_VALUE -> record.setFloat32(index, value.getFloat32Value());
+      case FLOAT32_VALUE -> {
+        assertThat(value.getFloat32Value()).isFinite();
+        record.setFloat32(index, value.getFloat32Value());
+      }
       case FLOAT64_VALUE -> record.setFloat64(index, value.getFloat64Value());
       case INT64_VALUE -> record.setBits(index, value.getInt64Value());
       case BOOL_VALUE -> record.setBits(index, value.getBoolValue() ? 1 : 0);

@@ -3,15 +3,16 @@ package labeljoin.server.http.json;
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.TimeParser;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.scoring.FeatureIndex;
+import labeljoin.server.api.BytePatterns;
 
 /**
  * Decodes the usual body of {@code /v1/score} at a fraction of Jackson's cost: known members, ASCII
@@ -38,6 +39,7 @@ final class PlainScoreParser {
   private static final byte[] FALSE = "false".getBytes(StandardCharsets.US_ASCII);
 
   private static final int MAX_TEXT_BYTES = 64;
+  private static final int LOWER_CASE_BIT = 0x20;
   private static final int MAX_LONG_DIGITS = 18;
 
   /** Integers of this many digits, and their powers of ten, are exact doubles. */
@@ -56,13 +58,13 @@ final class PlainScoreParser {
   /** Of the last body that was parsed. */
   boolean returnsDerivedFeatures;
 
-  /** By feature, its name in quotes. */
-  private final byte[][] names;
+  /** By feature, its name in quotes and a colon. One more element matches nothing. */
+  private final BytePatterns names;
 
   /** By the previous feature plus 1, the feature that last followed it, or none. */
   private final int[] successors;
 
-  private final BitSet seenFeatures = new BitSet();
+  private final boolean[] seenFeatures;
   private final char[] text = new char[MAX_TEXT_BYTES];
   private byte[] array = new byte[0];
   private int position;
@@ -77,12 +79,15 @@ final class PlainScoreParser {
 
   PlainScoreParser(FeatureIndex features) {
     this.features = features;
-    names =
-        features.getSchema().features().stream()
-            .map(feature -> JsonValues.encodeString(feature.name()))
-            .toArray(byte[][]::new);
-    successors = new int[names.length + 1];
-    Arrays.fill(successors, names.length);
+    int count = features.getSchema().features().size();
+    byte[][] patterns = new byte[count + 1][];
+    for (int index = 0; index < count; index++) {
+      patterns[index] = JsonValues.encodeName(features.getSchema().features().get(index).name());
+    }
+    names = new BytePatterns(patterns);
+    seenFeatures = new boolean[count];
+    successors = new int[count + 1];
+    Arrays.fill(successors, count);
   }
 
   /** Fills the empty {@code record} and returns true, or returns false and may have changed it. */
@@ -162,34 +167,37 @@ final class PlainScoreParser {
   }
 
   private boolean readFeatures(PredictionRecord record) {
-    seenFeatures.clear();
+    Arrays.fill(seenFeatures, false);
     int feature = -1;
     do {
       feature = readFeatureName(feature);
-      if (feature < 0
-          || seenFeatures.get(feature)
-          || !skipToken(':')
-          || !readFeature(feature, record)) {
+      if (feature < 0 || seenFeatures[feature] || !readFeature(feature, record)) {
         return false;
       }
-      seenFeatures.set(feature);
+      seenFeatures[feature] = true;
     } while (skipToken(','));
     return true;
   }
 
-  /** Returns the feature's index, or -1. */
+  /** Moves past a name and its colon, and returns the feature's index, or -1. */
   private int readFeatureName(int previousFeature) {
     int expected = successors[previousFeature + 1];
-    if (peekToken() == '"' && expected < names.length && skipBytes(names[expected])) {
-      return expected;
+    peekToken();
+    int length = names.matchPattern(expected, array, position, end);
+    if (length < 0) {
+      return readUnexpectedName(previousFeature);
     }
+    position += length;
+    return expected;
+  }
+
+  private int readUnexpectedName(int previousFeature) {
     int length = skipString(Schema.MAX_STRING_BYTES);
     if (length < 0) {
       return -1;
     }
-    String name = new String(array, position - 1 - length, length, StandardCharsets.ISO_8859_1);
-    successors[previousFeature + 1] = features.getIndex(name);
-    return successors[previousFeature + 1];
+    successors[previousFeature + 1] = features.getIndex(array, position - 1 - length, length);
+    return skipToken(':') ? successors[previousFeature + 1] : -1;
   }
 
   private boolean readFeature(int feature, PredictionRecord record) {
@@ -198,12 +206,19 @@ final class PlainScoreParser {
       return skipBytes(NULL);
     }
     int start = position;
+    if (record.getType(feature) != FeatureType.FLOAT32) {
+      return readOtherType(feature, first, record);
+    }
+    float value = skipNumber() ? convertToFloat32(start) : Float.NaN;
+    record.setFloat32(feature, value);
+    return Float.isFinite(value);
+  }
+
+  /** Is apart from {@link #readFeature}, so that the compiler inlines that. */
+  private boolean readOtherType(int feature, int first, PredictionRecord record) {
+    int start = position;
     return switch (record.getType(feature)) {
-      case FLOAT32 -> {
-        float value = skipNumber() ? convertToFloat32(start) : Float.NaN;
-        record.setFloat32(feature, value);
-        yield Float.isFinite(value);
-      }
+      case FLOAT32 -> throw new IllegalArgumentException("feature " + feature + " is a float32");
       case FLOAT64 -> {
         double value = skipNumber() ? convertToFloat64(start) : Double.NaN;
         record.setFloat64(feature, value);
@@ -255,36 +270,46 @@ final class PlainScoreParser {
 
   /** Reads the {@code number} production of JSON at the current position. */
   private boolean skipNumber() {
+    byte[] bytes = array;
     int start = position;
-    skipByte('-');
-    mantissa = 0;
-    digitCount = readDigits();
-    if (digitCount == 0 || (digitCount > 1 && array[position - digitCount] == '0')) {
-      return false;
+    int digitsStart = start < end && bytes[start] == '-' ? start + 1 : start;
+    int pointIndex = -1;
+    int index = digitsStart;
+    // It may overflow, which the number of digits tells.
+    long digits = 0;
+    for (; index < end; index++) {
+      int digit = bytes[index] - '0';
+      if (digit >= 0 && digit <= 9) {
+        digits = 10 * digits + digit;
+      } else if (digit == '.' - '0' && pointIndex < 0) {
+        pointIndex = index;
+      } else {
+        break;
+      }
     }
-    fractionDigitCount = 0;
-    if (skipByte('.') && (fractionDigitCount = readDigits()) == 0) {
-      return false;
-    }
-    digitCount += fractionDigitCount;
-    hasExponent = skipByte('e') || skipByte('E');
-    if (hasExponent && !skipByte('-')) {
-      skipByte('+');
-    }
-    return (!hasExponent || readDigits() > 0) && position - start <= MAX_TEXT_BYTES;
+    int integerDigitCount = (pointIndex < 0 ? index : pointIndex) - digitsStart;
+    mantissa = digits;
+    fractionDigitCount = pointIndex < 0 ? 0 : index - pointIndex - 1;
+    digitCount = integerDigitCount + fractionDigitCount;
+    position = index;
+    hasExponent = index < end && (bytes[index] | LOWER_CASE_BIT) == 'e';
+    return integerDigitCount > 0
+        && (integerDigitCount == 1 || bytes[digitsStart] != '0')
+        && pointIndex != index - 1
+        && (!hasExponent || skipExponent())
+        && position - start <= MAX_TEXT_BYTES;
   }
 
-  /** Appends digits to {@link #mantissa}, which may overflow, and returns their count. */
-  private int readDigits() {
-    int start = position;
-    int index = start;
-    long value = mantissa;
-    for (int digit; index < end && (digit = array[index] - '0') >= 0 && digit <= 9; index++) {
-      value = 10 * value + digit;
+  private boolean skipExponent() {
+    position++;
+    if (!skipByte('-')) {
+      skipByte('+');
     }
-    mantissa = value;
-    position = index;
-    return index - start;
+    int start = position;
+    while (position < end && array[position] >= '0' && array[position] <= '9') {
+      position++;
+    }
+    return position > start;
   }
 
   /** Moves past a plain string and returns its length, or returns -1. */
@@ -311,6 +336,10 @@ final class PlainScoreParser {
 
   /** Skips whitespace, and returns the next byte from 0 to 255, or -1 at the end. */
   private int peekToken() {
+    return position < end && array[position] > ' ' ? array[position] : skipWhitespace();
+  }
+
+  private int skipWhitespace() {
     for (; position < end; position++) {
       int value = array[position] & 0xFF;
       if (value > ' ' || (value != ' ' && value != '\n' && value != '\r' && value != '\t')) {
@@ -321,7 +350,7 @@ final class PlainScoreParser {
   }
 
   private boolean skipToken(char expected) {
-    return peekToken() == expected && skipByte(expected);
+    return skipByte(expected) || (skipWhitespace() == expected && skipByte(expected));
   }
 
   private boolean skipByte(char expected) {
