@@ -22,6 +22,14 @@ final class AggregateQueue {
   static final int WINDOW_REQUEST_COUNT = 512;
   private static final int MAX_BATCH_SIZE = 128;
 
+  /** A backlog is first taken for a burst or a stall, until a request has waited for this long. */
+  private static final long BURST_WAIT_MILLIS = 250;
+
+  /** Then this applies, until nothing has been shed for {@link #RECOVERY_MILLIS}. */
+  private static final long OVERLOAD_WAIT_MILLIS = 5;
+
+  private static final long RECOVERY_MILLIS = 1000;
+
   /** A request in the window. It owns {@code record}. */
   record Request(PredictionRecord record, Version version, ScoreListener listener, int row) {}
 
@@ -32,18 +40,21 @@ final class AggregateQueue {
 
   private record Pending(Aggregates.Batch batch, List<Request> requests) {}
 
+  private record Waiting(long startMillis, Supplier<Request> decoder) {}
+
   private final Aggregates aggregates;
   private final Executor executor;
   private final Sink sink;
-  private final LoadShedder shedder;
+  private final Clock clock;
   private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
 
   /** Both are empty unless the window is full. */
-  private final ArrayDeque<Supplier<Request>> backlog = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> backlog = new ArrayDeque<>();
 
-  private final ArrayDeque<Supplier<Request>> bulkBacklog = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> bulkBacklog = new ArrayDeque<>();
   private int windowCount;
   private int shedCount;
+  private long overloadEndMillis = Long.MIN_VALUE;
 
   /** These two describe the last call that was started. */
   private boolean isBulkLoad;
@@ -54,7 +65,7 @@ final class AggregateQueue {
     this.aggregates = aggregates;
     this.executor = executor;
     this.sink = sink;
-    shedder = new LoadShedder(clock, LoadShedder.Policy.EVENT_LOOP, () -> {});
+    this.clock = clock;
   }
 
   boolean isInUse() {
@@ -68,10 +79,20 @@ final class AggregateQueue {
 
   /**
    * Decides for all requests of a call whether they may wait, so that a large call is no overload.
+   *
+   * @param isMemoryShort whether a longer backlog would soon make the scorer refuse requests
    */
-  void startCall(boolean isBulk) {
+  void startCall(boolean isBulk, boolean isMemoryShort) {
     isBulkLoad = isBulk;
-    isShedding = !isBulk && !backlog.isEmpty() && !shedder.tryAdmit();
+    isShedding = false;
+    if (!isBulk && !backlog.isEmpty()) {
+      long nowMillis = clock.getMonotonicMillis();
+      boolean isOverloaded = isMemoryShort || nowMillis < overloadEndMillis;
+      isShedding =
+          nowMillis - backlog.getFirst().startMillis
+              > (isOverloaded ? OVERLOAD_WAIT_MILLIS : BURST_WAIT_MILLIS);
+      overloadEndMillis = isShedding ? nowMillis + RECOVERY_MILLIS : overloadEndMillis;
+    }
   }
 
   boolean isWindowFull() {
@@ -97,12 +118,7 @@ final class AggregateQueue {
 
   /** Calls {@code decoder} once the window has room for its request. */
   void addToBacklog(Supplier<Request> decoder) {
-    if (isBulkLoad) {
-      bulkBacklog.addLast(decoder);
-    } else {
-      backlog.addLast(decoder);
-      shedder.countRows(1);
-    }
+    (isBulkLoad ? bulkBacklog : backlog).addLast(new Waiting(clock.getMonotonicMillis(), decoder));
   }
 
   void sendBatches() {
@@ -120,18 +136,15 @@ final class AggregateQueue {
     windowCount -= pending.requests.size();
     if (!backlog.isEmpty() || !bulkBacklog.isEmpty()) {
       fillWindow(backlog);
-      if (backlog.isEmpty()) {
-        shedder.endBacklog();
-      }
       fillWindow(bulkBacklog);
       sendBatches();
     }
     sink.accept(pending.requests, pending.batch, lease);
   }
 
-  private void fillWindow(ArrayDeque<Supplier<Request>> source) {
+  private void fillWindow(ArrayDeque<Waiting> source) {
     while (!source.isEmpty() && !isWindowFull()) {
-      addRequest(source.removeFirst().get());
+      addRequest(source.removeFirst().decoder.get());
     }
   }
 }

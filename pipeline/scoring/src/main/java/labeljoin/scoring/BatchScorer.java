@@ -142,7 +142,7 @@ public final class BatchScorer {
     }
     shedsLoads = !hasBulkCapacity(0);
     if (awaitingAggregates != null) {
-      awaitingAggregates.startCall(/* isBulk= */ false);
+      awaitingAggregates.startCall(/* isBulk= */ false, /* isMemoryShort= */ shedsLoads);
     }
     scheduleEndOfIteration();
     return shedder.tryAdmit();
@@ -153,7 +153,7 @@ public final class BatchScorer {
     checkRunning();
     shedsLoads = false;
     if (awaitingAggregates != null) {
-      awaitingAggregates.startCall(/* isBulk= */ true);
+      awaitingAggregates.startCall(/* isBulk= */ true, /* isMemoryShort= */ false);
     }
   }
 

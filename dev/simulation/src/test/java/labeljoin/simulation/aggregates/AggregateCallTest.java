@@ -1,0 +1,121 @@
+package labeljoin.simulation.aggregates;
+
+import static labeljoin.simulation.aggregates.AggregateCluster.TIMEOUT_MILLIS;
+import static labeljoin.simulation.aggregates.AggregateCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import labeljoin.core.config.Role;
+import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.Simulator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which copies a scorer calls, and how the shards of one copy catch up with each other. */
+class AggregateCallTest {
+  private final AggregateCluster fixture =
+      new AggregateCluster(1, 9, AggregateCluster.CONFIG_YAML.replace("4h}", "4d}"));
+  private final Simulator simulator = fixture.simulator;
+  private final List<SimulatedMachine> scorers =
+      simulator.getMachines().stream()
+          .filter(machine -> machine.getSpec().hasRole(Role.SCORER))
+          .toList();
+  private final List<String> requestIds = new ArrayList<>();
+
+  @Test
+  void aPausedCopyCostsOneHedgeAndAnswersAgainAfterItsReturn() {
+    Map<String, Integer> readCounts = new TreeMap<>();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (_, receiverId, endpoint, _) -> {
+              if (endpoint.name().equals("aggregates.count")) {
+                readCounts.merge(receiverId, 1, Integer::sum);
+              }
+              return false;
+            });
+    SimulatedMachine caller = scorers.get(0);
+    SimulatedMachine reader = scorers.get(1);
+    SimulatedMachine standby = scorers.get(2);
+    long normalMillis = sendPayments(caller, 50);
+    assertThat(readCounts.get(reader.getId())).isGreaterThan(45);
+    assertThat(readCounts.getOrDefault(standby.getId(), 0)).isLessThan(5);
+
+    reader.setPaused(true);
+    assertThat(sendPayments(caller, 1)).isLessThan(normalMillis + 10);
+    readCounts.clear();
+    sendPayments(caller, 50);
+    assertThat(readCounts.getOrDefault(reader.getId(), 0)).isLessThan(5);
+
+    reader.setPaused(false);
+    sendPayments(caller, 100);
+    readCounts.clear();
+    sendPayments(caller, 50);
+    assertThat(readCounts.get(reader.getId())).isGreaterThan(45);
+    checkCounts();
+  }
+
+  /** Every copy has the fault, since the merge with a complete one would hide it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardThatIsBehindCatchesUpWithTheOther(boolean isEmpty) {
+    sendPayments(scorers.getFirst(), 40);
+    simulator.runForMillis(35_000);
+    List<Map<String, byte[]>> oldSnapshots =
+        scorers.stream().map(scorer -> scorer.getDisk().takeSnapshot()).toList();
+    sendPayments(scorers.getFirst(), 40);
+    simulator.runForMillis(35_000);
+    scorers.forEach(SimulatedMachine::kill);
+    for (SimulatedMachine scorer : scorers) {
+      Map<String, byte[]> files = new TreeMap<>(scorer.getDisk().takeSnapshot());
+      assertThat(files.keySet().removeIf(AggregateCallTest::isOfSecondShard)).isTrue();
+      Map<String, byte[]> oldFiles = oldSnapshots.get(scorers.indexOf(scorer));
+      oldFiles.keySet().removeIf(path -> isEmpty || !isOfSecondShard(path));
+      files.putAll(oldFiles);
+      scorer.getDisk().restoreSnapshot(files);
+      fixture.cluster.start(scorer.getId());
+    }
+    fixture.waitUntilReplicated();
+    sendPayments(scorers.getFirst(), 40);
+
+    checkCounts();
+  }
+
+  private static boolean isOfSecondShard(String path) {
+    return path.startsWith("aggregates/") && path.contains("-1-of-2/");
+  }
+
+  /** Sends them one after another, for ten cards in turn, and returns the longest latency. */
+  private long sendPayments(SimulatedMachine scorer, int count) {
+    long maxLatencyMillis = 0;
+    for (int index = 0; index < count; index++) {
+      String card = "c" + requestIds.size() % 10;
+      requestIds.add("r" + requestIds.size());
+      long startMillis = simulator.getNowMillis();
+      simulator.await(
+          fixture.cluster.score(
+              scorer.getId(),
+              createRequest(requestIds.getLast(), simulator.getEventTime(), card, card, 1, 0),
+              TIMEOUT_MILLIS),
+          TIMEOUT_MILLIS);
+      maxLatencyMillis = Math.max(maxLatencyMillis, simulator.getNowMillis() - startMillis);
+      simulator.runForMillis(20);
+    }
+    return maxLatencyMillis;
+  }
+
+  private void checkCounts() {
+    fixture.applyCuts();
+    assertThat(
+            requestIds.stream().map(id -> fixture.readAggregates(id).getFirst().get("card_count")))
+        .containsExactlyElementsOf(
+            IntStream.range(0, requestIds.size())
+                .mapToObj(index -> (double) Math.floorDiv(index, 10))
+                .toList());
+  }
+}
