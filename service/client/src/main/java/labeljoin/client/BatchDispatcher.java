@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>New batches rotate over the scorers whose delay is below the hedge threshold. A silent one
  *       is excluded within that time, and is used again as soon as it has caught up.
+ *   <li>A scorer whose {@link ScorerLatency} is far above another's gets few new batches.
  *   <li>A batch older than the threshold is also sent to a scorer with a low delay, and the first
  *       reply wins. Scoring is idempotent, so both log the same record.
  *   <li>A scorer that has reconnected may have a cold JVM. Its batches are hedged at once until it
@@ -151,6 +152,9 @@ final class BatchDispatcher implements ScorerStream.Listener {
   @Override
   public void onFinalReply(
       ScorerStream stream, PendingBatch batch, ScoreBatch reply, long latencyNanos) {
+    if (!stream.coldStart.isCold()) {
+      stream.latency.recordReply(nanoClock.getAsLong(), latencyNanos);
+    }
     stream.coldStart.recordReply(latencyNanos <= hedgeDelay.getNanos());
     batch.outstandingCount--;
     if (pending.remove(batch)) {
@@ -226,6 +230,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
    */
   private boolean sendToBestStream(PendingBatch batch, long nowNanos, long maxDelayNanos) {
     long thresholdNanos = hedgeDelay.getNanos();
+    double bestLatencyNanos = findBestLatency(nowNanos);
     ScorerStream best = null;
     long bestDelayNanos = maxDelayNanos;
     for (int count = 0;
@@ -233,9 +238,18 @@ final class BatchDispatcher implements ScorerStream.Listener {
         count++) {
       nextStreamIndex = (nextStreamIndex + 1) % streams.size();
       ScorerStream stream = streams.get(nextStreamIndex);
-      if (stream.canSend(batch) && stream.getDelayNanos(nowNanos) < bestDelayNanos) {
+      if (!stream.canSend(batch)) {
+        continue;
+      }
+      long delayNanos = stream.getDelayNanos(nowNanos);
+      if (batch.sendCount == 0
+          && !stream.coldStart.isCold()
+          && !stream.latency.takeTurn(bestLatencyNanos)) {
+        delayNanos = Math.max(delayNanos, thresholdNanos + 1);
+      }
+      if (delayNanos < bestDelayNanos) {
         best = stream;
-        bestDelayNanos = stream.getDelayNanos(nowNanos);
+        bestDelayNanos = delayNanos;
       }
     }
     if (best == null) {
@@ -246,6 +260,16 @@ final class BatchDispatcher implements ScorerStream.Listener {
       hedgeToWarmStream(batch, nowNanos);
     }
     return true;
+  }
+
+  private double findBestLatency(long nowNanos) {
+    double bestNanos = Double.POSITIVE_INFINITY;
+    for (ScorerStream stream : streams) {
+      if (stream.isReady() && stream.getDelayNanos(nowNanos) <= hedgeDelay.getNanos()) {
+        bestNanos = Math.min(bestNanos, stream.latency.getMeanNanos());
+      }
+    }
+    return bestNanos;
   }
 
   /** Has its own rotation, so that a cold scorer keeps its usual share of the batches. */

@@ -50,6 +50,7 @@ final class ScorerStream {
   private static final int WINDOW_GROWTH_DIVISOR = 4;
 
   final ColdStartTracker coldStart = new ColdStartTracker();
+  final ScorerLatency latency = new ScorerLatency();
 
   private final String address;
   private final ManagedChannel channel;

@@ -91,6 +91,21 @@ class BatchDispatcherTest {
   }
 
   @Test
+  void sendsFewBatchesToAScorerThatAnswersFarLaterThanTheOthers() {
+    BatchDispatcher dispatcher =
+        new BatchDispatcher(Duration.ofMillis(50), counters, () -> nowNanos);
+    dispatcher.setScorers(List.of("a", "b", "c"), FakeChannel::new);
+    dispatcher.maintainConnections(nowNanos);
+    for (int count = 0; count < 330; count++) {
+      dispatcher.dispatch(createBatch(), nowNanos);
+      nowNanos += (receivers.getLast().equals("b") ? 30 : 5) * MILLISECOND_NANOS;
+      pendingReplies.removeFirst().run();
+    }
+    assertThat(receivers.stream().filter("b"::equals).count()).isBetween(10L, 16L);
+    assertThat(receivers.stream().filter("a"::equals).count()).isBetween(155L, 165L);
+  }
+
+  @Test
   void retriesOnlyTheRowsThatAreUnavailable() {
     BatchDispatcher dispatcher = createConnectedDispatcher("a");
     List<PendingBatch.Row> rows = createRows(3, 5000);

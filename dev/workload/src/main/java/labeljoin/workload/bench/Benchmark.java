@@ -62,7 +62,7 @@ public final class Benchmark {
     TrafficRun.Settings runSettings = steps.createRunSettings(generator, 0);
     try (Transport transport = Transport.connect(settings.protocol(), cluster);
         Transport bulkTransport = Transport.connect(Protocol.GRPC, cluster);
-        ScoreClient liveClient = steps.createLiveClient(transport);
+        ScoreClient liveClient = steps.createLiveClient(transport, /* duplicateShare= */ 0);
         TrafficRun run = TrafficRun.startWithImport(runSettings, liveClient)) {
       try (BackgroundTasks tasks = new BackgroundTasks()) {
         monitor.start(tasks);

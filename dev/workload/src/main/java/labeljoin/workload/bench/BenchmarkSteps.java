@@ -74,7 +74,8 @@ public final class BenchmarkSteps {
     return (double) settings.rate() / settings.share().count();
   }
 
-  ScoreClient createLiveClient(Transport transport) {
+  /** Only gateways send duplicates. */
+  ScoreClient createLiveClient(Transport transport, double duplicateShare) {
     double rate = getClientRate();
     if (settings.connectionCount() == 0) {
       return transport.createLiveClient(rate, settings.hedgeDelay(), settings.batchInterval());
@@ -85,7 +86,8 @@ public final class BenchmarkSteps {
             settings.protocol(),
             rate,
             Math.ceilDiv(settings.connectionCount(), settings.share().count()),
-            settings.hedgeDelay()),
+            settings.hedgeDelay(),
+            duplicateShare),
         null);
   }
 

@@ -101,7 +101,7 @@ public final class NetworkBenchmark {
       Optional<GeneratedRun> finished;
       try (ScoreClient client =
               new RepeatingScoreClient(
-                  steps.createLiveClient(transport), DUPLICATED_SHARE, REPEATED_SHARE);
+                  steps.createLiveClient(transport, DUPLICATED_SHARE), REPEATED_SHARE);
           TrafficRun run = TrafficRun.startAfter(past, runSettings, client, replies)) {
         try (BackgroundTasks tasks = new BackgroundTasks()) {
           steps.stalls.start(cluster, tasks);

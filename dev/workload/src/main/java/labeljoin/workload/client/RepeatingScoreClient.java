@@ -17,14 +17,12 @@ public final class RepeatingScoreClient implements ScoreClient {
   private static final int MAX_DELAY_MILLIS = 30_000;
 
   private final ScoreClient client;
-  private final double duplicatedShare;
   private final double repeatedShare;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("repetitions").daemon().factory());
 
-  public RepeatingScoreClient(ScoreClient client, double duplicatedShare, double repeatedShare) {
-    this.duplicatedShare = duplicatedShare;
+  public RepeatingScoreClient(ScoreClient client, double repeatedShare) {
     this.client = client;
     this.repeatedShare = repeatedShare;
   }
@@ -38,9 +36,6 @@ public final class RepeatingScoreClient implements ScoreClient {
               () -> client.score(request),
               random.nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS),
               TimeUnit.MILLISECONDS);
-    }
-    if (random.nextDouble() < duplicatedShare) {
-      var _ = client.score(request);
     }
     return client.score(request);
   }

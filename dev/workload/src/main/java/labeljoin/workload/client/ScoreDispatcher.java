@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is not excluded and has a free connection, or waits. It goes to another scorer if its
  * transmission fails, or once more if it has no reply after the hedge delay. Hedges are limited to
  * a share of the requests, so that they cannot double the load on a cluster that is slow
- * everywhere.
+ * everywhere. A scorer that is far slower than another skips most of its turns.
  */
 final class ScoreDispatcher {
   private static final double HEDGE_CREDIT_PER_REQUEST = 0.1;
@@ -63,6 +64,7 @@ final class ScoreDispatcher {
   private final ArrayDeque<Pending> byStartTime = new ArrayDeque<>();
   private final ArrayDeque<HedgeTimer> hedgeTimers = new ArrayDeque<>();
   private double hedgeCredit = MAX_HEDGE_CREDIT;
+  private double bestLatencyNanos = Double.POSITIVE_INFINITY;
   private int nextScorerIndex;
 
   ScoreDispatcher(
@@ -121,15 +123,30 @@ final class ScoreDispatcher {
         if (scorer == null && (scorer = chooseScorer(null)) == null) {
           return;
         }
-        transmit(pending, scorer);
-        hedgeTimers.add(new HedgeTimer(pending, System.nanoTime()));
+        boolean isFirst = pending.lastScorer == null;
+        hedgeTimers.add(new HedgeTimer(pending, transmit(pending, scorer)));
+        if (isFirst && ThreadLocalRandom.current().nextDouble() < settings.duplicateShare()) {
+          sendDuplicate(pending, scorers.get((scorers.indexOf(scorer) + 1) % scorers.size()));
+        }
       }
       waiting.remove();
     }
   }
 
+  private void sendDuplicate(Pending pending, ScorerPool scorer) {
+    if (scorer.isAvailable(System.nanoTime(), hedgeDelay.getNanos())) {
+      transmit(pending, scorer);
+    }
+  }
+
   private void runTimers() {
     long now = System.nanoTime();
+    bestLatencyNanos = Double.POSITIVE_INFINITY;
+    for (ScorerPool scorer : scorers) {
+      if (scorer.isAvailable(now, hedgeDelay.getNanos())) {
+        bestLatencyNanos = Math.min(bestLatencyNanos, scorer.latency.getMeanNanos());
+      }
+    }
     while (!hedgeTimers.isEmpty()
         && (now - hedgeTimers.element().sentNanos() >= hedgeDelay.getNanos()
             || hedgeTimers.element().pending().result.isDone())) {
@@ -159,17 +176,22 @@ final class ScoreDispatcher {
 
   private @Nullable ScorerPool chooseScorer(@Nullable ScorerPool excluded) {
     long now = System.nanoTime();
+    ScorerPool slowScorer = null;
     for (int count = 0; count < scorers.size(); count++) {
       nextScorerIndex = (nextScorerIndex + 1) % scorers.size();
       ScorerPool scorer = scorers.get(nextScorerIndex);
       if (!scorer.equals(excluded) && scorer.isAvailable(now, hedgeDelay.getNanos())) {
-        return scorer;
+        if (scorer.latency.takeTurn(bestLatencyNanos)) {
+          return scorer;
+        }
+        slowScorer = scorer;
       }
     }
-    return null;
+    return slowScorer;
   }
 
-  private void transmit(Pending pending, ScorerPool scorer) {
+  /** Returns the time of the transmission. */
+  private long transmit(Pending pending, ScorerPool scorer) {
     if (pending.body == null) {
       pending.body = encoder.encodeRequest(pending.request, pending.modelVersion);
     }
@@ -181,11 +203,16 @@ final class ScoreDispatcher {
     scorer.send(
         pending.body,
         (status, reply, failure) -> {
-          if (reply != null && !pending.result.isDone()) {
-            hedgeDelay.recordReply(System.nanoTime() - sentNanos);
+          if (reply != null) {
+            long now = System.nanoTime();
+            scorer.latency.recordReply(now, now - sentNanos);
+            if (!pending.result.isDone()) {
+              hedgeDelay.recordReply(now - sentNanos);
+            }
           }
           handleResponse(pending, call, status, reply, failure);
         });
+    return sentNanos;
   }
 
   private void handleResponse(

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import labeljoin.adminclient.Endpoints;
+import labeljoin.client.ScorerLatency;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ final class ScorerPool {
       this.calls = calls;
     }
   }
+
+  final ScorerLatency latency = new ScorerLatency();
 
   private final EventLoop loop;
   private final URI url;

@@ -34,6 +34,8 @@ public final class SingleCallClient implements ScoreClient {
    * @param hedgeDelay the least time without a reply after which a request also goes to a second
    *     scorer
    * @param timeout after this long, a request fails
+   * @param duplicateShare the share of requests that also go, at once, to the scorer whose URL
+   *     follows that of their own
    */
   public record Settings(
       Protocol protocol,
@@ -42,7 +44,8 @@ public final class SingleCallClient implements ScoreClient {
       boolean independent,
       int pipelineDepth,
       Duration hedgeDelay,
-      Duration timeout) {
+      Duration timeout,
+      double duplicateShare) {
     private static final int MIN_CONNECTION_COUNT = 300;
     private static final int GATEWAY_DEPTH = 256;
     private static final Duration LIVE_TIMEOUT = Duration.ofSeconds(5);
@@ -59,7 +62,8 @@ public final class SingleCallClient implements ScoreClient {
           false,
           1,
           hedgeDelay,
-          LIVE_TIMEOUT);
+          LIVE_TIMEOUT,
+          0);
     }
 
     /**
@@ -67,14 +71,25 @@ public final class SingleCallClient implements ScoreClient {
      * random connections are close to a Poisson process on each.
      */
     public static Settings forGateways(
-        Protocol protocol, double rate, int connectionCount, Duration hedgeDelay) {
+        Protocol protocol,
+        double rate,
+        int connectionCount,
+        Duration hedgeDelay,
+        double duplicateShare) {
       int threadCount =
           Math.clamp(
               (int) Math.ceil(Math.min(rate / 20_000, 2 + rate / 40_000)),
               1,
               Math.max(1, connectionCount / 3));
       return new Settings(
-          protocol, threadCount, connectionCount, true, GATEWAY_DEPTH, hedgeDelay, LIVE_TIMEOUT);
+          protocol,
+          threadCount,
+          connectionCount,
+          true,
+          GATEWAY_DEPTH,
+          hedgeDelay,
+          LIVE_TIMEOUT,
+          duplicateShare);
     }
 
     /** Returns settings for closed-loop load, where latency does not matter. */
@@ -86,7 +101,8 @@ public final class SingleCallClient implements ScoreClient {
           false,
           512,
           Duration.ofSeconds(10),
-          Duration.ofMinutes(2));
+          Duration.ofMinutes(2),
+          0);
     }
   }
 

@@ -72,7 +72,7 @@ class SingleCallClientTest {
   private ScoreClient connect(Duration hedgeDelay, Duration timeout) {
     return new SingleCallClient(
         new Endpoints(urls, null, null),
-        new SingleCallClient.Settings(Protocol.HTTP, 1, 16, false, 1, hedgeDelay, timeout),
+        new SingleCallClient.Settings(Protocol.HTTP, 1, 16, false, 1, hedgeDelay, timeout, 0),
         null);
   }
 
@@ -103,6 +103,21 @@ class SingleCallClientTest {
         assertThat(client.score(REQUEST).join()).isEqualTo(REPLY);
       }
       assertThat(client.getStatistics().retriedCount()).isEqualTo(overloadedCount.get());
+    }
+  }
+
+  @Test
+  void sendsADuplicateToTheNextScorerWithoutHedging() throws IOException {
+    AtomicInteger firstCount = startScorer(200);
+    AtomicInteger secondCount = startScorer(200);
+    var settings = new SingleCallClient.Settings(Protocol.HTTP, 1, 16, false, 8, LONG, LONG, 1);
+    try (ScoreClient client =
+        new SingleCallClient(new Endpoints(urls, null, null), settings, null)) {
+      for (int count = 0; firstCount.get() + secondCount.get() <= count; count++) {
+        assertThat(client.score(REQUEST).join()).isEqualTo(REPLY);
+      }
+      assertThat(List.of(firstCount.get(), secondCount.get())).doesNotContain(0);
+      assertThat(client.getStatistics().hedgedCount()).isZero();
     }
   }
 
