@@ -46,6 +46,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--launcher", type=Path, default=LAUNCHER)
     parser.add_argument("--rate", type=int, default=40_000)
     parser.add_argument("--rounds", type=int, default=3, help="the phases of each condition")
+    parser.add_argument("--warmup-seconds", type=int, default=60)
+    parser.add_argument("--speed", type=int, default=2000, help="the cluster clock's speed; a lower one trains less")
     parser.add_argument("--node-options", default="-Xmx3g", help="the nodes' JVM options")
     parser.add_argument("--bench-option", action="append", default=[], help="a further option of `bench`; repeatable")
     parser.add_argument("--base-port", type=int, default=7600)
@@ -56,7 +58,7 @@ def start_cluster(network: DelayedNetwork, directory: Path, arguments: argparse.
     """Returns the nodes' process ids."""
     launcher, port = str(arguments.launcher), arguments.base_port
     config, topology, cluster = directory / "config.yaml", directory / "topology.yaml", directory / "cluster"
-    config.write_bytes(subprocess.check_output([launcher, "bench", "--print-config", "--speed=2000"]))
+    config.write_bytes(subprocess.check_output([launcher, "bench", "--print-config", f"--speed={arguments.speed}"]))
     entries = (f"{{id: n{n}, zone: z{n}, host: {host}, base_port: {port}}}" for n, host in enumerate(HOSTS, 1))
     topology.write_text(f"nodes: [{', '.join(entries)}]\n")
     subprocess.check_output(
@@ -79,7 +81,7 @@ def start_bench(network: DelayedNetwork, directory: Path, arguments: argparse.Na
     command = [
         *(str(arguments.launcher), "bench", "--protocol=grpc-unary", "--pending=0", "--audit-examples=20000"),
         "--url=" + ",".join(f"http://{host}:{arguments.base_port}" for host in HOSTS),
-        *(f"--rate={arguments.rate}", "--warmup-seconds=20", f"--seconds={seconds}"),
+        *(f"--rate={arguments.rate}", f"--warmup-seconds={arguments.warmup_seconds}", f"--seconds={seconds}"),
         *(f"--latency-file={directory}/latency.csv", *arguments.bench_option),
     ]
     return network.start_caller("bench", command, LABELJOIN_JAVA_OPTIONS="-Xmx3g")

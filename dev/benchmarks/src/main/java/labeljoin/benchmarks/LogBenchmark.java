@@ -1,11 +1,16 @@
 package labeljoin.benchmarks;
 
+import com.sun.management.ThreadMXBean;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,10 +18,12 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
+import java.util.function.LongUnaryOperator;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.DefaultLayout;
@@ -51,8 +58,15 @@ import picocli.CommandLine.Parameters;
 public final class LogBenchmark implements Callable<Integer> {
   private record Node(NodeContext context, LogNode log) {}
 
-  private static final int RECORD_BYTES = 270;
-  private static final int WARMUP_SECONDS = 10;
+  /**
+   * The process's CPU time less the generators', and the allocation of the commit path's threads.
+   */
+  private record Usage(
+      long cpuNanos, long peerCpuNanos, long commitCpuNanos, long allocatedBytes) {}
+
+  private static final String GENERATOR_NAME = "generator";
+  private static final int MAX_APPEND_BYTES = 64 << 10;
+  private static final int MAX_SAMPLE_COUNT = 4;
   private static final long CUT_MILLIS = 250;
   private static final int RETAINED_CUT_COUNT = 4;
 
@@ -64,6 +78,12 @@ public final class LogBenchmark implements Callable<Integer> {
 
   @Option(names = "--records-per-call")
   private int recordsPerCall = 1;
+
+  @Option(names = "--record-bytes")
+  private int recordBytes = 270;
+
+  @Option(names = "--warmup-seconds")
+  private int warmupSeconds = 10;
 
   @Option(names = "--seconds")
   private int seconds = 10;
@@ -95,27 +115,41 @@ public final class LogBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     startNodes();
     waitUntilReplicasServe();
-    Thread generator = Thread.ofPlatform().name("generator").daemon().start(this::generateLoad);
-    runCuts(WARMUP_SECONDS);
+    List<Thread> generators = new ArrayList<>();
+    for (Node node : nodes.values()) {
+      int writerIndex = generators.size();
+      generators.add(
+          Thread.ofPlatform()
+              .name(GENERATOR_NAME)
+              .daemon()
+              .start(() -> generateLoad(node.log().getWriter(), writerIndex)));
+    }
+    runCuts(warmupSeconds);
     latencyMicros.reset();
     failedCallCount.reset();
-    long startCpuNanos = readLogCpuNanos(generator);
+    Usage start = readUsage();
     runCuts(seconds);
-    long cpuNanos = readLogCpuNanos(generator) - startCpuNanos;
+    Usage end = readUsage();
     Histogram latency = latencyMicros.getIntervalHistogram();
     stopped = true;
-    generator.join();
+    for (Thread generator : generators) {
+      generator.join();
+    }
     while (pendingCallCount.sum() > 0) {
       runCuts(1);
     }
     runCuts(1);
+    double recordCount = (double) latency.getTotalCount() * recordsPerCall;
     System.out.printf(
         Locale.ROOT,
-        "rate=%d linger_micros=%d commit_micros=%d cpu_micros_per_record=%.2f p50_ms=%.1f p99_ms=%.1f p999_ms=%.1f failed_calls=%d%n",
-        latency.getTotalCount() * recordsPerCall / seconds,
+        "rate=%.0f linger_micros=%d commit_micros=%d cpu_micros_per_record=%.2f peer_scoring=%.2f log_commit=%.2f allocated_bytes_per_record=%.0f p50_ms=%.1f p99_ms=%.1f p999_ms=%.1f failed_calls=%d%n",
+        recordCount / seconds,
         lingerMicros,
         commitMicros,
-        cpuNanos / 1000.0 / (latency.getTotalCount() * recordsPerCall),
+        (end.cpuNanos() - start.cpuNanos()) / 1000.0 / recordCount,
+        (end.peerCpuNanos() - start.peerCpuNanos()) / 1000.0 / recordCount,
+        (end.commitCpuNanos() - start.commitCpuNanos()) / 1000.0 / recordCount,
+        (end.allocatedBytes() - start.allocatedBytes()) / recordCount,
         latency.getValueAtPercentile(50) / 1000.0,
         latency.getValueAtPercentile(99) / 1000.0,
         latency.getValueAtPercentile(99.9) / 1000.0,
@@ -127,12 +161,22 @@ public final class LogBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  /**
-   * Returns the CPU time of the process, less that of the generator, which mostly sleeps and wakes.
-   */
-  private static long readLogCpuNanos(Thread generator) {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
-        - ManagementFactory.getThreadMXBean().getThreadCpuTime(generator.threadId());
+  private static Usage readUsage() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return new Usage(
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+            - sumOverThreads(GENERATOR_NAME, threads::getThreadCpuTime),
+        sumOverThreads("peer-scoring", threads::getThreadCpuTime),
+        sumOverThreads("log-commit", threads::getThreadCpuTime),
+        sumOverThreads("peer", threads::getThreadAllocatedBytes)
+            + sumOverThreads("log-commit", threads::getThreadAllocatedBytes));
+  }
+
+  private static long sumOverThreads(String namePrefix, LongUnaryOperator readByThreadId) {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(namePrefix))
+        .mapToLong(thread -> readByThreadId.applyAsLong(thread.threadId()))
+        .sum();
   }
 
   private void startNodes() throws IOException {
@@ -157,48 +201,66 @@ public final class LogBenchmark implements Callable<Integer> {
                   cluster, spec, null, 2, new PrometheusMetrics(new PrometheusRegistry())),
               new PrometheusMetrics(new PrometheusRegistry()),
               true);
+      FakeClusterState state = new FakeClusterState();
+      state.setValue(StateKeys.SCHEMA, cluster.config().initialSchema());
       nodes.put(
           spec.id(),
           new Node(
               context,
-              LogNode.start(
-                  context,
-                  new FakeClusterState(),
-                  new LogLimits.Pacing(lingerMicros, commitMicros))));
+              LogNode.start(context, state, new LogLimits.Pacing(lingerMicros, commitMicros))));
     }
   }
 
-  /** An open loop: latency counts from each call's intended time. */
-  private void generateLoad() {
-    ByteWriter entries = new ByteWriter(recordsPerCall * RECORD_BYTES);
-    entries.reserve(recordsPerCall * RECORD_BYTES);
-    new Random().nextBytes(entries.getArray());
-    IntStream.range(0, recordsPerCall)
-        .forEach(
-            index -> entries.setInt(index * RECORD_BYTES, RECORD_BYTES - LogEntries.HEADER_BYTES));
-    List<LogWriter> writers = nodes.values().stream().map(node -> node.log().getWriter()).toList();
-    long startNanos = System.nanoTime();
-    for (long callIndex = 0; !stopped; callIndex++) {
-      long intendedNanos = startNanos + (long) (callIndex * 1e9 * recordsPerCall / rate);
-      while (System.nanoTime() < intendedNanos) {
-        LockSupport.parkNanos(intendedNanos - System.nanoTime());
+  /**
+   * An open loop: latency counts from each call's intended time. As a scorer's threads do, it wakes
+   * once per tick while the log has ticks, and appends the calls that have arrived together.
+   */
+  private void generateLoad(LogWriter writer, int writerIndex) {
+    int callBytes = recordsPerCall * recordBytes;
+    int maxCallCount = Math.max(1, MAX_APPEND_BYTES / callBytes);
+    byte[] entries = new byte[maxCallCount * callBytes];
+    new Random().nextBytes(entries);
+    for (int offset = 0; offset < entries.length; offset += recordBytes) {
+      ByteWriter.setInt(entries, offset, recordBytes - LogEntries.HEADER_BYTES);
+    }
+    LogWriter.Producer producer = writer.createProducer();
+    long gapNanos = (long) (1e9 * recordsPerCall * nodes.size() / rate);
+    long intendedNanos = System.nanoTime() + gapNanos * writerIndex / nodes.size();
+    while (!stopped) {
+      long tickNanos = writer.getTickMicros() * 1000;
+      LockSupport.parkNanos(
+          tickNanos == 0
+              ? intendedNanos - System.nanoTime()
+              : tickNanos - Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS) % tickNanos);
+      for (long nowNanos = System.nanoTime(); intendedNanos <= nowNanos; ) {
+        long firstNanos = intendedNanos;
+        int callCount = (int) Math.min(maxCallCount, 1 + (nowNanos - firstNanos) / gapNanos);
+        intendedNanos += callCount * gapNanos;
+        pendingCallCount.increment();
+        writer
+            .appendPredictions(Arrays.copyOf(entries, callCount * callBytes), callCount)
+            .whenComplete(
+                (_, failure) -> recordCalls(firstNanos, gapNanos, callCount, failure == null));
       }
-      pendingCallCount.increment();
-      writers
-          .get((int) (callIndex % writers.size()))
-          .appendPredictions(entries.toByteArray())
-          .whenComplete((_, failure) -> recordCall(intendedNanos, failure == null));
+      producer.finishTick();
     }
   }
 
-  private void recordCall(long intendedNanos, boolean acknowledged) {
-    pendingCallCount.decrement();
+  private void recordCalls(long firstNanos, long gapNanos, int callCount, boolean acknowledged) {
     if (acknowledged) {
-      latencyMicros.recordValue((System.nanoTime() - intendedNanos) / 1000);
-      acknowledgedBytes.add((long) recordsPerCall * RECORD_BYTES);
+      long firstLatencyNanos = System.nanoTime() - firstNanos;
+      // A sample, since this runs on the log's thread.
+      for (int index = 0; index < Math.min(callCount, MAX_SAMPLE_COUNT); index++) {
+        long offsetNanos = ThreadLocalRandom.current().nextInt(callCount) * gapNanos;
+        latencyMicros.recordValueWithCount(
+            (firstLatencyNanos - offsetNanos) / 1000,
+            Math.ceilDiv(callCount - index, MAX_SAMPLE_COUNT));
+      }
+      acknowledgedBytes.add((long) callCount * recordsPerCall * recordBytes);
     } else {
-      failedCallCount.increment();
+      failedCallCount.add(callCount);
     }
+    pendingCallCount.decrement();
   }
 
   /** A replica serves only once it has opened its files. */

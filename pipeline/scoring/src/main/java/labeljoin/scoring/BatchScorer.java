@@ -13,6 +13,7 @@ import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels.Version;
 import labeljoin.core.record.BatchEntryWriter;
 import labeljoin.core.record.Decisions;
@@ -62,6 +63,7 @@ public final class BatchScorer {
   private final Executor executor;
   private final MemoryPool.Account unloggedMemory;
   private final LoadShedder shedder;
+  private final LogWriter.Producer logProducer;
   private final Runnable endIterationTask = this::endIteration;
   private final ByteWriter entries = new ByteWriter(4096);
   private final ByteWriter deferredRecord = new ByteWriter(0);
@@ -80,6 +82,7 @@ public final class BatchScorer {
   private List<Deferred> awaitingRefresh = new ArrayList<>();
   private long appendStartNanos;
   private boolean endScheduled;
+  private boolean hasAppended;
 
   /** Whether the last admitted request or batch may not wait for a version to be loaded. */
   private boolean shedsLoads;
@@ -87,6 +90,7 @@ public final class BatchScorer {
   BatchScorer(ScoringService service, Executor executor) {
     this.service = service;
     this.executor = executor;
+    logProducer = service.log.createProducer();
     entryWriter = new BatchEntryWriter(service.hasher, entries);
     unloggedMemory = service.memory.unloggedRecords;
     shedder = new LoadShedder(service.clock, LoadShedder.Policy.EVENT_LOOP, this::countRefusal);
@@ -498,9 +502,14 @@ public final class BatchScorer {
     if (scoredRows.getCount() > 0) {
       startAppend();
     }
+    if (hasAppended && (awaitingAggregates == null || awaitingAggregates.isEmpty())) {
+      hasAppended = false;
+      logProducer.finishTick();
+    }
   }
 
   private void startAppend() {
+    hasAppended = true;
     ScoredRows rows = scoredRows;
     scoredRows = new ScoredRows(Math.max(8, rows.getCount()));
     byte[] bytes = entries.toByteArray();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.core.format.ByteSlices;
 import labeljoin.core.format.PackedMessage;
 
 /**
@@ -15,17 +16,21 @@ import labeljoin.core.format.PackedMessage;
  * @param endsCall whether an append call ends with this chunk, so that a cut may end here too
  */
 public record Chunk(
-    String streamId, long groupId, long startOffset, boolean endsCall, byte[] data) {
+    String streamId, long groupId, long startOffset, boolean endsCall, ByteSlices data) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES + 1;
 
+  public Chunk(String streamId, long groupId, long startOffset, boolean endsCall, byte[] data) {
+    this(streamId, groupId, startOffset, endsCall, ByteSlices.wrapArray(data));
+  }
+
   public long getEndOffset() {
-    return startOffset + data.length;
+    return startOffset + data.getLength();
   }
 
   static int estimateSize(List<Chunk> chunks) {
     int size = Integer.BYTES;
     for (Chunk chunk : chunks) {
-      size += HEADER_BYTES + chunk.streamId.length() + chunk.data.length;
+      size += HEADER_BYTES + chunk.streamId.length() + chunk.data.getLength();
     }
     return size;
   }
@@ -37,7 +42,7 @@ public record Chunk(
       output.writeLong(chunk.groupId);
       output.writeLong(chunk.startOffset);
       output.writeBoolean(chunk.endsCall);
-      PackedMessage.writeArray(chunk.data, output);
+      chunk.data.writeTo(output);
     }
   }
 
@@ -50,7 +55,7 @@ public record Chunk(
               input.readLong(),
               input.readLong(),
               input.readBoolean(),
-              PackedMessage.readArray(input)));
+              ByteSlices.readFrom(input)));
     }
     return chunks;
   }

@@ -40,20 +40,30 @@ public final class LogProtocol {
 
   private LogProtocol() {}
 
-  /** At least one chunk of one stream, in stream order. */
-  public record AppendRequest(List<Chunk> chunks) implements PackedMessage {
+  /**
+   * At least one chunk of one stream, in stream order.
+   *
+   * @param slackMicros the time that the commit may take without delaying the writer noticeably
+   */
+  public record AppendRequest(List<Chunk> chunks, int slackMicros)
+      implements PackedMessage.Borrowing {
+    public AppendRequest(List<Chunk> chunks) {
+      this(chunks, 0);
+    }
+
     public static AppendRequest readFrom(DataInput input) throws IOException {
-      return new AppendRequest(Chunk.readList(input));
+      return new AppendRequest(Chunk.readList(input), input.readInt());
     }
 
     @Override
     public void writeTo(DataOutput output) throws IOException {
       Chunk.writeList(chunks, output);
+      output.writeInt(slackMicros);
     }
 
     @Override
     public int estimateSize() {
-      return Chunk.estimateSize(chunks);
+      return Chunk.estimateSize(chunks) + Integer.BYTES;
     }
   }
 

@@ -30,7 +30,7 @@ public enum StreamKind {
   public Endpoint<LogProtocol.AppendRequest, LogProtocol.AppendReply> createAppendEndpoint() {
     return new Endpoint<>(
         "log.append-" + name().toLowerCase(Locale.ROOT),
-        2,
+        3,
         LogProtocol.AppendRequest.class,
         LogProtocol.AppendReply.class,
         trafficClass);

@@ -191,7 +191,8 @@ public final class Replica implements ReplicaView {
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(acknowledgeStream(last.streamId(), last.groupId()));
     }
-    CompletableFuture<Endpoint.Empty> durable = storage.wal().append(missing, kind.isBulk());
+    CompletableFuture<Endpoint.Empty> durable =
+        storage.wal().append(missing, kind.isBulk(), request.slackMicros());
     return durable.thenApply(_ -> acknowledgeStream(last.streamId(), last.groupId()));
   }
 

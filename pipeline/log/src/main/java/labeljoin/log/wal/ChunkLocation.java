@@ -29,6 +29,8 @@ public record ChunkLocation(
         chunk.endsCall(),
         startPosition,
         endPosition,
-        StreamIds.hasKind(chunk.streamId(), StreamKind.WATERMARKS) ? chunk.data() : NO_UPDATES);
+        StreamIds.hasKind(chunk.streamId(), StreamKind.WATERMARKS)
+            ? chunk.data().toByteArray()
+            : NO_UPDATES);
   }
 }

@@ -8,44 +8,79 @@ import labeljoin.core.runtime.Clock;
 /**
  * Decides when the next commit starts, so that one fsync takes as much as it can at little delay.
  *
- * <p>A busy writer sends once per linger interval, which makes its next batch predictable.
- * Predictions wait only while such a batch is due within their bound. Labels and watermarks wait
- * for the next commit of predictions, if one is coming. With no busy writer nothing waits.
+ * <p>A busy writer sends once per tick, which makes its next batch predictable. Predictions wait
+ * only while such a batch is due within their bound, which their writer's slack may raise. Labels,
+ * watermarks, and predictions with more than a tick of slack wait for the next commit of other
+ * predictions, if one is coming, and nothing waits for them. With no busy writer nothing waits.
  */
 final class CommitScheduler {
-  /**
-   * A prediction stream's last batch, and whether it came about one interval after the one before.
-   */
-  private record Arrival(long nanos, boolean periodic) {}
+  /** The batches of one prediction stream, or of all. */
+  private static final class Arrivals {
+    long lastNanos;
+
+    /** Whether the last batch came about one interval after the one before. */
+    boolean periodic;
+
+    long expectedNanos;
+
+    /** The number of the commit that takes the last batch. */
+    long commitNumber;
+
+    Arrivals(long lastNanos) {
+      this.lastNanos = lastNanos;
+    }
+  }
+
+  /** One late batch moves the expected time of the next by this share of its lateness. */
+  private static final int LATENESS_DIVISOR = 4;
+
+  private static final int DURATION_SMOOTHING_COUNT = 8;
 
   private final Clock clock;
   private final long intervalNanos;
   private final long maxWaitNanos;
-  private final Map<String, Arrival> arrivalsByStream = new HashMap<>();
+  private final Map<String, Arrivals> arrivalsByStream = new HashMap<>();
 
-  /** The last batch of any stream. A client that batches rotates over the writers. */
-  private Arrival lastPredictions;
+  /** A client that batches rotates over the writers, so no single stream is periodic. */
+  private final Arrivals allArrivals;
 
   private long predictionDeadlineNanos = Long.MAX_VALUE;
   private long otherDeadlineNanos = Long.MAX_VALUE;
+  private long nextCommitNumber;
+  private long commitStartNanos;
+  private long commitDurationNanos;
 
   CommitScheduler(Clock clock, LogLimits.Pacing pacing) {
     this.clock = clock;
     this.intervalNanos = pacing.lingerMicros() * 1000;
     this.maxWaitNanos = pacing.commitWaitMicros() * 1000;
-    this.lastPredictions = new Arrival(clock.getMonotonicNanos() - 2 * intervalNanos, false);
+    this.allArrivals = new Arrivals(clock.getMonotonicNanos() - 2 * intervalNanos);
   }
 
-  void recordPredictions(String streamId) {
-    long nowNanos = clock.getMonotonicNanos();
-    predictionDeadlineNanos = Math.min(predictionDeadlineNanos, nowNanos + maxWaitNanos);
-    Arrival previous = arrivalsByStream.get(streamId);
-    lastPredictions =
-        new Arrival(nowNanos, nowNanos - lastPredictions.nanos() < intervalNanos * 3 / 2);
-    long gapNanos = previous == null ? Long.MAX_VALUE : nowNanos - previous.nanos();
-    if (gapNanos > intervalNanos / 4) {
-      arrivalsByStream.put(streamId, new Arrival(nowNanos, gapNanos < intervalNanos * 3 / 2));
+  /** Records a batch that should be durable within {@code slackMicros}, or else soon. */
+  void recordPredictions(String streamId, long slackMicros) {
+    long waitNanos = Math.max(maxWaitNanos, slackMicros * 1000 - commitDurationNanos);
+    if (waitNanos > intervalNanos + maxWaitNanos) {
+      recordOtherData();
+      return;
     }
+    long nowNanos = clock.getMonotonicNanos();
+    predictionDeadlineNanos = Math.min(predictionDeadlineNanos, nowNanos + waitNanos);
+    recordArrival(allArrivals, nowNanos);
+    Arrivals arrivals =
+        arrivalsByStream.computeIfAbsent(streamId, _ -> new Arrivals(nowNanos - 2 * intervalNanos));
+    arrivals.commitNumber = nextCommitNumber;
+    if (nowNanos - arrivals.lastNanos > intervalNanos / 4) {
+      long latenessNanos = arrivals.periodic ? Math.max(0, nowNanos - arrivals.expectedNanos) : 0;
+      recordArrival(arrivals, nowNanos);
+      arrivals.expectedNanos =
+          nowNanos - latenessNanos + latenessNanos / LATENESS_DIVISOR + intervalNanos;
+    }
+  }
+
+  private void recordArrival(Arrivals arrivals, long nowNanos) {
+    arrivals.periodic = nowNanos - arrivals.lastNanos < intervalNanos * 3 / 2;
+    arrivals.lastNanos = nowNanos;
   }
 
   void recordOtherData() {
@@ -56,25 +91,40 @@ final class CommitScheduler {
   void recordCommitStart() {
     predictionDeadlineNanos = Long.MAX_VALUE;
     otherDeadlineNanos = Long.MAX_VALUE;
+    nextCommitNumber++;
+    commitStartNanos = clock.getMonotonicNanos();
+  }
+
+  void recordCommitEnd() {
+    long durationNanos = clock.getMonotonicNanos() - commitStartNanos;
+    commitDurationNanos += (durationNanos - commitDurationNanos) / DURATION_SMOOTHING_COUNT;
   }
 
   /** Returns how long the queued chunks may still wait for others, or 0. */
   long getDelayMicros() {
     long nowNanos = clock.getMonotonicNanos();
     long deadlineNanos = Math.min(predictionDeadlineNanos, otherDeadlineNanos);
-    if (predictionDeadlineNanos == Long.MAX_VALUE
-        && otherDeadlineNanos != Long.MAX_VALUE
-        && lastPredictions.periodic()
-        && nowNanos - lastPredictions.nanos() < intervalNanos * 3 / 2) {
-      return Math.max(0, (otherDeadlineNanos - nowNanos) / 1000);
-    }
-    arrivalsByStream.values().removeIf(arrival -> nowNanos - arrival.nanos() > 2 * intervalNanos);
-    for (Arrival arrival : arrivalsByStream.values()) {
-      long expectedNanos = arrival.nanos() + intervalNanos;
-      if (arrival.periodic() && expectedNanos < deadlineNanos && deadlineNanos != Long.MAX_VALUE) {
-        return Math.max(0, (deadlineNanos - nowNanos) / 1000);
+    boolean waits =
+        deadlineNanos != Long.MAX_VALUE
+            && (isBatchDue(nowNanos, deadlineNanos)
+                || (predictionDeadlineNanos == Long.MAX_VALUE
+                    && allArrivals.periodic
+                    && nowNanos - allArrivals.lastNanos < intervalNanos * 3 / 2));
+    return waits ? Math.max(0, (deadlineNanos - nowNanos) / 1000) : 0;
+  }
+
+  /** Returns whether a stream with no queued batch will probably send before the deadline. */
+  private boolean isBatchDue(long nowNanos, long deadlineNanos) {
+    arrivalsByStream
+        .values()
+        .removeIf(arrivals -> nowNanos - arrivals.lastNanos > 2 * intervalNanos);
+    for (Arrivals arrivals : arrivalsByStream.values()) {
+      if (arrivals.periodic
+          && arrivals.commitNumber != nextCommitNumber
+          && arrivals.expectedNanos < deadlineNanos) {
+        return true;
       }
     }
-    return 0;
+    return false;
   }
 }

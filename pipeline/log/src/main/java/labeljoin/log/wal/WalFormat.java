@@ -60,7 +60,7 @@ final class WalFormat {
       List<Chunk> chunks, WalFileId file, long position, int alignmentBytes, ByteWriter buffer) {
     int unpaddedBytes = MIN_COMMIT_FRAME_BYTES;
     for (Chunk chunk : chunks) {
-      unpaddedBytes += CHUNK_HEADER_BYTES + encodeId(chunk).length + chunk.data().length;
+      unpaddedBytes += CHUNK_HEADER_BYTES + encodeId(chunk).length + chunk.data().getLength();
     }
     buffer.truncate(0);
     startFrame(buffer, COMMIT);
@@ -79,7 +79,7 @@ final class WalFormat {
       buffer.writeByte(chunk.endsCall() ? 1 : 0);
       buffer.writeShort(streamId.length);
       buffer.writeBytes(streamId);
-      buffer.writeBytes(chunk.data());
+      chunk.data().appendTo(buffer);
       finishFrame(buffer, index, file, position + index);
       locations.add(
           ChunkLocation.locateChunk(chunk, position + index, position + buffer.getSize()));

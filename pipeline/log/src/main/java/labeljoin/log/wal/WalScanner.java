@@ -148,7 +148,7 @@ public final class WalScanner {
         frame.endsCall(),
         position,
         position + length,
-        hasUpdates ? frame.copyChunk(window).data() : ChunkLocation.NO_UPDATES);
+        hasUpdates ? frame.copyChunk(window).data().toByteArray() : ChunkLocation.NO_UPDATES);
   }
 
   /** Returns the position of the first valid commit frame after {@code afterPosition}, or -1. */

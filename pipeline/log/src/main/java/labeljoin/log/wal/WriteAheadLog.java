@@ -43,13 +43,18 @@ public final class WriteAheadLog {
     final ArrayDeque<PendingChunk> chunks = new ArrayDeque<>();
     long byteCount;
 
-    /** Moves about {@code maxBytes} to {@code target}. */
+    /**
+     * Moves about {@code maxBytes} to {@code target}. It drops the rest of a failed append, whose
+     * data is no longer valid.
+     */
     void drainTo(List<PendingChunk> target, long maxBytes) {
       long drainedBytes = 0;
       while (!chunks.isEmpty() && drainedBytes < maxBytes) {
         PendingChunk pending = chunks.removeFirst();
-        drainedBytes += pending.chunk().data().length;
-        target.add(pending);
+        drainedBytes += pending.chunk().data().getLength();
+        if (!pending.durable().isDone()) {
+          target.add(pending);
+        }
       }
       byteCount -= drainedBytes;
     }
@@ -113,8 +118,18 @@ public final class WriteAheadLog {
     directory.start(this::startCommitIfDue);
   }
 
-  /** Returns a future that completes on the log's loop, or fails with {@code UNAVAILABLE}. */
   public CompletableFuture<Endpoint.Empty> append(List<Chunk> chunks, boolean bulk) {
+    return append(chunks, bulk, 0);
+  }
+
+  /**
+   * Returns a future that completes on the log's loop, or fails with {@code UNAVAILABLE}. The data
+   * of the chunks is not read after that.
+   *
+   * @param slackMicros see {@link LogProtocol.AppendRequest#slackMicros}
+   */
+  public CompletableFuture<Endpoint.Empty> append(
+      List<Chunk> chunks, boolean bulk, int slackMicros) {
     ChunkQueue queue = bulk ? bulkQueue : urgentQueue;
     if (isDiskFull()) {
       return CompletableFuture.failedFuture(ServiceException.unavailable("the log's disk is full"));
@@ -126,11 +141,11 @@ public final class WriteAheadLog {
     CompletableFuture<Endpoint.Empty> durable = new CompletableFuture<>();
     for (int index = 0; index < chunks.size(); index++) {
       queue.chunks.add(new PendingChunk(chunks.get(index), durable, index == chunks.size() - 1));
-      queue.byteCount += chunks.get(index).data().length;
+      queue.byteCount += chunks.get(index).data().getLength();
     }
     String streamId = chunks.getFirst().streamId();
     if (!bulk && StreamIds.hasKind(streamId, StreamKind.PREDICTIONS)) {
-      scheduler.recordPredictions(streamId);
+      scheduler.recordPredictions(streamId, slackMicros);
     } else {
       scheduler.recordOtherData();
     }
@@ -256,6 +271,7 @@ public final class WriteAheadLog {
   }
 
   private void finishCommit(List<PendingChunk> batch, WalFile file, Commit commit) {
+    scheduler.recordCommitEnd();
     file.extendLength(commit.endPosition());
     commit.locations().forEach(location -> onDurable.accept(file, location));
     committing = false;

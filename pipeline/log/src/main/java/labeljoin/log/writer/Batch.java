@@ -1,16 +1,16 @@
 package labeljoin.log.writer;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.ByteSlices;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.runtime.Endpoint;
 
 /** Append calls that are committed together and share one future. */
 final class Batch {
-  private final List<byte[]> parts = new ArrayList<>();
+  private final List<ByteBuffer> parts = new ArrayList<>();
   private final CompletableFuture<Endpoint.Empty> committed = new CompletableFuture<>();
   private final long createdMillis;
   private int byteCount;
@@ -34,28 +34,24 @@ final class Batch {
       }
       offset += entryLength;
       if (offset - chunkStart >= chunkBytes || offset == entries.length) {
-        batch.addEntries(Arrays.copyOfRange(entries, chunkStart, offset));
+        batch.addEntries(ByteBuffer.wrap(entries, chunkStart, offset - chunkStart));
         chunkStart = offset;
       }
     }
     return batch;
   }
 
-  /** A large call is a chunk by itself, since merging it would cost more than a frame does. */
   boolean hasCapacityFor(byte[] entries, int chunkBytes) {
-    int maxMergedCallBytes = chunkBytes / 4;
-    return !split
-        && byteCount + entries.length <= chunkBytes
-        && Math.max(parts.getFirst().length, entries.length) <= maxMergedCallBytes;
+    return !split && byteCount + entries.length <= chunkBytes;
   }
 
   void addCallCount(int count) {
     callCount += count;
   }
 
-  void addEntries(byte[] entries) {
+  void addEntries(ByteBuffer entries) {
     parts.add(entries);
-    byteCount += entries.length;
+    byteCount += entries.remaining();
   }
 
   int getCallCount() {
@@ -75,16 +71,12 @@ final class Batch {
   }
 
   /** Returns the data of each chunk. A batch releases its data, so call this once. */
-  List<byte[]> takeChunkData() {
-    List<byte[]> chunkData =
-        split || parts.size() == 1 ? List.copyOf(parts) : List.of(concatenateParts());
+  List<ByteSlices> takeChunkData() {
+    List<ByteSlices> chunkData =
+        split
+            ? parts.stream().map(ByteSlices::new).toList()
+            : List.of(new ByteSlices(parts.toArray(ByteBuffer[]::new)));
     parts.clear();
     return chunkData;
-  }
-
-  private byte[] concatenateParts() {
-    ByteWriter writer = new ByteWriter(byteCount);
-    parts.forEach(writer::writeBytes);
-    return writer.getArray();
   }
 }

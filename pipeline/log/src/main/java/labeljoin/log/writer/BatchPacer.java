@@ -1,17 +1,22 @@
 package labeljoin.log.writer;
 
+import labeljoin.core.limits.LogLimits;
+import labeljoin.core.log.LogWriter;
 import labeljoin.core.runtime.Clock;
 import labeljoin.log.protocol.StreamKind;
 
 /**
  * Decides when the writers of a scorer send a batch. A batch costs the same messages, wake-ups and
- * fsyncs whatever its size, so a busy writer sends one per interval. It does so at multiples of the
+ * fsyncs whatever its size, so a busy writer sends one per tick. The ticks are multiples of an
  * interval in wall time: the batches of a group's writers then arrive together and share one fsync
  * on each disk. Clock skew costs only that sharing.
  *
+ * <p>The producers read their requests at the tick, and the last one to finish releases the batch.
+ * A timer sends it only if one of them is late, and that one then releases a second batch.
+ *
  * <p>A writer is busy while more than one call per interval overlaps an earlier one. Otherwise
  * waiting would merge nothing, so a writer with a sequential client, or with one that batches by
- * itself, sends at once. Only {@link #getTickMicros} is thread-safe.
+ * itself, sends at once. Only {@link #getTickMicros} and the producers may be used on other loops.
  */
 final class BatchPacer {
   private static final long WINDOW_MILLIS = 100;
@@ -21,14 +26,22 @@ final class BatchPacer {
 
   private final Clock clock;
   private final long intervalMicros;
+  private final long maxWaitMicros;
   private long windowStartMillis;
   private long overlapCount;
+  private long flushedTick = Long.MIN_VALUE;
   private long activeUntilMillis = Long.MIN_VALUE;
   private volatile long busyUntilMillis = Long.MIN_VALUE;
 
-  BatchPacer(Clock clock, long intervalMicros) {
+  // The producers use these three, under this object's lock.
+  private long countedTick = Long.MIN_VALUE;
+  private int finishedProducerCount;
+  private int expectedProducerCount;
+
+  BatchPacer(Clock clock, LogLimits.Pacing pacing) {
     this.clock = clock;
-    this.intervalMicros = intervalMicros;
+    this.intervalMicros = pacing.lingerMicros();
+    this.maxWaitMicros = pacing.commitWaitMicros();
     this.windowStartMillis = clock.getMonotonicMillis();
   }
 
@@ -37,14 +50,53 @@ final class BatchPacer {
     return clock.getMonotonicMillis() < busyUntilMillis ? intervalMicros : 0;
   }
 
-  /** Returns how long a batch of {@code kind} waits. */
+  /** Returns a producer that runs {@code releaseBatch} at most once per tick. */
+  LogWriter.Producer createProducer(Runnable releaseBatch) {
+    return new LogWriter.Producer() {
+      private long finishedTick = Long.MIN_VALUE;
+
+      @Override
+      public void finishTick() {
+        if (getTickMicros() == 0) {
+          return;
+        }
+        long tick = getCurrentTick();
+        if (tick != finishedTick) {
+          finishedTick = tick;
+          if (countFinishedProducer(tick)) {
+            releaseBatch.run();
+          }
+        }
+      }
+    };
+  }
+
+  /** Returns whether no further producer is expected in {@code tick}. */
+  private synchronized boolean countFinishedProducer(long tick) {
+    if (tick != countedTick) {
+      expectedProducerCount = tick == countedTick + 1 ? finishedProducerCount : 0;
+      finishedProducerCount = 0;
+      countedTick = tick;
+    }
+    return ++finishedProducerCount >= expectedProducerCount;
+  }
+
+  /** Returns how long a batch of {@code kind} waits, unless a producer releases it. */
   long getDelayMicros(StreamKind kind) {
-    boolean waits =
-        getTickMicros() > 0
-            || (kind == StreamKind.LABELS && clock.getMonotonicMillis() < activeUntilMillis);
-    return waits && intervalMicros > 0
-        ? intervalMicros - Math.floorMod(clock.getWallMicros(), intervalMicros)
-        : 0;
+    if (getTickMicros() == 0) {
+      boolean waits = kind == StreamKind.LABELS && clock.getMonotonicMillis() < activeUntilMillis;
+      return waits && intervalMicros > 0 ? getMicrosUntilTick() : 0;
+    }
+    boolean awaitsProducers = kind == StreamKind.PREDICTIONS && flushedTick != getCurrentTick();
+    return maxWaitMicros + (awaitsProducers ? 0 : getMicrosUntilTick());
+  }
+
+  private long getCurrentTick() {
+    return Math.floorDiv(clock.getWallMicros(), Math.max(1, intervalMicros));
+  }
+
+  private long getMicrosUntilTick() {
+    return intervalMicros - Math.floorMod(clock.getWallMicros(), intervalMicros);
   }
 
   /**
@@ -52,6 +104,7 @@ final class BatchPacer {
    * earlier one was committed.
    */
   void recordFlush(long overlappingCallCount) {
+    flushedTick = getCurrentTick();
     overlapCount += overlappingCallCount;
     long nowMillis = clock.getMonotonicMillis();
     activeUntilMillis = nowMillis + ACTIVE_MILLIS;

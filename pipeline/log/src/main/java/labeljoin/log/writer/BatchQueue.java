@@ -1,5 +1,6 @@
 package labeljoin.log.writer;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ final class BatchQueue {
           batch = new Batch(clock.getMonotonicMillis());
           batches.add(batch);
         }
-        batch.addEntries(entries);
+        batch.addEntries(ByteBuffer.wrap(entries));
       }
       batch.addCallCount(callCount);
       needsWakeUp = !consumerActive;
@@ -66,6 +67,10 @@ final class BatchQueue {
       wakeConsumer.run();
     }
     return batch.getFuture();
+  }
+
+  synchronized boolean isEmpty() {
+    return batches.isEmpty();
   }
 
   /** Returns whether the queue is empty, in which case the next call wakes the consumer. */

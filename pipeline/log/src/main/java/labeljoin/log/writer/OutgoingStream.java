@@ -12,12 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import labeljoin.core.ServiceException;
+import labeljoin.core.format.ByteSlices;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
-import labeljoin.log.protocol.LogProtocol.AppendRequest;
 import labeljoin.log.protocol.LogProtocol.LengthReply;
 import labeljoin.log.protocol.LogProtocol.LengthRequest;
 
@@ -49,7 +49,7 @@ final class OutgoingStream {
   record Environment(
       Clock clock,
       EventLoop loop,
-      Transport<AppendRequest, AppendReply> transport,
+      Transport<List<Chunk>, AppendReply> transport,
       Transport<LengthRequest, LengthReply> lengthTransport,
       ToIntFunction<String> getGeneration,
       BatchQueue queue,
@@ -180,8 +180,9 @@ final class OutgoingStream {
       lastProgressMillis = nowMillis;
     }
     long endOffset = length + batch.getByteCount();
-    for (byte[] data : batch.takeChunkData()) {
-      Chunk chunk = new Chunk(streamId, groupId, length, length + data.length == endOffset, data);
+    for (ByteSlices data : batch.takeChunkData()) {
+      boolean endsCall = length + data.getLength() == endOffset;
+      Chunk chunk = new Chunk(streamId, groupId, length, endsCall, data);
       chunksByOffset.put(length, new RetainedChunk(chunk, nowMillis));
       length = chunk.getEndOffset();
     }
@@ -250,7 +251,7 @@ final class OutgoingStream {
       environment
           .loop()
           .onComplete(
-              environment.transport().sendRequest(link.nodeId, new AppendRequest(chunks)),
+              environment.transport().sendRequest(link.nodeId, chunks),
               reply -> handleReply(link, generation, requestBytes, reply),
               _ -> handleFailure(link, generation));
     }

@@ -15,6 +15,7 @@ import labeljoin.log.protocol.Watermarks;
 /** A scorer's writer, with one {@link StreamWriter} for each kind of data. */
 public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener {
 
+  private final EventLoop loop;
   private final GroupSelector selector;
   private final BatchPacer pacer;
   private final StreamWriter predictions;
@@ -25,9 +26,9 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
 
   public ReplicatingWriter(
       NodeContext context, LogLimits limits, EventLoop loop, ReplicaView replica) {
-
+    this.loop = loop;
     selector = new GroupSelector(context.getSelf().id(), context.getClock(), replica);
-    pacer = new BatchPacer(context.getClock(), limits.pacing().lingerMicros());
+    pacer = new BatchPacer(context.getClock(), limits.pacing());
     // Labels and watermarks wait for a commit of predictions anyway, so they share their ticks.
     predictions =
         new StreamWriter(context, limits, StreamKind.PREDICTIONS, loop, replica, selector, pacer);
@@ -40,6 +41,12 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
   @Override
   public CompletableFuture<?> appendPredictions(byte[] entries, int callCount) {
     return predictions.append(entries, callCount);
+  }
+
+  @Override
+  public Producer createProducer() {
+    Runnable flushQueues = () -> streamWriters.forEach(StreamWriter::flushEarly);
+    return pacer.createProducer(() -> loop.execute(flushQueues));
   }
 
   @Override

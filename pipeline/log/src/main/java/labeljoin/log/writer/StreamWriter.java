@@ -9,6 +9,7 @@ import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.LogProtocol.AppendReply;
 import labeljoin.log.protocol.LogProtocol.AppendRequest;
@@ -28,6 +29,7 @@ final class StreamWriter {
   private static final long QUEUE_RETRY_MILLIS = 20;
   private static final long MAX_STALLED_MILLIS = 3000;
   private static final int BULK_WINDOW_CHUNKS = 4;
+  private static final int PEER_SLACK_DIVISOR = 4;
 
   private final NodeContext context;
   private final StreamKind kind;
@@ -38,6 +40,7 @@ final class StreamWriter {
   private final GroupSelector selector;
   private final BatchPacer pacer;
 
+  private final RecentMinimum peerLatencyMicros = new RecentMinimum();
   private final BatchQueue queue;
   private final OutgoingStream.Environment environment;
   private final long startWallMillis;
@@ -48,6 +51,9 @@ final class StreamWriter {
 
   private @Nullable OutgoingStream current;
   private int nextSequence;
+
+  /** The pacer's timer, while one is pending. */
+  private EventLoop.@Nullable Timer flushTimer;
 
   StreamWriter(
       NodeContext context,
@@ -133,16 +139,25 @@ final class StreamWriter {
     stream.close(reason);
   }
 
+  /** Sends the queued batches without waiting for their timer. */
+  void flushEarly() {
+    if (flushTimer != null && !queue.isEmpty()) {
+      flushTimer.cancel();
+      flushQueue();
+    }
+  }
+
   private void scheduleFlush() {
     long delayMicros = pacer.getDelayMicros(kind);
     if (delayMicros > 0) {
-      loop.scheduleMicros(delayMicros, this::flushQueue);
+      flushTimer = loop.scheduleMicros(delayMicros, this::flushQueue);
     } else {
       loop.execute(this::flushQueue);
     }
   }
 
   private void flushQueue() {
+    flushTimer = null;
     if (queue.suspendIfEmpty()) {
       return;
     }
@@ -188,10 +203,26 @@ final class StreamWriter {
     return current;
   }
 
-  private CompletableFuture<AppendReply> sendRequest(String nodeId, AppendRequest request) {
-    return nodeId.equals(context.getSelf().id())
-        ? replica.appendLocally(request, kind)
-        : context.getNetwork().call(nodeId, endpoint, request, callTimeoutMillis, loop);
+  /**
+   * A batch needs a peer's acknowledgement in any case, so the local commit can take as long at no
+   * cost. A peer may add a small share to it, so a distant writer's batches need no own commits.
+   */
+  private CompletableFuture<AppendReply> sendRequest(String nodeId, List<Chunk> chunks) {
+    int latencyMicros = (int) Math.min(peerLatencyMicros.getValue(), Integer.MAX_VALUE);
+    if (nodeId.equals(context.getSelf().id())) {
+      return replica.appendLocally(new AppendRequest(chunks, latencyMicros), kind);
+    }
+    AppendRequest request = new AppendRequest(chunks, latencyMicros / PEER_SLACK_DIVISOR);
+    long startNanos = context.getClock().getMonotonicNanos();
+    return context
+        .getNetwork()
+        .call(nodeId, endpoint, request, callTimeoutMillis, loop)
+        .thenApply(
+            reply -> {
+              long nowNanos = context.getClock().getMonotonicNanos();
+              peerLatencyMicros.addValue((nowNanos - startNanos) / 1000, nowNanos);
+              return reply;
+            });
   }
 
   private CompletableFuture<LogProtocol.LengthReply> readLength(

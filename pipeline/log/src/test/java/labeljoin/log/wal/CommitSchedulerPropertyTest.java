@@ -32,7 +32,7 @@ class CommitSchedulerPropertyTest {
         scheduler.recordOtherData();
         deadlineMicros = Math.min(deadlineMicros, nowMicros + INTERVAL_MICROS + MAX_WAIT_MICROS);
       } else {
-        scheduler.recordPredictions("stream" + random.nextInt(3));
+        scheduler.recordPredictions("stream" + random.nextInt(3), 0);
         deadlineMicros = Math.min(deadlineMicros, nowMicros + MAX_WAIT_MICROS);
         lastPredictionMicros = nowMicros;
       }
@@ -55,7 +55,7 @@ class CommitSchedulerPropertyTest {
     for (int tick = 0; tick < 20; tick++) {
       for (int writer = 0; writer < offsetsMicros.length; writer++) {
         clock.nowNanos = 1000 * (tick * INTERVAL_MICROS + offsetsMicros[writer]);
-        scheduler.recordPredictions("stream" + writer);
+        scheduler.recordPredictions("stream" + writer, 0);
         boolean commits = scheduler.getDelayMicros() == 0;
         if (commits) {
           scheduler.recordCommitStart();
@@ -63,6 +63,45 @@ class CommitSchedulerPropertyTest {
         // Two ticks show that a writer is periodic.
         assertThat(commits).isEqualTo(tick < 2 || writer == offsetsMicros.length - 1);
       }
+    }
+  }
+
+  @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+  void theLocalBatchWaitsForThePeersOnlyWithinItsSlack(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ManualClock clock = new ManualClock();
+    CommitScheduler scheduler = new CommitScheduler(clock, PACING);
+    long peerOffsetMicros = random.nextLong(MAX_WAIT_MICROS + 1, 2 * MAX_WAIT_MICROS);
+    long slackMicros = random.nextLong(2 * MAX_WAIT_MICROS + peerOffsetMicros / 2);
+    for (int tick = 0; tick < 20; tick++) {
+      clock.nowNanos = 1000L * tick * INTERVAL_MICROS;
+      scheduler.recordPredictions("local", slackMicros);
+      boolean waits = tick >= 2 && slackMicros > peerOffsetMicros;
+      assertThat(scheduler.getDelayMicros()).isEqualTo(waits ? slackMicros : 0);
+      if (!waits) {
+        scheduler.recordCommitStart();
+      }
+      clock.nowNanos += 1000 * peerOffsetMicros;
+      scheduler.recordPredictions("peer", 0);
+      assertThat(scheduler.getDelayMicros()).isZero();
+      scheduler.recordCommitStart();
+    }
+  }
+
+  @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+  void aDistantWriterNeitherStartsNorDelaysACommit(@ForAll long seed) {
+    long distantOffsetMicros = new SplittableRandom(seed).nextLong(1, INTERVAL_MICROS);
+    ManualClock clock = new ManualClock();
+    CommitScheduler scheduler = new CommitScheduler(clock, PACING);
+    for (int tick = 0; tick < 20; tick++) {
+      clock.nowNanos = 1000L * tick * INTERVAL_MICROS;
+      scheduler.recordPredictions("near", 0);
+      assertThat(scheduler.getDelayMicros()).isZero();
+      scheduler.recordCommitStart();
+      clock.nowNanos += 1000 * distantOffsetMicros;
+      scheduler.recordPredictions("distant", 15_000);
+      assertThat(scheduler.getDelayMicros())
+          .isEqualTo(tick == 0 ? 0 : INTERVAL_MICROS + MAX_WAIT_MICROS);
     }
   }
 }

@@ -99,8 +99,9 @@ class WalFormatTest {
       disk.writeAtomically(FILE.getPath(), flipBit(bit));
       try {
         List<Chunk> read = new WalReader(disk).readChunks(STREAM_ID, 0, endOffset, spans);
-        assertThat(read.stream().map(Chunk::data))
-            .containsExactlyElementsOf(chunks.stream().map(Chunk::data).toList());
+        assertThat(read.stream().map(chunk -> chunk.data().toByteArray()))
+            .containsExactlyElementsOf(
+                chunks.stream().map(chunk -> chunk.data().toByteArray()).toList());
       } catch (WalReader.UnreadableSpanException e) {
         failureCount++;
       }

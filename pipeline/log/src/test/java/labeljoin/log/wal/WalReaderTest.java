@@ -43,11 +43,11 @@ class WalReaderTest {
       var span = new WalReader.Span(FILE, 0, content.getSize(), lengths[stream]);
       readByteCount = 0;
       assertThat(reader.readChunks(streamId, 0, lengths[stream], List.of(span)))
-          .extracting(chunk -> ByteBuffer.wrap(chunk.data()))
+          .extracting(chunk -> ByteBuffer.wrap(chunk.data().toByteArray()))
           .isEqualTo(
               chunks.stream()
                   .filter(chunk -> chunk.streamId().equals(streamId))
-                  .map(chunk -> ByteBuffer.wrap(chunk.data()))
+                  .map(chunk -> ByteBuffer.wrap(chunk.data().toByteArray()))
                   .toList());
       assertThat((double) readByteCount).isLessThanOrEqualTo(maxReadShare * content.getSize());
     }

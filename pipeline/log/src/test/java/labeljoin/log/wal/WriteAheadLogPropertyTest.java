@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,25 +59,33 @@ class WriteAheadLogPropertyTest {
               });
       WriteAheadLog log = new WriteAheadLog(process, limits, loop, directory, (_, _) -> {});
       machine.losePowerAfterDiskOperations(random.nextInt(150));
+      machine.getDisk().setErrorProbability(random.nextBoolean() ? 0 : 0.1);
       loop.execute(log::start);
+      loop.repeatMillis(LogLimits.TICK_MILLIS, log::runPeriodicTasks);
       loop.repeatMillis(1, () -> appendChunks(log));
       simulator.waitUntil("the power is lost", () -> !process.isAlive(), 60_000);
+      machine.getDisk().setErrorProbability(0);
     }
 
     private void appendChunks(WriteAheadLog log) {
       StreamKind kind = random.nextInt(3) == 0 ? StreamKind.LABELS : StreamKind.PREDICTIONS;
       String streamId = StreamIds.createId("n" + random.nextInt(3), kind, 1, 2, 3);
       List<Chunk> chunks = new ArrayList<>();
+      List<byte[]> arrays = new ArrayList<>();
       Map<String, ByteBuffer> contents = new HashMap<>();
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         byte[] data = new byte[random.nextInt(1, 2 << random.nextInt(11))];
         random.nextBytes(data);
         chunks.add(new Chunk(streamId, 0, nextOffset, count == 1, data));
-        contents.put(streamId + "@" + nextOffset, ByteBuffer.wrap(data));
+        contents.put(streamId + "@" + nextOffset, ByteBuffer.wrap(data.clone()));
+        arrays.add(data);
         nextOffset += data.length;
       }
       appended.putAll(contents);
-      log.append(chunks, kind.isBulk()).thenRun(() -> confirmed.putAll(contents));
+      // The network reuses the buffers of an append once that has completed.
+      log.append(chunks, kind.isBulk())
+          .whenComplete((_, _) -> arrays.forEach(array -> Arrays.fill(array, (byte) 0)))
+          .thenRun(() -> confirmed.putAll(contents));
     }
 
     Map<String, ByteBuffer> readFiles() throws WalReader.UnreadableSpanException {
@@ -105,7 +114,8 @@ class WriteAheadLogPropertyTest {
                   .getFirst();
           assertThat(
                   contents.put(
-                      chunk.streamId() + "@" + chunk.startOffset(), ByteBuffer.wrap(chunk.data())))
+                      chunk.streamId() + "@" + chunk.startOffset(),
+                      ByteBuffer.wrap(chunk.data().toByteArray())))
               .isNull();
         }
       }

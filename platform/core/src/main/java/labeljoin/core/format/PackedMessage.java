@@ -13,6 +13,12 @@ import labeljoin.core.runtime.Endpoint;
  * new components, so a change needs a new format version of the endpoint. Never store one.
  */
 public interface PackedMessage {
+  /**
+   * A request whose {@link ByteSlices} may point into the network's buffers. They are valid until
+   * the future of its handler completes, normally or not.
+   */
+  interface Borrowing extends PackedMessage {}
+
   void writeTo(DataOutput output) throws IOException;
 
   /** Returns about how many bytes {@link #writeTo} writes, so that a buffer need not grow. */

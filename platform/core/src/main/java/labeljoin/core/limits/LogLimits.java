@@ -40,10 +40,11 @@ public record LogLimits(
    * The group commit policy of a busy log. journal/log-group-commit.md has the measurements.
    *
    * @param lingerMicros the time between two batches of a writer
-   * @param commitWaitMicros the longest that a commit waits for the batches of other writers
+   * @param commitWaitMicros the longest that a batch waits for a late producer, and a commit for
+   *     the batches of other writers
    */
   public record Pacing(long lingerMicros, long commitWaitMicros) {
-    public static final Pacing DEFAULT = new Pacing(4000, 1000);
+    public static final Pacing DEFAULT = new Pacing(3000, 1000);
   }
 
   /** The period of retries and timeout checks. */

@@ -11,6 +11,19 @@ import labeljoin.core.record.LogEntries;
  * enter the same cut, or none.
  */
 public interface LogWriter {
+  /** An event loop that reads its requests at each tick. Use it on that loop. */
+  interface Producer {
+    /**
+     * Reports that all requests of this tick are appended. The log sends its batch once as many
+     * producers have reported as in the tick before, or else after a short timeout.
+     */
+    void finishTick();
+  }
+
+  default Producer createProducer() {
+    return () -> {};
+  }
+
   /**
    * Appends {@link LogEntries#PREDICTION} entries. The log takes ownership of the array.
    *
@@ -25,7 +38,7 @@ public interface LogWriter {
 
   /**
    * Returns the time between the log's ticks, or 0 if it sends each append at once. The ticks are
-   * at the multiples of that interval in wall time, and an append waits for the next one.
+   * at the multiples of that interval in wall time, and the log sends one batch after each.
    */
   default long getTickMicros() {
     return 0;

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
@@ -15,6 +16,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.ClusterConstants;
+import labeljoin.core.format.ByteSlices;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.PackedMessage;
@@ -74,6 +76,25 @@ final class Frames {
    */
   record Failure(ErrorCode code, String message, @Nullable ProtocolVersions protocolVersions) {}
 
+  private static final class LendingInput extends ByteBufInputStream implements ByteSlices.Lender {
+    private final ByteBuf content;
+
+    LendingInput(ByteBuf content) {
+      super(content);
+      this.content = content;
+    }
+
+    @Override
+    public ByteBuffer[] lendBytes(int length) throws IOException {
+      if (length < 0 || length > content.readableBytes()) {
+        throw new IOException("an array has the invalid length " + length);
+      }
+      ByteBuffer[] slices = content.nioBuffers(content.readerIndex(), length);
+      content.skipBytes(length);
+      return slices;
+    }
+  }
+
   private Frames() {}
 
   static ChannelHandler createDecoder() {
@@ -111,6 +132,11 @@ final class Frames {
 
   static <T> T decode(ByteBuf content, Class<T> type) {
     return Codec.decode(new ByteBufInputStream(content), type);
+  }
+
+  /** Decodes a value that may point into {@code content}, which must outlive its use. */
+  static <T> T decodeInPlace(ByteBuf content, Class<T> type) {
+    return Codec.decode(new LendingInput(content), type);
   }
 
   private static int computeChecksum(ByteBuf bytes, int index, int length) {

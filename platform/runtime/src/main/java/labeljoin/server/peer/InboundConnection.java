@@ -16,6 +16,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.format.PackedMessage;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -156,28 +157,45 @@ final class InboundConnection extends ChannelInboundHandlerAdapter {
       updateAutoRead();
     }
     EventLoop loop = service.loop();
+    Endpoint<Q, R> endpoint = service.endpoint();
+    boolean lendsContent = PackedMessage.Borrowing.class.isAssignableFrom(endpoint.requestType());
+    Runnable releaseLentContent = lendsContent ? content::release : () -> {};
     loop.executeOrDiscard(
         () ->
             loop.runHandler(
                 () ->
-                    service.handler().handle(sender, dequeue(content, weight, service.endpoint())),
-                reply -> sendReply(service, callId, reply),
-                failure -> sendFailure(callId, failure)),
+                    service
+                        .handler()
+                        .handle(sender, dequeue(content, weight, endpoint, lendsContent)),
+                reply -> {
+                  releaseLentContent.run();
+                  sendReply(service, callId, reply);
+                },
+                failure -> {
+                  releaseLentContent.run();
+                  sendFailure(callId, failure);
+                }),
         content::release);
   }
 
-  private <Q> Q dequeue(ByteBuf content, int weight, Endpoint<Q, ?> endpoint) {
+  /** Releases {@code content} unless the request borrows it. */
+  private <Q> Q dequeue(
+      ByteBuf content, int weight, Endpoint<Q, ?> endpoint, boolean lendsContent) {
     long before = queuedBytes.getAndAdd(-weight);
     if (before > MAX_QUEUED_BYTES && before - weight <= MAX_QUEUED_BYTES) {
       channel.eventLoop().execute(this::updateAutoRead);
     }
     try {
-      return Frames.decode(content, endpoint.requestType());
+      return lendsContent
+          ? Frames.decodeInPlace(content, endpoint.requestType())
+          : Frames.decode(content, endpoint.requestType());
     } catch (CorruptDataException e) {
       throw ServiceException.unavailable(
           "unreadable " + endpoint.name() + " request: " + e.getMessage());
     } finally {
-      content.release();
+      if (!lendsContent) {
+        content.release();
+      }
     }
   }
 

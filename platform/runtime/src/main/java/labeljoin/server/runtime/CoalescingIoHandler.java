@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Polls an event loop's sockets just before each tick of the log, and not at every event. A wake-up
- * costs more than a small request, which would wait for the tick anyway. Tasks and timers are not
+ * Polls an event loop's sockets at each tick of the log, and not at every event. A wake-up costs
+ * more than a small request, which would wait for the tick anyway. Tasks and timers are not
  * delayed, nor is anything while the log has no ticks. journal/one-tick.md has the gain.
  */
 final class CoalescingIoHandler extends ForwardingIoHandler {
@@ -53,9 +53,8 @@ final class CoalescingIoHandler extends ForwardingIoHandler {
       parkUnlessTasksWait(context, delayNanos);
       return 0;
     }
-    int handledCount = super.run(NON_BLOCKING);
-    schedule.recordPoll(startNanos, getWallNanos(), intervalNanos);
-    return handledCount;
+    schedule.recordPoll(startNanos, intervalNanos);
+    return super.run(NON_BLOCKING);
   }
 
   /** The thread is published before the task queue is checked, so no wake-up is lost. */

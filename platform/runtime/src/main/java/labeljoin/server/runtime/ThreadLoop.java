@@ -137,8 +137,11 @@ public final class ThreadLoop implements IsolatedLoop, AutoCloseable {
       parked.set(true);
       if (tasks.isEmpty() && !closed) {
         ScheduledTask next = timers.peek();
-        LockSupport.parkNanos(
-            next == null ? Long.MAX_VALUE : next.deadlineNanos - System.nanoTime());
+        if (next == null) {
+          LockSupport.park();
+        } else {
+          LockSupport.parkNanos(next.deadlineNanos - System.nanoTime());
+        }
       }
       parked.set(false);
     }

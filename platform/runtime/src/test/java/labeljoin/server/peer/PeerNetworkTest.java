@@ -14,6 +14,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,6 +38,8 @@ import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.ClusterConstants;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.format.ByteSlices;
+import labeljoin.core.format.PackedMessage;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.server.runtime.NettyThreads;
@@ -49,10 +53,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PeerNetworkTest {
+public class PeerNetworkTest {
   private static final long TIMEOUT_MILLIS = 30_000;
 
   record Payload(byte[] bytes) {}
+
+  public record BorrowedPayload(ByteSlices bytes) implements PackedMessage.Borrowing {
+    public static BorrowedPayload readFrom(DataInput input) throws IOException {
+      return new BorrowedPayload(ByteSlices.readFrom(input));
+    }
+
+    @Override
+    public void writeTo(DataOutput output) throws IOException {
+      bytes.writeTo(output);
+    }
+
+    @Override
+    public int estimateSize() {
+      return bytes.getLength();
+    }
+  }
 
   private static final Endpoint<Payload, Payload> ECHO =
       new Endpoint<>("test.echo", 1, Payload.class, Payload.class, Endpoint.TrafficClass.BULK);
@@ -99,6 +119,49 @@ class PeerNetworkTest {
         (request, reply) ->
             assertThat(Arrays.mismatch(reply.join().bytes(), request.bytes())).isEqualTo(-1));
     assertThat(receivedLengths).isEqualTo(lengths);
+  }
+
+  /** The handlers complete after the last request has arrived, and every second one fails. */
+  @Test
+  void keepsBorrowedBytesUntilTheirHandlerCompletes() throws IOException {
+    Endpoint<BorrowedPayload, Payload> endpoint =
+        new Endpoint<>("test.borrow", 1, BorrowedPayload.class, Payload.class, ECHO.trafficClass());
+    CompletableFuture<Boolean> allArrived = new CompletableFuture<>();
+    PeerNetwork server = start("a", 1);
+    server.serve(ECHO, serverLoop, (_, request) -> CompletableFuture.completedFuture(request));
+    server.serve(
+        endpoint,
+        serverLoop,
+        (_, request) ->
+            allArrived.thenApply(
+                _ -> {
+                  if (request.bytes().getLength() % 2 == 1) {
+                    throw ServiceException.unavailable("odd length");
+                  }
+                  return new Payload(request.bytes().toByteArray());
+                }));
+    PeerNetwork client = start("a", 0);
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Payload, CompletableFuture<Payload>> replies = new LinkedHashMap<>();
+    for (int index = 0; index < 100; index++) {
+      byte[] bytes = new byte[2 * random.nextInt(1 << random.nextInt(18)) + index % 2];
+      random.nextBytes(bytes);
+      BorrowedPayload request = new BorrowedPayload(ByteSlices.wrapArray(bytes));
+      replies.put(
+          new Payload(bytes), client.call("n2", endpoint, request, TIMEOUT_MILLIS, clientLoop));
+    }
+    client.call("n2", ECHO, SMALL, TIMEOUT_MILLIS, clientLoop).join();
+
+    allArrived.complete(true);
+
+    replies.forEach(
+        (request, reply) -> {
+          if (request.bytes().length % 2 == 1) {
+            assertFails(reply, ErrorCode.UNAVAILABLE, "odd length");
+          } else {
+            assertThat(Arrays.mismatch(reply.join().bytes(), request.bytes())).isEqualTo(-1);
+          }
+        });
   }
 
   /**

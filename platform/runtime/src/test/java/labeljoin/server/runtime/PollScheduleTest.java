@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PollScheduleTest {
@@ -13,20 +13,23 @@ final class PollScheduleTest {
 
   private final PollSchedule schedule = new PollSchedule();
   private long nowNanos = 1_000_000_123;
-  private long lastPollNanos = nowNanos;
 
   @ParameterizedTest
-  @CsvSource({"100000, 1", "600000, 2", "2000000, 4"})
-  void pollsBeforeEveryTickAndMoreOftenWithMoreWork(long workPerTickNanos, int pollsPerTick) {
-    listPollTimes(200, workPerTickNanos);
+  @ValueSource(longs = {100_000, 600_000, 3_900_000})
+  void pollsOnceAtEveryTick(long pollNanos) {
+    listPollTimes(10, pollNanos);
 
-    List<Long> times = listPollTimes(10 * pollsPerTick, workPerTickNanos);
+    List<Long> times = listPollTimes(10, pollNanos);
 
-    assertThat(times.getLast() - times.getFirst())
-        .isEqualTo(10 * INTERVAL_NANOS - INTERVAL_NANOS / pollsPerTick);
-    assertThat(times)
-        .filteredOn(time -> (time + PollSchedule.LEAD_NANOS) % INTERVAL_NANOS == 0)
-        .hasSize(10);
+    assertThat(times.getLast() - times.getFirst()).isEqualTo(9 * INTERVAL_NANOS);
+    assertThat(times).allMatch(time -> time % INTERVAL_NANOS == 0);
+  }
+
+  @Test
+  void pollsAtOnceAfterAPollThatPassedATick() {
+    listPollTimes(5, INTERVAL_NANOS + 1);
+
+    assertThat(schedule.getDelayNanos(nowNanos, INTERVAL_NANOS)).isZero();
   }
 
   @ParameterizedTest
@@ -37,16 +40,13 @@ final class PollScheduleTest {
     assertThat(schedule.getDelayNanos(nowNanos + stepNanos, INTERVAL_NANOS)).isZero();
   }
 
-  /** Each poll does the work that has arrived since the one before. */
-  private List<Long> listPollTimes(int pollCount, long workPerTickNanos) {
+  private List<Long> listPollTimes(int pollCount, long pollNanos) {
     List<Long> times = new ArrayList<>();
     while (times.size() < pollCount) {
       nowNanos += schedule.getDelayNanos(nowNanos, INTERVAL_NANOS);
-      long startNanos = nowNanos;
-      times.add(startNanos);
-      nowNanos += workPerTickNanos * (startNanos - lastPollNanos) / INTERVAL_NANOS;
-      lastPollNanos = startNanos;
-      schedule.recordPoll(startNanos, nowNanos, INTERVAL_NANOS);
+      times.add(nowNanos);
+      schedule.recordPoll(nowNanos, INTERVAL_NANOS);
+      nowNanos += pollNanos;
     }
     return times;
   }
