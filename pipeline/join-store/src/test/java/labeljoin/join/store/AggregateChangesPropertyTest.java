@@ -119,7 +119,7 @@ class AggregateChangesPropertyTest {
               record.setMerchantId("m" + random.nextInt(50));
               for (int index = 1; index < FEATURE_COUNT; index++) {
                 if (random.nextInt(100) >= presentPercent) {
-                  continue;
+                  record.setMissing(index);
                 } else if (record.getType(index) == FeatureType.STRING) {
                   record.setString(index, "s" + random.nextInt(1000));
                 } else {
