@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +14,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.FileVersion;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.ExampleQuery;
@@ -52,7 +55,8 @@ public final class StoreBenchmark {
   private static final long ORIGIN = 1_767_225_600_000L;
   private static final int CUT_ROW_COUNT = Integer.getInteger("cutRowCount", 4000);
   private static final int ROUND_CUT_COUNT = 24_000 / CUT_ROW_COUNT;
-  private static final int CHECKPOINT_CUT_COUNT = 256_000 / CUT_ROW_COUNT;
+  private static final int CHECKPOINT_CUT_COUNT =
+      Integer.getInteger("checkpointRowCount", 256_000) / CUT_ROW_COUNT;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final PipelineConfig config =
@@ -62,6 +66,7 @@ public final class StoreBenchmark {
   private final IdHasher hasher = new IdHasher(random.nextLong());
   private final ByteWriter entries = new ByteWriter(1 << 20);
   private final Map<String, Long> cpuNanos = new LinkedHashMap<>();
+  private final Map<String, Long> copiedSizesByBaseName = new HashMap<>();
   private final long[] exampleCounts = new long[config.windows().size()];
   private final Disk disk;
   private final long predictionCount;
@@ -149,6 +154,9 @@ public final class StoreBenchmark {
 
   private void writeCheckpoint() {
     measure("checkpoint", () -> checkpoint = store.writeCheckpoint());
+    for (StoreFile file : checkpoint.files()) {
+      copiedSizesByBaseName.put(FileVersion.getBaseName(file.name()), file.size());
+    }
     Set<String> names = store.getFilesInUse();
     names.add(checkpoint.manifestName());
     deleteFilesExcept(names);
@@ -215,17 +223,25 @@ public final class StoreBenchmark {
   }
 
   private void reportSize() {
-    Map<String, Long> sizes = new TreeMap<>();
-    for (StoreFile file : checkpoint.files()) {
-      sizes.merge(file.name().substring(file.name().indexOf('.') + 1), file.size(), Long::sum);
-      sizes.merge("~total", file.size(), Long::sum);
-    }
-    sizes.forEach(
-        (kind, bytes) -> System.out.printf("%s %.2f, ", kind, (double) bytes / predictionCount));
+    printSizes(copiedSizesByBaseName);
+    System.out.println("B per prediction copied to each replica");
+    printSizes(
+        checkpoint.files().stream().collect(Collectors.toMap(StoreFile::name, StoreFile::size)));
     System.gc();
     long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     System.out.printf(
         "B per prediction; %d files; heap %.1f MB%n", checkpoint.files().size(), heapBytes / 1e6);
+  }
+
+  private void printSizes(Map<String, Long> sizesByName) {
+    Map<String, Long> sizes = new TreeMap<>();
+    sizesByName.forEach(
+        (name, bytes) -> {
+          sizes.merge(name.substring(name.indexOf('.') + 1), bytes, Long::sum);
+          sizes.merge("~total", bytes, Long::sum);
+        });
+    sizes.forEach(
+        (kind, bytes) -> System.out.printf("%s %.2f, ", kind, (double) bytes / predictionCount));
   }
 
   private void measureReads() {

@@ -41,6 +41,9 @@ class RecordEncodingPropertyTest {
     0x1p63,
     -0x1p63,
     0x1p31,
+    0x1p51,
+    -0x1p51 - 1,
+    0x1p52 + 1,
     0.1
   };
   private static final float[] DECISIONS = {

@@ -11,6 +11,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.log.LogLocator;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.ClusterClock;
@@ -54,7 +55,8 @@ final class CutFeed {
 
     void beginCut(CutSummary summary, Schema schema);
 
-    void applyEntries(byte[] entries, Runnable onApplied);
+    /** The sink becomes the owner of {@code entries}. */
+    void applyEntries(PooledBytes entries, Runnable onApplied);
 
     void sealOutbox();
 
@@ -198,11 +200,11 @@ final class CutFeed {
     return true;
   }
 
-  private void deliverEntries(List<Subscription> receivers, List<byte[]> entriesByRange) {
+  private void deliverEntries(List<Subscription> receivers, List<PooledBytes> entriesByRange) {
     for (int index = 0; index < receivers.size(); index++) {
-      byte[] entries = entriesByRange.get(index);
-      if (entries.length > 0) {
-        receivers.get(index).sink.applyEntries(entries, addToBacklog(entries.length));
+      PooledBytes entries = entriesByRange.get(index);
+      if (entries.getLength() > 0) {
+        receivers.get(index).sink.applyEntries(entries, addToBacklog(entries.getLength()));
       }
     }
   }
@@ -230,7 +232,7 @@ final class CutFeed {
     }
     List<byte[]> page = outboxFetcher.takePage();
     if (page != null) {
-      deliverEntries(exchanging, page);
+      deliverEntries(exchanging, page.stream().map(PooledBytes::wrap).toList());
     }
     return page != null;
   }

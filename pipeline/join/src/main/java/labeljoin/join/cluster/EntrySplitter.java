@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.record.BatchEntryReader;
 import labeljoin.core.record.LogEntries;
 import labeljoin.join.store.HashRange;
@@ -18,7 +19,7 @@ final class EntrySplitter {
    *
    * @param hasAliasEntries whether the input has an entry of an alias kind, in any range
    */
-  record Result(List<byte[]> entriesByRange, boolean hasAliasEntries) {}
+  record Result(List<PooledBytes> entriesByRange, boolean hasAliasEntries) {}
 
   private static final int MAX_RETAINED_BYTES = 512 << 10;
 
@@ -40,8 +41,7 @@ final class EntrySplitter {
         hasAliasEntries |= LogEntries.isAliasKind(LogEntries.getKind(content.getArray(), offset));
       }
       return new Result(
-          outputs.stream().limit(ranges.size()).map(ByteWriter::toByteArray).toList(),
-          hasAliasEntries);
+          outputs.stream().limit(ranges.size()).map(PooledBytes::copyOf).toList(), hasAliasEntries);
     } finally {
       outputs.forEach(output -> output.clear(MAX_RETAINED_BYTES));
     }

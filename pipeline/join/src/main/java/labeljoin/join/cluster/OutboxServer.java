@@ -3,6 +3,7 @@ package labeljoin.join.cluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -72,7 +73,12 @@ final class OutboxServer {
     return page == null
         ? Reply.NOT_READY
         : new Reply(
-            splitter.splitEntries(new ByteReader(page.entries()), request.ranges).entriesByRange(),
+            splitter
+                .splitEntries(new ByteReader(page.entries()), request.ranges)
+                .entriesByRange()
+                .stream()
+                .map(PooledBytes::toByteArray)
+                .toList(),
             page.nextPosition());
   }
 }

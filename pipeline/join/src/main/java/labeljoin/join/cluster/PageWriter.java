@@ -3,24 +3,17 @@ package labeljoin.join.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.format.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the encoded items of one {@link QueryProtocol.Page}. */
 final class PageWriter {
-  private final int expectedBytes;
-  private final List<byte[]> batches = new ArrayList<>();
-  private @Nullable ByteWriter items;
-  private int batchBytes;
+  private static final int MAX_RETAINED_BYTES = 448 << 10;
 
-  PageWriter(int expectedBytes) {
-    this.expectedBytes = expectedBytes;
-  }
+  private final List<byte[]> batches = new ArrayList<>();
+  private final ByteWriter items = new ByteWriter(0);
+  private int batchBytes;
 
   /** Returns the buffer to which small items are appended. */
   ByteWriter getItems() {
-    if (items == null) {
-      items = new ByteWriter(expectedBytes);
-    }
     return items;
   }
 
@@ -31,11 +24,16 @@ final class PageWriter {
   }
 
   int getSize() {
-    return batchBytes + (items == null ? 0 : items.getSize());
+    return batchBytes + items.getSize();
   }
 
-  QueryProtocol.Page createPage(long storeId, long cursorId, boolean last) {
-    return new QueryProtocol.Page(
-        storeId, cursorId, items == null ? new byte[0] : items.toByteArray(), batches, last);
+  /** Returns the page, and starts another in the same buffer. */
+  QueryProtocol.Page takePage(long storeId, long cursorId, boolean last) {
+    var page =
+        new QueryProtocol.Page(storeId, cursorId, items.toByteArray(), List.copyOf(batches), last);
+    items.clear(MAX_RETAINED_BYTES);
+    batches.clear();
+    batchBytes = 0;
+    return page;
   }
 }

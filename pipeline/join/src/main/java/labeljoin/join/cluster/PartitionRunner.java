@@ -19,6 +19,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.IdHasher;
@@ -245,10 +246,16 @@ final class PartitionRunner implements CutFeed.Sink {
   }
 
   @Override
-  public void applyEntries(byte[] entries, Runnable onApplied) {
-    ByteBuffer remaining = ByteBuffer.wrap(entries);
+  public void applyEntries(PooledBytes entries, Runnable onApplied) {
+    ByteBuffer remaining = ByteBuffer.wrap(entries.getArray(), 0, entries.getLength());
     updates.addTask(
-        new Update(remaining, openStore -> applyRemainingEntries(openStore, remaining), onApplied));
+        new Update(
+            remaining,
+            openStore -> applyRemainingEntries(openStore, remaining),
+            () -> {
+              entries.release();
+              onApplied.run();
+            }));
   }
 
   private void applyRemainingEntries(PartitionStore openStore, ByteBuffer entries) {

@@ -73,6 +73,9 @@ final class ScanCursors {
   private final PartitionRunner runner;
   private final LinkedHashMap<Long, OpenCursor<?>> cursorsByScan = new LinkedHashMap<>();
 
+  /** That of the last page, whose buffer the next one reuses. */
+  private @Nullable PageWriter idleWriter;
+
   ScanCursors(NodeContext context, RandomGenerator random, PartitionRunner runner) {
     clock = context.getClock();
     nodeBudgetBytes = MemoryBudget.SCAN_CURSORS.getBytes(context.getMemoryBytes());
@@ -216,9 +219,9 @@ final class ScanCursors {
       if (index > pageIndex) {
         pageIndex = index;
         page = new CompletableFuture<>();
-        fillPage(
-            new PageWriter(index == 0 ? 1024 : request.pageBytes() + 4096),
-            lastUseMillis + MAX_PAGE_MILLIS);
+        PageWriter writer = idleWriter == null ? new PageWriter() : idleWriter;
+        idleWriter = null;
+        fillPage(writer, lastUseMillis + MAX_PAGE_MILLIS);
       }
       return page;
     }
@@ -246,7 +249,9 @@ final class ScanCursors {
         // A repeated request can compute this page again, so the client need not close the cursor.
         cursorsByScan.remove(request.scanId(), this);
       }
-      page.complete(writer.createPage(runner.getStoreId(), id, last));
+      QueryProtocol.Page filled = writer.takePage(runner.getStoreId(), id, last);
+      idleWriter = writer;
+      page.complete(filled);
     }
 
     /**

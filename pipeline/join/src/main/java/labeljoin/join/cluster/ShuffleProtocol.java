@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import labeljoin.core.format.PackedMessage;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.log.Segment;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.store.HashRange;
@@ -28,11 +29,11 @@ final class ShuffleProtocol {
    * @param hasAliasEntries see {@link EntrySplitter.Result}
    */
   record Part(
-      int readIndex, long nextOffset, List<byte[]> entriesByRange, boolean hasAliasEntries) {
+      int readIndex, long nextOffset, List<PooledBytes> entriesByRange, boolean hasAliasEntries) {
     int getByteCount() {
       int byteCount = 0;
-      for (byte[] entries : entriesByRange) {
-        byteCount += entries.length;
+      for (PooledBytes entries : entriesByRange) {
+        byteCount += entries.getLength();
       }
       return byteCount;
     }
@@ -44,11 +45,7 @@ final class ShuffleProtocol {
       List<Part> parts = new ArrayList<>();
       for (int partCount = input.readInt(); partCount > 0; partCount--) {
         parts.add(
-            new Part(
-                input.readInt(),
-                input.readLong(),
-                PackedMessage.readArrays(input),
-                input.readBoolean()));
+            new Part(input.readInt(), input.readLong(), readEntries(input), input.readBoolean()));
       }
       List<Integer> lackingReadIndexes = new ArrayList<>();
       for (int lackingCount = input.readInt(); lackingCount > 0; lackingCount--) {
@@ -57,13 +54,24 @@ final class ShuffleProtocol {
       return new Reply(parts, lackingReadIndexes);
     }
 
+    private static List<PooledBytes> readEntries(DataInput input) throws IOException {
+      List<PooledBytes> entriesByRange = new ArrayList<>();
+      for (int rangeCount = input.readInt(); rangeCount > 0; rangeCount--) {
+        entriesByRange.add(PooledBytes.readFrom(input));
+      }
+      return entriesByRange;
+    }
+
     @Override
     public void writeTo(DataOutput output) throws IOException {
       output.writeInt(parts.size());
       for (Part part : parts) {
         output.writeInt(part.readIndex);
         output.writeLong(part.nextOffset);
-        PackedMessage.writeArrays(part.entriesByRange, output);
+        output.writeInt(part.entriesByRange.size());
+        for (PooledBytes entries : part.entriesByRange) {
+          entries.writeAndRelease(output);
+        }
         output.writeBoolean(part.hasAliasEntries);
       }
       output.writeInt(lackingReadIndexes.size());
@@ -76,7 +84,8 @@ final class ShuffleProtocol {
     public int estimateSize() {
       int size = Integer.BYTES * (2 + lackingReadIndexes.size());
       for (Part part : parts) {
-        size += Integer.BYTES + Long.BYTES + PackedMessage.getArraysSize(part.entriesByRange) + 1;
+        size +=
+            Integer.BYTES * (2 + part.entriesByRange.size()) + Long.BYTES + part.getByteCount() + 1;
       }
       return size;
     }

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.format.PooledBytes;
 import labeljoin.core.record.BatchEntryWriter;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.IdHasher;
@@ -67,7 +68,7 @@ class EntrySplitterTest {
     int slot = HashRange.getSlot(hasher.hash("id9"));
     List<HashRange> ranges =
         List.of(new HashRange(0, slot), new HashRange(slot, slot + 1), HashRange.ALL);
-    List<byte[]> actual =
+    List<PooledBytes> actual =
         new EntrySplitter()
             .splitEntries(new ByteReader(batch.toByteArray()), ranges)
             .entriesByRange();
@@ -78,7 +79,7 @@ class EntrySplitterTest {
           LogEntries.writePrediction(expected, hasher, record);
         }
       }
-      assertThat(actual.get(index)).isNotEmpty().isEqualTo(expected.toByteArray());
+      assertThat(actual.get(index).toByteArray()).isNotEmpty().isEqualTo(expected.toByteArray());
     }
   }
 
@@ -98,6 +99,7 @@ class EntrySplitterTest {
     return new EntrySplitter()
         .splitEntries(new ByteReader(entries), List.of(range))
         .entriesByRange()
-        .getFirst();
+        .getFirst()
+        .toByteArray();
   }
 }

@@ -364,7 +364,7 @@ class JoinClusterTest {
               return CompletableFuture.completedFuture(
                   new QueryProtocol.ScanReply(
                       request.positions().stream()
-                          .map(_ -> new PageWriter(0).createPage(0, 0, true))
+                          .map(_ -> new PageWriter().takePage(0, 0, true))
                           .toList()));
             });
     cluster.makingCuts = false;

@@ -7,6 +7,7 @@ import java.util.List;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.PackedMessage;
+import labeljoin.core.format.PooledBytes;
 import org.junit.jupiter.api.Test;
 
 class PackedMessagesTest {
@@ -18,7 +19,8 @@ class PackedMessagesTest {
     checkRoundTrip(
         new ShuffleProtocol.Reply(
             List.of(
-                new ShuffleProtocol.Part(0, 1L << 40, ARRAYS, true),
+                new ShuffleProtocol.Part(
+                    0, 1L << 40, ARRAYS.stream().map(PooledBytes::wrap).toList(), true),
                 new ShuffleProtocol.Part(3, 7, List.of(), false)),
             List.of(1, 2)));
   }

@@ -111,7 +111,8 @@ class WireFormatFuzzTest {
         new EntrySplitter()
             .splitEntries(new ByteReader(input), List.of(HashRange.ALL))
             .entriesByRange()
-            .getFirst();
+            .getFirst()
+            .toByteArray();
     for (int offset = 0;
         offset < entries.length;
         offset += LogEntries.getEntryLength(entries, offset)) {
@@ -127,7 +128,7 @@ class WireFormatFuzzTest {
   }
 
   private static <T> void checkPages(ScanType<T> type, T item) {
-    PageWriter page = new PageWriter(0);
+    PageWriter page = new PageWriter();
     type.encoding().writeItem(item, page);
     assertThat(decodePage(type, page.getItems().toByteArray()))
         .usingRecursiveComparison()

@@ -96,10 +96,6 @@ public final class PooledBytes {
     return Objects.requireNonNull(array, "the bytes have been released");
   }
 
-  public ByteReader createReader() {
-    return new ByteReader(getArray(), 0, length);
-  }
-
   public byte[] toByteArray() {
     return Arrays.copyOf(getArray(), length);
   }

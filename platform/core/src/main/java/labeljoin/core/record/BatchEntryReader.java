@@ -27,6 +27,9 @@ public final class BatchEntryReader {
     /** The index in {@code stringOffsets} of the first string, or -1 for numbers. */
     int firstString;
 
+    /** How many columns from this one on have a value of 4 bytes in every row. */
+    int runLength;
+
     long readNumber(byte[] array, int index) {
       return base + (ByteReader.getLong(array, offset + index * width) & valueMask);
     }
@@ -122,6 +125,12 @@ public final class BatchEntryReader {
     }
     readStrings(readNumbers(1, allRows));
     readFeatureColumns(allRows);
+    for (int position = columnCount - 1, runLength = 0; position >= 0; position--) {
+      Column column = columns[position];
+      runLength =
+          column.valueBytes == Float.BYTES && column.presentRows == allRows ? runLength + 1 : 0;
+      column.runLength = runLength;
+    }
   }
 
   private void readFeatureColumns(long allRows) {
@@ -206,8 +215,15 @@ public final class BatchEntryReader {
     Column[] allColumns = columns;
     long rowBit = 1L << row;
     int offset = start;
-    for (int position = startColumn; position < endColumn; position++) {
+    for (int position = startColumn; position < endColumn; ) {
       Column column = allColumns[position];
+      if (column.runLength > 0) {
+        writeRun(position, position + column.runLength, row, target, offset);
+        offset += Float.BYTES * column.runLength;
+        position += column.runLength;
+        continue;
+      }
+      position++;
       if ((column.presentRows & rowBit) == 0) {
         continue;
       }
@@ -227,6 +243,21 @@ public final class BatchEntryReader {
     return offset;
   }
 
+  /** Most features are floats that every row has, so they get a loop without the other cases. */
+  private void writeRun(int startColumn, int endColumn, int row, byte[] target, int offset) {
+    byte[] source = array;
+    Column[] allColumns = columns;
+    int origin = offset - Float.BYTES * startColumn;
+    for (int position = startColumn; position < endColumn; position++) {
+      Column column = allColumns[position];
+      long value = column.readNumber(source, row);
+      ByteWriter.setInt(
+          target,
+          origin + Float.BYTES * position,
+          (int) (column.integral ? BatchFormat.convertToFloatBits(value, Float.BYTES) : value));
+    }
+  }
+
   /** Writes the feature count and the presence bitmap, and returns the offset after them. */
   private int writeShape(int row, byte[] target, int offset) {
     int endColumn = columnCount;
@@ -236,9 +267,11 @@ public final class BatchEntryReader {
     int featureCount = endColumn == firstFeatureColumn ? 0 : columns[endColumn - 1].feature + 1;
     ByteWriter.setInt(target, offset, featureCount);
     int start = offset + Short.BYTES;
-    for (int feature = 0; feature < featureCount; feature += Byte.SIZE) {
-      target[start + (feature >> 3)] =
-          (byte) (dense ? BatchFormat.getLowBits(Math.min(featureCount - feature, Byte.SIZE)) : 0);
+    for (int feature = 0; feature < featureCount; feature += Long.SIZE) {
+      ByteWriter.setLong(
+          target,
+          start + (feature >> 3),
+          dense ? BatchFormat.getLowBits(Math.min(featureCount - feature, Long.SIZE)) : 0);
     }
     for (int position = firstFeatureColumn; position < endColumn && !dense; position++) {
       int feature = columns[position].feature;

@@ -2,6 +2,9 @@ package labeljoin.core.record;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.HexDigits;
 
 /** Converts between a UUID's text in lower case and its 16 bytes, without allocation. */
 final class UuidText {
@@ -40,14 +43,25 @@ final class UuidText {
   }
 
   static void format(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
-    for (int index = 0; index < BINARY_BYTES; index++) {
-      int value = source[sourceOffset + index];
-      int offset = targetOffset + PAIR_OFFSETS[index];
-      target[offset] = DIGITS[value >> 4 & 15];
-      target[offset + 1] = DIGITS[value & 15];
-    }
+    long second = formatDigits(ByteReader.getInt(source, sourceOffset + 4));
+    long third = formatDigits(ByteReader.getInt(source, sourceOffset + 8));
+    ByteWriter.setLong(target, targetOffset, formatDigits(ByteReader.getInt(source, sourceOffset)));
+    ByteWriter.setInt(target, targetOffset + 9, (int) second);
+    ByteWriter.setInt(target, targetOffset + 14, (int) (second >>> Integer.SIZE));
+    ByteWriter.setInt(target, targetOffset + 19, (int) third);
+    ByteWriter.setInt(target, targetOffset + 24, (int) (third >>> Integer.SIZE));
+    ByteWriter.setLong(
+        target, targetOffset + 28, formatDigits(ByteReader.getInt(source, sourceOffset + 12)));
     for (int offset : HYPHEN_OFFSETS) {
       target[targetOffset + offset] = '-';
     }
+  }
+
+  /** Returns the eight digits of four bytes. Both are little-endian. */
+  private static long formatDigits(int bytes) {
+    long spread = Integer.toUnsignedLong(bytes);
+    spread = (spread | (spread << 16)) & 0x0000_FFFF_0000_FFFFL;
+    spread = (spread | (spread << 8)) & 0x00FF_00FF_00FF_00FFL;
+    return HexDigits.formatValues(((spread >>> 4) | (spread << 8)) & HexDigits.VALUE_MASK, 'a');
   }
 }

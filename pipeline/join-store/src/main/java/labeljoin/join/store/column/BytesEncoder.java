@@ -9,6 +9,7 @@ public final class BytesEncoder {
   private final ColumnWriter writer;
   private final long[] numbers;
   private final long[] scratch;
+  private final FloatScaler scaler;
   private final int[] allRows;
   private final Dictionary dictionary;
 
@@ -16,6 +17,7 @@ public final class BytesEncoder {
     this.writer = writer;
     numbers = new long[capacity];
     scratch = new long[capacity];
+    scaler = new FloatScaler(writer, capacity);
     allRows = IntStream.range(0, capacity).toArray();
     dictionary = new Dictionary(capacity);
   }
@@ -42,14 +44,26 @@ public final class BytesEncoder {
 
   /** Adds floats of 4 or 8 bytes. The lengths of {@code values} are overwritten. */
   public void addFloats(Slices values, int byteCount) {
-    readNumbers(values, byteCount);
-
-    if (ScaledFloatColumn.tryEncode(writer, byteCount == Float.BYTES, numbers, scratch)) {
+    readFloats(values, byteCount);
+    if (scaler.tryEncode(byteCount == Float.BYTES, scratch)) {
       return;
     }
+    readNumbers(values, byteCount);
     Arrays.fill(values.lengths, 0, writer.getRowCount(), byteCount);
     if (!tryDictionary(values, writer.getRowCount() / 4)) {
       IntegerColumn.encode(writer, byteCount, numbers);
+    }
+  }
+
+  private void readFloats(Slices values, int byteCount) {
+    double[] floats = scaler.values;
+    byte[] array = values.array;
+    int[] offsets = values.offsets;
+    for (int row = 0, rowCount = writer.getRowCount(); row < rowCount; row++) {
+      floats[row] =
+          byteCount == Float.BYTES
+              ? Float.intBitsToFloat(ByteReader.getInt(array, offsets[row]))
+              : Double.longBitsToDouble(ByteReader.getLong(array, offsets[row]));
     }
   }
 

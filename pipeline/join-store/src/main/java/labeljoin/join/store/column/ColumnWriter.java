@@ -1,5 +1,6 @@
 package labeljoin.join.store.column;
 
+import java.util.Arrays;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.Varints;
 
@@ -70,22 +71,53 @@ public final class ColumnWriter {
       return;
     }
     widths.writeByte(width);
-    int end = packed.getSize() + getMiniblockCount() * width * Long.BYTES;
+    int columnBytes = getMiniblockCount() * width * Long.BYTES;
+    int start = packed.reserve(columnBytes + Long.BYTES);
+    packed.truncate(start + columnBytes);
+    byte[] array = packed.getArray();
+    int groupedCount = width <= Byte.SIZE ? rowCount / Byte.SIZE * Byte.SIZE : 0;
+    packGroups(values, groupedCount, base, width, array, start);
+    int end =
+        packValues(
+            values, groupedCount, base, width, array, start + groupedCount / Byte.SIZE * width);
+    Arrays.fill(array, Math.min(end, start + columnBytes), start + columnBytes, (byte) 0);
+  }
+
+  /** Eight values of up to 8 bits are whole bytes of one word. */
+  private static void packGroups(
+      long[] values, int count, long base, int width, byte[] array, int start) {
+    long groupBase = 0;
+    for (int index = 0; index < Byte.SIZE; index++) {
+      groupBase = (groupBase << width) + base;
+    }
+    for (int row = 0, offset = start; row < count; row += Byte.SIZE, offset += width) {
+      long low = values[row] + (values[row + 1] << width);
+      low += (values[row + 2] + (values[row + 3] << width)) << (2 * width);
+      long high = values[row + 4] + (values[row + 5] << width);
+      high += (values[row + 6] + (values[row + 7] << width)) << (2 * width);
+      ByteWriter.setLong(array, offset, low + (high << (4 * width)) - groupBase);
+    }
+  }
+
+  /** Packs the values from {@code firstRow} on, and returns the offset after the last word. */
+  private int packValues(
+      long[] values, int firstRow, long base, int width, byte[] array, int start) {
+    int offset = start;
     long word = 0;
     int usedBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long offset = values[row] - base;
-      word |= offset << usedBits;
+    for (int row = firstRow, count = rowCount; row < count; row++) {
+      long value = values[row] - base;
+      word |= value << usedBits;
       usedBits += width;
       if (usedBits >= Long.SIZE) {
-        packed.writeLong(word);
+        ByteWriter.setLong(array, offset, word);
+        offset += Long.BYTES;
         usedBits -= Long.SIZE;
-        word = offset >>> 1 >>> (width - usedBits - 1);
+        word = value >>> 1 >>> (width - usedBits - 1);
       }
     }
-    for (; packed.getSize() < end; word = 0) {
-      packed.writeLong(word);
-    }
+    ByteWriter.setLong(array, offset, word);
+    return offset + Long.BYTES;
   }
 
   public void finishGroup(ByteWriter output) {

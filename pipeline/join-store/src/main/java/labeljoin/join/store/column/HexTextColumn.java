@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.HexDigits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,6 @@ record HexTextColumn(
     "0123456789abcdef".getBytes(StandardCharsets.US_ASCII),
     "0123456789ABCDEF".getBytes(StandardCharsets.US_ASCII)
   };
-  private static final byte[][] DIGIT_VALUES = {invert(ALPHABETS[0]), invert(ALPHABETS[1])};
 
   /** Adds the column and returns true, if every value has this form. */
   static boolean tryEncode(ColumnWriter writer, Slices values, long[] low, long[] high) {
@@ -30,10 +30,10 @@ record HexTextColumn(
     }
     int lowCount = Math.min(positions.length, DIGITS_PER_WORD);
     for (int alphabet = 0; alphabet < ALPHABETS.length; alphabet++) {
-      byte[] digitValues = DIGIT_VALUES[alphabet];
-      if (parseDigits(values, rowCount, positions, 0, lowCount, digitValues, low)
+      char firstLetter = (char) ALPHABETS[alphabet][10];
+      if (parseDigits(values, rowCount, positions, 0, lowCount, firstLetter, low)
           && parseDigits(
-              values, rowCount, positions, lowCount, positions.length, digitValues, high)) {
+              values, rowCount, positions, lowCount, positions.length, firstLetter, high)) {
         Encoding.HEX_TEXT.write(writer);
         writer.writeParameter(values.lengths[0]);
         writer.header.writeBytes(values.array, values.offsets[0], values.lengths[0]);
@@ -102,38 +102,38 @@ record HexTextColumn(
     return positions.getSize() <= 2 * DIGITS_PER_WORD ? positions.toByteArray() : null;
   }
 
+  /** Reads up to eight adjacent positions of a row as one word. */
   private static boolean parseDigits(
       Slices values,
       int rowCount,
       byte[] positions,
       int start,
       int end,
-      byte[] digitValues,
+      char firstLetter,
       long[] words) {
+    Arrays.fill(words, 0, rowCount, 0);
     byte[] array = values.array;
-    for (int row = 0; row < rowCount; row++) {
-      int offset = values.offsets[row];
-      long word = 0;
-      int invalid = 0;
-      for (int index = start; index < end; index++) {
-        int digit = digitValues[array[offset + positions[index]] & 0xFF];
-        invalid |= digit;
-        word = word << 4 | digit;
+    int[] offsets = values.offsets;
+    for (int index = start; index < end; ) {
+      int position = positions[index];
+      int count = 0;
+      while (count < Long.BYTES && index < end && positions[index] == position + count) {
+        count++;
+        index++;
       }
-      if (invalid < 0) {
-        return false;
+      int unusedBits = Long.SIZE - Byte.SIZE * count;
+      for (int row = 0; row < rowCount; row++) {
+        long characters = ByteReader.getLong(array, offsets[row] + position);
+        long digits = HexDigits.parseCharacters(characters);
+        if ((HexDigits.formatValues(digits, firstLetter) ^ characters) << unusedBits != 0) {
+          return false;
+        }
+        digits = Long.reverseBytes(digits << unusedBits);
+        digits = (digits | (digits >>> 4)) & 0x00FF_00FF_00FF_00FFL;
+        digits = (digits | (digits >>> 8)) & 0x0000_FFFF_0000_FFFFL;
+        words[row] = (words[row] << (4 * count)) | ((digits | (digits >>> 16)) & 0xFFFF_FFFFL);
       }
-      words[row] = word;
     }
     return true;
-  }
-
-  private static byte[] invert(byte[] alphabet) {
-    byte[] digitValues = new byte[256];
-    Arrays.fill(digitValues, (byte) -1);
-    for (int digit = 0; digit < alphabet.length; digit++) {
-      digitValues[alphabet[digit]] = (byte) digit;
-    }
-    return digitValues;
   }
 }

@@ -16,7 +16,13 @@ final class IndexBuffer {
   static final int BYTES_PER_ENTRY = 32;
   private static final int OVERFLOW_CELL_COUNT = 16;
 
+  private static final int FILTER_WORD_COUNT = 512;
+  private static final int MAX_FILTERED_ENTRY_COUNT = FILTER_WORD_COUNT * 8;
+
   private final EntryLayout layout;
+
+  /** While there are few entries, it answers most searches without a cache miss in the cells. */
+  private final long[] filter = new long[FILTER_WORD_COUNT];
 
   /** Pairs of hash and value + 1; the second is 0 in an empty cell. The last cell stays empty. */
   private long[] cells = new long[0];
@@ -38,6 +44,7 @@ final class IndexBuffer {
     if (entryCount == capacity) {
       resize(2 * capacity);
     }
+    filter[getFilterIndex(hash)] |= getFilterMask(hash);
     int index = getHomeIndex(hash);
     long carriedHash = hash;
     long carriedValue = value + 1;
@@ -72,6 +79,10 @@ final class IndexBuffer {
   }
 
   void findValues(long hash, LongArrayList values) {
+    long mask = getFilterMask(hash);
+    if (entryCount <= MAX_FILTERED_ENTRY_COUNT && (filter[getFilterIndex(hash)] & mask) != mask) {
+      return;
+    }
     for (int index = getHomeIndex(hash); cells[index + 1] != 0; index += 2) {
       if (cells[index] == hash) {
         values.add(cells[index + 1] - 1);
@@ -86,7 +97,16 @@ final class IndexBuffer {
 
   void clear() {
     Arrays.fill(cells, 0);
+    Arrays.fill(filter, 0);
     entryCount = 0;
+  }
+
+  private static int getFilterIndex(long hash) {
+    return (int) (hash >>> 24) & (FILTER_WORD_COUNT - 1);
+  }
+
+  private static long getFilterMask(long hash) {
+    return 1L << (hash >>> 12) | 1L << (hash >>> 18);
   }
 
   private int getHomeIndex(long hash) {
