@@ -26,20 +26,22 @@ final class ImportPipeline {
   private static final int MAX_WINDOW_SCORER_COUNT = 16;
 
   /** A scorer lets a batch wait 2 s for the join, and 2 s for the log. */
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Metadata.Key<String> REASON_KEY =
       Metadata.Key.of("labeljoin-reason", Metadata.ASCII_STRING_MARSHALLER);
 
   private final UnaryCalls calls;
+  private final Duration timeout;
   private final Semaphore window = new Semaphore(WINDOW_BYTES_PER_SCORER, /* fair= */ true);
 
   /** The highest number of scorers so far, by which the window is sized. */
   private int windowScorerCount = 1;
 
   /** Starts no thread and opens no connection before the first batch. */
-  ImportPipeline(ChannelFactory channels) {
+  ImportPipeline(ChannelFactory channels, Duration timeout) {
+    // An attempt on a paused scorer must leave the whole timeout to the others.
+    this.timeout = timeout.plus(ATTEMPT_TIMEOUT);
     calls = new UnaryCalls(channels);
   }
 
@@ -70,7 +72,7 @@ final class ImportPipeline {
         .<Optional<ImportReceipt>>writeWithRetries(
             (stub, observer) -> stub.importPayments(batch, new DeferralObserver(observer)),
             ATTEMPT_TIMEOUT,
-            CALL_TIMEOUT)
+            timeout)
         .whenComplete(
             (receipt, failure) -> {
               if (failure != null) {

@@ -104,7 +104,10 @@ public final class LabeljoinClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets how long a scoring request is retried, and how long {@link #connect} may take. */
+    /**
+     * Sets how long a score or an imported batch is retried, and how long {@link #connect} may
+     * take.
+     */
     public Builder setTimeout(Duration timeout) {
       checkArgument(timeout.compareTo(Duration.ZERO) > 0, "timeout must be positive");
       this.timeout = timeout;
@@ -190,7 +193,7 @@ public final class LabeljoinClient implements AutoCloseable {
         new ChannelFactory(settings.tlsEnabled, settings.trustedCertificates, settings.token);
     calls = new UnaryCalls(channels);
     calls.setAddresses(seedAddresses);
-    imports = new ImportPipeline(channels);
+    imports = new ImportPipeline(channels, settings.timeout);
     Duration hedgeDelay = settings.hedgeDelay;
     Duration batchInterval = settings.batchInterval;
     pipelines =

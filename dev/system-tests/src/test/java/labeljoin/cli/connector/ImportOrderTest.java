@@ -22,12 +22,12 @@ import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.FlushRequest;
+import labeljoin.api.v1.ImportReceipt;
 import labeljoin.api.v1.LabelBatch;
 import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.api.v1.NodeInfo;
 import labeljoin.api.v1.PaymentBatch;
-import labeljoin.api.v1.ScoreBatch;
 import labeljoin.api.v1.SourceInfo;
 import labeljoin.cli.CommandRunner;
 import org.junit.jupiter.api.Test;
@@ -89,30 +89,9 @@ class ImportOrderTest {
     private volatile Instant time = START_TIME;
 
     @Override
-    public StreamObserver<PaymentBatch> scoreBatches(StreamObserver<ScoreBatch> replies) {
-      return new StreamObserver<>() {
-        @Override
-        public void onNext(PaymentBatch batch) {
-          ScoreBatch.Builder reply = ScoreBatch.newBuilder().setBatchId(batch.getBatchId());
-          if (batch.getEventTimesMsCount() > 0) {
-            time = START_TIME.plusSeconds(1);
-            reply
-                .addRowErrorsBuilder()
-                .addRows(0)
-                .getErrorBuilder()
-                .setCode(Status.Code.UNAVAILABLE.value());
-          }
-          replies.onNext(reply.build());
-        }
-
-        @Override
-        public void onError(Throwable failure) {}
-
-        @Override
-        public void onCompleted() {
-          replies.onCompleted();
-        }
-      };
+    public void importPayments(PaymentBatch batch, StreamObserver<ImportReceipt> reply) {
+      time = START_TIME.plusSeconds(1);
+      reply.onError(Status.UNAVAILABLE.asException());
     }
 
     @Override

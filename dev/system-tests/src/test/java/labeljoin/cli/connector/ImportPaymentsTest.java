@@ -312,7 +312,11 @@ class ImportPaymentsTest {
       var retired = List.of(new Schema.Feature("mcc", FeatureType.STRING, true));
       var payments =
           new PaymentTable(
-              table, mapping, retired, payment -> assertThat(payment.values()).containsOnlyNulls());
+              table,
+              mapping,
+              retired,
+              _ -> {},
+              chunk -> assertThat(chunk.values().getValue(0, 0)).isNull());
       assertThat(payments.getRowCount()).isOne();
     }
   }

@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.PaymentOptions;
@@ -19,6 +18,7 @@ import labeljoin.cli.UsageException;
 import labeljoin.cli.connector.TemporaryStores;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.payment.FileAggregates;
+import labeljoin.connectors.sort.ExternalSorter;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.SpreadsheetText;
 import labeljoin.connectors.table.Table;
@@ -123,35 +123,35 @@ public final class ReplayCommand extends LoadCommand {
     if ((labelDelay != null) == columns.hasLabelTimes()) {
       throw new UsageException("give either --label-delay or --label-time-column");
     }
-    try (TemporaryStores stores = new TemporaryStores()) {
+    try (ExternalSorter sorter = ReplayFile.createSorter()) {
       return connection.isGiven() && !printsConfig
-          ? runOnGivenCluster(stores)
-          : runOnOwnCluster(stores);
+          ? runOnGivenCluster(sorter)
+          : runOnOwnCluster(sorter);
     }
   }
 
   private ReplayFile readTable(
-      @Nullable List<Pipeline.Feature> clusterFeatures, TemporaryStores stores) throws IOException {
+      @Nullable List<Pipeline.Feature> clusterFeatures, ExternalSorter sorter) throws IOException {
     try (Table table = columns.getTableOptions().openTable(file)) {
       return new ReplayFile(
           table,
           columns.createReplayMapping(),
           clusterFeatures,
           labelDelay == null ? null : Times.parseDuration("--label-delay", labelDelay),
-          stores.openStore("replay"));
+          sorter);
     }
   }
 
-  private int runOnGivenCluster(TemporaryStores stores) throws IOException, InterruptedException {
+  private int runOnGivenCluster(ExternalSorter sorter) throws IOException, InterruptedException {
     try (HttpCluster cluster = new HttpCluster(connection.getEndpoints())) {
-      ReplayFile table = readTable(cluster.getPipeline().features(), stores);
+      ReplayFile table = readTable(cluster.getPipeline().features(), sorter);
       String sourceName = chooseSource(cluster.getPipeline(), table);
       return replay(cluster, table, createSettings(table, sourceName));
     }
   }
 
-  private int runOnOwnCluster(TemporaryStores stores) throws IOException, InterruptedException {
-    ReplayFile table = readTable(null, stores);
+  private int runOnOwnCluster(ExternalSorter sorter) throws IOException, InterruptedException {
+    ReplayFile table = readTable(null, sorter);
     Replay.Settings settings = createSettings(table, source == null ? "file" : source);
     String config = Replay.formatConfig(table.getFeatures(), table, settings);
     if (printsConfig) {
@@ -247,43 +247,37 @@ public final class ReplayCommand extends LoadCommand {
   private AuditReport replayWithAggregates(HttpCluster cluster, ReplayFile table, Replay replay)
       throws IOException, InterruptedException {
     try (ImportClient client = new ImportClient(cluster);
-        TemporaryStores stores = new TemporaryStores()) {
+        TemporaryStores stores = new TemporaryStores();
+        FileAggregates aggregates =
+            new FileAggregates(
+                client.getClient(),
+                LabelSink.await(client.getClient().getDiscovery()),
+                stores::openStore)) {
       progress.printMessage("Computing each row's aggregates");
-      FileAggregates aggregates =
-          new FileAggregates(
-              client.getClient(),
-              LabelSink.await(client.getClient().getDiscovery()),
-              stores::openStore);
-      long shift = replay.getTimeShift();
-      table
-          .readPayments()
-          .forEach(
-              payment ->
-                  aggregates.addRow(
-                      toRow(payment.request(), shift),
-                      payment.isFraud()
-                          ? FileAggregates.createLabelEvent(
-                              payment.request().requestId(),
-                              payment.labelTime() + shift,
-                              LabelValue.FRAUD,
-                              0,
-                              payment.dateOnly())
-                          : null));
+      aggregates.addRows(
+          0, table.readPayments().map(payment -> toRow(payment, replay.getTimeShift())));
       aggregates.computeValues(cluster.flush());
-      AuditReport audit =
-          replay.run(
-              client, request -> Objects.requireNonNull(aggregates.findValues(toRow(request, 0))));
+      AuditReport audit = replay.run(client, aggregates::readValuesByName);
       aggregates.waitUntilApplied(cluster.flush());
       return audit;
     }
   }
 
-  private static FileAggregates.Row toRow(ScoreRequest request, long timeShift) {
+  private static FileAggregates.Row toRow(PastPayment payment, long timeShift) {
+    ScoreRequest request = payment.request();
     return new FileAggregates.Row(
         request.requestId(),
         request.eventTime() + timeShift,
         request.merchantId(),
-        request.features()::get);
+        request.features()::get,
+        payment.isFraud()
+            ? FileAggregates.createLabelEvent(
+                request.requestId(),
+                payment.labelTime() + timeShift,
+                LabelValue.FRAUD,
+                0,
+                payment.dateOnly())
+            : null);
   }
 
   private void describeReplay(ReplayFile table, Replay.Settings settings, Replay replay) {

@@ -1,7 +1,6 @@
 package labeljoin.cli.load;
 
-import static labeljoin.connectors.payment.ExternalSorter.appendLong;
-import static labeljoin.connectors.payment.ExternalSorter.createKey;
+import static labeljoin.connectors.sort.ExternalSorter.appendLong;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,8 +10,9 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import labeljoin.api.v1.LabelValue;
-import labeljoin.connectors.payment.ExternalSorter;
+import labeljoin.connectors.payment.FeatureValues;
 import labeljoin.connectors.payment.PaymentTable;
+import labeljoin.connectors.sort.ExternalSorter;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableException;
@@ -22,7 +22,6 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.KeyValueStore;
 import labeljoin.workload.api.FeatureMap;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreRequest;
@@ -64,7 +63,7 @@ final class ReplayFile implements PastPayments {
   private long scoreCount;
 
   /**
-   * Reads the table, whose ids must be unique, into the empty {@code store}.
+   * Reads the table, whose ids must be unique, into the empty {@code sorter}.
    *
    * @param clusterFeatures null to infer the features
    * @param delayMillis the delay of every label; null if the table has label times
@@ -74,9 +73,9 @@ final class ReplayFile implements PastPayments {
       PaymentTable.Mapping mapping,
       @Nullable List<Pipeline.Feature> clusterFeatures,
       @Nullable Long delayMillis,
-      KeyValueStore store)
+      ExternalSorter sorter)
       throws IOException {
-    sorter = new ExternalSorter(store);
+    this.sorter = sorter;
     this.delayMillis = delayMillis;
     PaymentTable rows =
         new PaymentTable(
@@ -92,6 +91,7 @@ final class ReplayFile implements PastPayments {
                                 FeatureType.valueOf(feature.type().toUpperCase(Locale.ROOT)),
                                 false))
                     .toList(),
+            _ -> {},
             _ -> {});
     // A replay has no range of plausible times that would expose a wrong order.
     mapping.times().checkYearOrder(table.getPath());
@@ -106,13 +106,19 @@ final class ReplayFile implements PastPayments {
     rows.readPayments(
         Math.min(MAX_PARSER_COUNT, Runtime.getRuntime().availableProcessors()),
         chunk -> chunk,
-        chunk -> chunk.forEach(payment -> addPayment(payment, idColumn)));
+        chunk ->
+            chunk.payments().forEach(payment -> addPayment(payment, chunk.values(), idColumn)));
+    sorter.flushEntries();
     if (idColumn != null) {
       checkUniqueIds(idColumn);
     }
     if (delayMillis == null && fraudDelays.getCount() == 0) {
       throw new TableException(table.getPath() + " has no fraud label");
     }
+  }
+
+  static ExternalSorter createSorter() {
+    return new ExternalSorter(1, (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16));
   }
 
   List<Pipeline.Feature> getFeatures() {
@@ -148,12 +154,12 @@ final class ReplayFile implements PastPayments {
 
   @Override
   public Stream<PastPayment> readPayments() {
-    return sorter.readTable(PAYMENTS).map(entry -> decodePayment(entry.value()));
+    return sorter.readPartition(PAYMENTS).map(entry -> decodePayment(entry.value()));
   }
 
   @Override
   public Stream<PastPayment> readFrauds() {
-    return sorter.readTable(FRAUDS).map(entry -> decodePayment(entry.value()));
+    return sorter.readPartition(FRAUDS).map(entry -> decodePayment(entry.value()));
   }
 
   /** Adds a row to {@link #measureQuality}. The bits of a probability have its order. */
@@ -161,30 +167,31 @@ final class ReplayFile implements PastPayments {
     ByteWriter value = new ByteWriter(Float.BYTES + 1);
     value.writeFloat(score);
     value.writeByte(isFraud ? 1 : 0);
-    sorter.putEntry(
+    putEntry(
         appendLong(appendLong(createKey(SCORES), -Float.floatToIntBits(score)), scoreCount++),
-        value.toByteArray());
+        value);
   }
 
   RankingQuality measureQuality() {
+    sorter.flushEntries();
     return RankingQuality.measure(
         sorter
-            .readTable(SCORES)
+            .readPartition(SCORES)
             .map(entry -> new ByteReader(entry.value()))
             .map(row -> new RankingQuality.Scored(row.readFloat(), row.readUnsignedByte() == 1))
             .iterator());
   }
 
-  private void addPayment(PaymentTable.Payment payment, @Nullable String idColumn) {
+  private void addPayment(
+      PaymentTable.Payment payment, FeatureValues values, @Nullable String idColumn) {
     long rowIndex = getCount();
     long labelTime = delayMillis == null ? payment.labelTime() : payment.eventTime() + delayMillis;
-    byte[] encoded = encodePayment(payment, labelTime);
-    sorter.putEntry(
-        appendLong(appendLong(createKey(PAYMENTS), payment.eventTime()), rowIndex), encoded);
+    ByteWriter encoded = encodePayment(payment, values, labelTime);
+    putEntry(appendLong(appendLong(createKey(PAYMENTS), payment.eventTime()), rowIndex), encoded);
     eventTimes.accept(payment.eventTime());
     hasLabelDates |= payment.dateOnly();
     if (payment.label() == LabelValue.LABEL_VALUE_FRAUD) {
-      sorter.putEntry(appendLong(appendLong(createKey(FRAUDS), labelTime), rowIndex), encoded);
+      putEntry(appendLong(appendLong(createKey(FRAUDS), labelTime), rowIndex), encoded);
       fraudDelays.accept(labelTime - payment.eventTime());
     }
     if (idColumn != null) {
@@ -194,13 +201,23 @@ final class ReplayFile implements PastPayments {
       ByteWriter value = new ByteWriter(64);
       value.writeLong(id.lineNumber());
       value.writeBytes(id.file().toString().getBytes(StandardCharsets.UTF_8));
-      sorter.putEntry(appendLong(key, rowIndex), value.toByteArray());
+      putEntry(appendLong(key, rowIndex), value);
     }
+  }
+
+  private static ByteWriter createKey(int partition) {
+    ByteWriter key = new ByteWriter(64);
+    key.writeByte(partition);
+    return key;
+  }
+
+  private void putEntry(ByteWriter key, ByteWriter value) {
+    sorter.putEntries(writer -> writer.accept(key, value));
   }
 
   private void checkUniqueIds(String idColumn) {
     Cell previous = null;
-    for (var entries = sorter.readTable(IDS).iterator(); entries.hasNext(); ) {
+    for (var entries = sorter.readPartition(IDS).iterator(); entries.hasNext(); ) {
       ExternalSorter.Entry entry = entries.next();
       byte[] value = entry.value();
       Cell id =
@@ -217,13 +234,14 @@ final class ReplayFile implements PastPayments {
     }
   }
 
-  private byte[] encodePayment(PaymentTable.Payment payment, long labelTime) {
+  private ByteWriter encodePayment(
+      PaymentTable.Payment payment, FeatureValues values, long labelTime) {
     record.setRequestId(payment.id());
     record.setMerchantId(payment.merchantId());
     record.eventTime = payment.eventTime();
     record.clearFeatures();
     for (int index = 0; index < features.size(); index++) {
-      PaymentTable.setValue(record, index, payment.values()[index]);
+      values.copyValue(payment.index(), index, record, index);
     }
     ByteWriter writer = new ByteWriter(256);
     writer.writeByte(
@@ -232,7 +250,7 @@ final class ReplayFile implements PastPayments {
             | (payment.dateOnly() ? DATE_ONLY_BIT : 0));
     writer.writeLong(labelTime);
     record.encode(writer);
-    return writer.toByteArray();
+    return writer;
   }
 
   private PastPayment decodePayment(byte[] encoded) {

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import labeljoin.cli.PaymentOptions;
+import labeljoin.connectors.sort.ExternalSorter;
 import labeljoin.connectors.table.Table;
-import labeljoin.testkit.SimulatedDisk;
-import labeljoin.testkit.SimulatedStore;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.replay.PastPayment;
 import labeljoin.workload.replay.RankingQuality;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -36,9 +36,11 @@ class ReplayFileTest {
   private record Row(
       String id, long eventTime, Map<String, Object> features, boolean isFraud, long labelTime) {}
 
+  @AutoClose private final ExternalSorter sorter = new ExternalSorter(1, 16 << 10);
+
   @TempDir private Path directory;
 
-  /** The file has several pages of the store, and many rows with equal times. */
+  /** The file has several runs of the sorter, and many rows with equal times. */
   @Test
   void returnsEveryValueInTheOrderOfEventTimeAndThenOfTheFile() throws IOException {
     Random random = new Random(1);
@@ -115,12 +117,7 @@ class ReplayFileTest {
             "--label-time-column=reported");
     Path path = Files.writeString(directory.resolve("payments.csv"), text);
     try (Table table = options.getTableOptions().openTable(path)) {
-      return new ReplayFile(
-          table,
-          options.createReplayMapping(),
-          FEATURES,
-          null,
-          new SimulatedStore(SimulatedDisk.createStandalone(), "replay"));
+      return new ReplayFile(table, options.createReplayMapping(), FEATURES, null, sorter);
     }
   }
 }

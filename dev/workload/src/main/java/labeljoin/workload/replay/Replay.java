@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import labeljoin.adminclient.ClusterException;
@@ -216,13 +216,12 @@ public final class Replay {
     }
   }
 
-  /** {@code findAggregates} returns the values of a request, whose time is shifted. */
-  public AuditReport run(
-      ImportClient client, Function<ScoreRequest, Map<String, Number>> findAggregates)
+  /** {@code readAggregates} returns the values of each payment in turn. */
+  public AuditReport run(ImportClient client, Supplier<Map<String, Number>> readAggregates)
       throws InterruptedException {
     return playPayments(
         (request, version) ->
-            client.importPayment(request, version, findAggregates.apply(request), history));
+            client.importPayment(request, version, readAggregates.get(), history));
   }
 
   private AuditReport playPayments(Scorer client) throws InterruptedException {

@@ -64,16 +64,17 @@ final class ImportPaymentsCommand extends ConnectorCommand {
         throw new UsageException(
             "--source " + source + " is unknown; the sources are " + sourceNames);
       }
-      PaymentImport paymentImport =
+      try (PaymentImport paymentImport =
           new PaymentImport(
               client,
               table,
               columns.createImportMapping(source == null ? sourceColumn : null),
               new PaymentImport.Settings(source, options.skipsExpired),
-              sourceNames);
-      options.checkWatermark(paymentImport.getTimeRange().maxTime());
-      describeColumns(paymentImport.getPayments(), client);
-      sendPayments(paymentImport);
+              sourceNames)) {
+        options.checkWatermark(paymentImport.getTimeRange().maxTime());
+        describeColumns(paymentImport.getPayments(), client);
+        sendPayments(paymentImport);
+      }
       if (watermarkTime == null) {
         System.out.println(
             "Training waits for each source's watermark; pass --watermark once every past label is stored");

@@ -12,12 +12,12 @@ import labeljoin.server.runtime.FileDisk;
 
 /** Stores in temporary directories, which closing deletes. */
 public final class TemporaryStores implements AutoCloseable {
-  private static final long MEMORY_BYTES = 256 << 20;
+  private static final long MEMORY_BYTES = 32 << 20;
 
   private final List<Path> directories = new ArrayList<>();
   private final List<KeyValueStore> stores = new ArrayList<>();
 
-  public KeyValueStore openStore(String name) {
+  public synchronized KeyValueStore openStore(String name) {
     try {
       directories.add(Files.createTempDirectory("labeljoin-" + name + "-"));
     } catch (IOException e) {

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.NamedRow;
 import labeljoin.connectors.table.RowReader;
@@ -29,7 +31,6 @@ import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.ParquetDecodingException;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -37,13 +38,15 @@ import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Parquet file as a {@link Table}, one row group in memory at a time. A row's number, from 1,
- * stands for its line. Nested and repeated columns are left out. A column that cannot be decoded is
- * an error only if it is used.
+ * A Parquet file as a {@link Table}, one row group in memory at a time. Its columns are decoded in
+ * parallel, so a file of one row group is as fast as any. A row's number, from 1, stands for its
+ * line. Nested and repeated columns are left out. A column that cannot be decoded is an error only
+ * if it is used.
  */
 public record ParquetTable(Path path) implements Table {
   private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
-  private static final int BATCH_ROW_COUNT = 256;
+  private static final int MAX_BATCH_ROW_COUNT = 16_384;
+  private static final int MAX_BATCH_CELL_COUNT = 1 << 20;
 
   public static boolean isParquet(Path path) throws IOException {
     if (!Files.isRegularFile(path)) {
@@ -92,16 +95,17 @@ public record ParquetTable(Path path) implements Table {
   private static final class Reader implements RowReader {
     private final Path path;
     private final ParquetFileReader file;
-    private final MessageType schema;
     private final List<Type> fields;
     private final List<String> names;
     private final Map<String, Integer> indexesByName = new ConcurrentHashMap<>();
     private final @Nullable ColumnReader[] columns;
-    private final Map<Integer, TableException> failuresByIndex = new HashMap<>();
+    private final @Nullable TableException[] failures;
+    private int[] selectedIndexes = new int[0];
+    private MessageType schema = new MessageType("row");
     private @Nullable ColumnReadStoreImpl store;
 
-    /** The decoded rows, by column and then by row. A failed column holds its exception. */
-    private @Nullable Object[][] batch = new Object[0][];
+    /** The decoded rows, by column index. A column that is not selected is null. */
+    private DecodedColumn[] batch = new DecodedColumn[0];
 
     private int batchRowCount;
     private int batchIndex;
@@ -122,11 +126,22 @@ public record ParquetTable(Path path) implements Table {
               .filter(field -> field.isPrimitive() && !field.isRepetition(Type.Repetition.REPEATED))
               .toList();
       names = fields.stream().map(Type::getName).toList();
+      columns = new ColumnReader[names.size()];
+      failures = new TableException[names.size()];
+      selectColumns(IntStream.range(0, names.size()).boxed().collect(Collectors.toSet()));
+    }
+
+    @Override
+    public void selectColumns(Set<Integer> columnIndexes) {
+      selectedIndexes = IntStream.range(0, names.size()).filter(columnIndexes::contains).toArray();
       schema =
           new MessageType(
-              "row", fields.stream().filter(field -> !isDuplicate(field.getName())).toList());
+              "row",
+              Arrays.stream(selectedIndexes)
+                  .mapToObj(fields::get)
+                  .filter(field -> !isDuplicate(field.getName()))
+                  .toList());
       file.setRequestedSchema(schema);
-      columns = new ColumnReader[names.size()];
     }
 
     private boolean isDuplicate(String name) {
@@ -140,15 +155,18 @@ public record ParquetTable(Path path) implements Table {
 
     @Override
     public int findColumn(String name) {
-      return indexesByName.computeIfAbsent(
-          name,
-          _ -> {
-            int[] indexes = TableReader.findColumns(names, name);
-            if (indexes.length > 1) {
-              throw new TableException(path + ": two columns are named " + name);
-            }
-            return indexes.length == 0 ? -1 : indexes[0];
-          });
+      Integer index = indexesByName.get(name);
+      return index != null
+          ? index
+          : indexesByName.computeIfAbsent(
+              name,
+              _ -> {
+                int[] indexes = TableReader.findColumns(names, name);
+                if (indexes.length > 1) {
+                  throw new TableException(path + ": two columns are named " + name);
+                }
+                return indexes.length == 0 ? -1 : indexes[0];
+              });
     }
 
     @Override
@@ -159,7 +177,7 @@ public record ParquetTable(Path path) implements Table {
       return new Row(batch, batchIndex++, ++rowNumber);
     }
 
-    /** Decodes the next rows one column at a time, and returns false at the end of the file. */
+    /** Decodes the next rows, and returns false at the end of the file. */
     private boolean readBatch() {
       try {
         while (remainingRowCount == 0) {
@@ -177,17 +195,12 @@ public record ParquetTable(Path path) implements Table {
           remainingRowCount = group.getRowCount();
         }
         batchIndex = 0;
-        batchRowCount = (int) Math.min(remainingRowCount, BATCH_ROW_COUNT);
+        int maxRowCount =
+            Math.clamp(MAX_BATCH_CELL_COUNT / (selectedIndexes.length + 1), 1, MAX_BATCH_ROW_COUNT);
+        batchRowCount = (int) Math.min(remainingRowCount, maxRowCount);
         remainingRowCount -= batchRowCount;
-        batch = new Object[names.size()][batchRowCount];
-        for (int index = 0; index < batch.length; index++) {
-          if (!failuresByIndex.containsKey(index)) {
-            readColumn(index);
-          }
-          if (failuresByIndex.containsKey(index)) {
-            Arrays.fill(batch[index], failuresByIndex.get(index));
-          }
-        }
+        batch = new DecodedColumn[names.size()];
+        Arrays.stream(selectedIndexes).parallel().forEach(this::readColumn);
         return true;
       } catch (IOException | ParquetRuntimeException e) {
         throw new TableException(
@@ -196,35 +209,44 @@ public record ParquetTable(Path path) implements Table {
     }
 
     private void readColumn(int index) {
-      String name = names.get(index);
+      DecodedColumn values = new DecodedColumn(fields.get(index).asPrimitiveType(), batchRowCount);
       try {
-        ColumnReader column = columns[index];
-        if (column == null) {
-          if (isDuplicate(name)) {
-            throw new ParquetDecodingException("two columns have this name");
-          }
-          column =
-              Objects.requireNonNull(store)
-                  .getColumnReader(schema.getColumnDescription(new String[] {name}));
-          columns[index] = column;
+        if (failures[index] == null) {
+          values.readValues(getColumnReader(index));
         }
-        ParquetValues.readValues(column, batch[index]);
       } catch (ParquetRuntimeException e) {
-        failuresByIndex.put(
-            index,
+        Throwable cause =
+            Throwables.getCausalChain(e).stream()
+                .filter(IOException.class::isInstance)
+                .findFirst()
+                .orElse(e);
+        failures[index] =
             new TableException(
                 "%s: column %s cannot be read after row %d: %s"
                     .formatted(
                         path,
-                        name,
-                        rowNumber,
-                        Throwables.getCausalChain(e).stream()
-                            .filter(IOException.class::isInstance)
-                            .findFirst()
-                            .orElse(e)
-                            .getMessage()),
-                e));
+                        names.get(index),
+                        rowNumber + values.getDecodedCount(),
+                        cause.getMessage()),
+                e);
       }
+      values.setFailure(failures[index]);
+      batch[index] = values;
+    }
+
+    private ColumnReader getColumnReader(int index) {
+      ColumnReader column = columns[index];
+      if (column == null) {
+        String name = names.get(index);
+        if (isDuplicate(name)) {
+          throw new ParquetDecodingException("two columns have this name");
+        }
+        column =
+            Objects.requireNonNull(store)
+                .getColumnReader(schema.getColumnDescription(new String[] {name}));
+        columns[index] = column;
+      }
+      return column;
     }
 
     @Override
@@ -233,11 +255,11 @@ public record ParquetTable(Path path) implements Table {
     }
 
     private final class Row implements NamedRow {
-      private final @Nullable Object[][] values;
+      private final DecodedColumn[] values;
       private final int index;
       private final long number;
 
-      Row(@Nullable Object[][] values, int index, long number) {
+      Row(DecodedColumn[] values, int index, long number) {
         this.values = values;
         this.index = index;
         this.number = number;
@@ -245,7 +267,7 @@ public record ParquetTable(Path path) implements Table {
 
       @Override
       public @Nullable Number findFloatingPoint(int columnIndex) {
-        return switch (values[columnIndex][index]) {
+        return switch (values[columnIndex].getValue(index)) {
           case Float value when Float.isFinite(value) -> value;
           case Double value when Double.isFinite(value) -> value;
           case null, default -> null;
@@ -268,9 +290,34 @@ public record ParquetTable(Path path) implements Table {
       }
 
       @Override
+      public boolean isEmpty(int columnIndex) {
+        return values[columnIndex].isEmpty(index);
+      }
+
+      @Override
+      public float findPlainFloat(int columnIndex, boolean acceptsPoint) {
+        return values[columnIndex].findPlainFloat(index);
+      }
+
+      @Override
+      public double findPlainDouble(int columnIndex, boolean acceptsPoint) {
+        return values[columnIndex].findPlainDouble(index);
+      }
+
+      @Override
+      public long findPlainInteger(int columnIndex, boolean acceptsPoint) {
+        return values[columnIndex].findPlainInteger(index);
+      }
+
+      @Override
+      public int copyPlainText(int columnIndex, byte[] target, int offset, int maxLength) {
+        return values[columnIndex].copyPlainText(index, target, offset, maxLength);
+      }
+
+      @Override
       public boolean isText(int columnIndex) {
-        return values[columnIndex][index] instanceof Binary
-            && switch (fields.get(columnIndex).getLogicalTypeAnnotation()) {
+        return values[columnIndex].isBinary(index)
+            && switch (values[columnIndex].type.getLogicalTypeAnnotation()) {
               case DecimalLogicalTypeAnnotation _, Float16LogicalTypeAnnotation _ -> false;
               case null, default -> true;
             };
@@ -278,14 +325,9 @@ public record ParquetTable(Path path) implements Table {
 
       @Override
       public Cell getCell(int columnIndex) {
-        Object value = values[columnIndex][index];
-        if (value instanceof TableException failure) {
-          throw failure;
-        }
+        Object value = values[columnIndex].getValue(index);
         String text =
-            value == null
-                ? ""
-                : ParquetValues.formatValue(value, fields.get(columnIndex).asPrimitiveType());
+            value == null ? "" : ParquetValues.formatValue(value, values[columnIndex].type);
         return new Cell(
             text, path, number, names.get(columnIndex), ParquetValues.isExact(value, text));
       }

@@ -8,7 +8,6 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
@@ -26,26 +25,6 @@ final class ParquetValues {
   private static final long EPOCH_JULIAN_DAY = 2_440_588;
 
   private ParquetValues() {}
-
-  /** Fills {@code values} with the column's next values; a missing one stays null. */
-  static void readValues(ColumnReader column, @Nullable Object[] values) {
-    int maxDefinitionLevel = column.getDescriptor().getMaxDefinitionLevel();
-    var type = column.getDescriptor().getPrimitiveType().getPrimitiveTypeName();
-    for (int index = 0; index < values.length; index++) {
-      if (column.getCurrentDefinitionLevel() == maxDefinitionLevel) {
-        values[index] =
-            switch (type) {
-              case BOOLEAN -> column.getBoolean();
-              case INT32 -> column.getInteger();
-              case INT64 -> column.getLong();
-              case FLOAT -> column.getFloat();
-              case DOUBLE -> column.getDouble();
-              case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 -> column.getBinary().copy();
-            };
-      }
-      column.consume();
-    }
-  }
 
   static String formatValue(Object value, PrimitiveType type) {
     return switch (type.getLogicalTypeAnnotation()) {

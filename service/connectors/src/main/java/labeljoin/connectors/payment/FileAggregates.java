@@ -3,12 +3,15 @@ package labeljoin.connectors.payment;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import labeljoin.api.v1.AggregateInfo;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.ExamplesRequest;
@@ -16,6 +19,10 @@ import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.client.LabeljoinClient;
+import labeljoin.client.column.FeatureColumnWriter;
+import labeljoin.client.column.PaymentBatchWriter;
+import labeljoin.connectors.history.HistoryAggregates;
+import labeljoin.connectors.history.RowValues;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
@@ -28,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The {@link HistoryAggregates} of one file, for the aggregates and predictions of a cluster. */
-public final class FileAggregates {
+public final class FileAggregates implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_WARNING = 300;
 
@@ -38,10 +45,18 @@ public final class FileAggregates {
    * @param features returns a feature's value by name, or null if it is missing
    */
   public record Row(
-      String id, long eventTime, String merchantId, Function<String, @Nullable Object> features) {}
+      String id,
+      long eventTime,
+      String merchantId,
+      Function<String, @Nullable Object> features,
+      @Nullable LabelEvent label) {}
 
   private final LabeljoinClient client;
   private final Schema schema;
+
+  /** The features of {@link #schema} before its aggregates. */
+  private final int inputCount;
+
   private final HistoryAggregates history;
 
   /** {@code openStore} returns an empty temporary store for a name, which the caller closes. */
@@ -49,13 +64,10 @@ public final class FileAggregates {
       LabeljoinClient client, Discovery cluster, Function<String, KeyValueStore> openStore) {
     this.client = client;
     schema = createSchema(cluster);
+    inputCount = schema.features().size() - schema.listAggregates().size();
     history =
         new HistoryAggregates(
-            schema,
-            cluster.getDedupeWindowMs(),
-            openStore.apply("sort"),
-            openStore.apply("index"),
-            Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 4));
+            schema, cluster.getDedupeWindowMs(), openStore, Runtime.getRuntime().maxMemory() / 3);
   }
 
   public static LabelEvent createLabelEvent(
@@ -74,8 +86,18 @@ public final class FileAggregates {
         dateOnly);
   }
 
-  public void addRow(Row row, @Nullable LabelEvent label) {
-    history.addPayment(createRecord(row), label);
+  /** Adds consecutive rows, after {@code firstRowIndex} earlier ones. Thread-safe. */
+  public void addRows(long firstRowIndex, Stream<Row> rows) {
+    PredictionRecord record = new PredictionRecord(schema);
+    history.addRows(
+        writer -> {
+          long rowIndex = firstRowIndex;
+          for (Iterator<Row> iterator = rows.iterator(); iterator.hasNext(); ) {
+            Row row = iterator.next();
+            fillRecord(row, record);
+            writer.addPayment(rowIndex++, record, row.label);
+          }
+        });
   }
 
   /** Reads the times of the cluster's predictions as of {@code cut}, and computes every value. */
@@ -93,9 +115,43 @@ public final class FileAggregates {
     history.computeValues();
   }
 
-  /** See {@link HistoryAggregates#findValues}. */
-  public @Nullable Map<String, Number> findValues(Row row) {
-    return history.findValues(createRecord(row));
+  /** See {@link HistoryAggregates#readValues}. */
+  public RowValues readValues(int rowCount) {
+    return history.readValues(rowCount);
+  }
+
+  /** Returns the values of the next row that are not missing, by name. It must not be skipped. */
+  public Map<String, Number> readValuesByName() {
+    PredictionRecord record = new PredictionRecord(schema);
+    history.readValues(1).copyValues(0, record);
+    Map<String, Number> values = new LinkedHashMap<>();
+    for (int index = 0; index < record.getFeatureCount(); index++) {
+      if (PaymentTable.getValue(record, index) instanceof Number value) {
+        values.put(schema.features().get(index).name(), value);
+      }
+    }
+    return values;
+  }
+
+  /** Adds a column for each aggregate to {@code batch}, with the values of {@code rows}. */
+  void writeColumns(RowValues values, int[] rows, PaymentBatchWriter batch) {
+    List<Schema.Feature> features = schema.features();
+    FeatureColumnWriter[] columns = new FeatureColumnWriter[features.size()];
+    for (int index = inputCount; index < columns.length; index++) {
+      Schema.Feature feature = features.get(index);
+      columns[index] = batch.addAggregate(feature.name(), toFeatureKind(feature.type()));
+    }
+    PredictionRecord record = new PredictionRecord(schema);
+    for (int row : rows) {
+      values.copyValues(row, record);
+      for (int index = inputCount; index < columns.length; index++) {
+        if (record.isPresent(index)) {
+          columns[index].addBits(record.getBits(index));
+        } else {
+          columns[index].addMissing();
+        }
+      }
+    }
   }
 
   /** Returns once every later request counts the predictions and labels of {@code cut}. */
@@ -109,28 +165,32 @@ public final class FileAggregates {
     }
   }
 
-  private void addClusterPredictions(PaymentBatch payments) {
-    ByteString ids = payments.getRequestIds().getData();
-    for (int row = 0, offset = 0; row < payments.getEventTimesMsCount(); row++) {
-      int end = offset + payments.getRequestIds().getLengths(row);
-      history.addClusterPrediction(
-          ids.substring(offset, end).toStringUtf8(), payments.getEventTimesMs(row));
-      offset = end;
-    }
+  @Override
+  public void close() {
+    history.close();
   }
 
-  private PredictionRecord createRecord(Row row) {
-    PredictionRecord record = new PredictionRecord(schema);
+  private void addClusterPredictions(PaymentBatch payments) {
+    ByteString ids = payments.getRequestIds().getData();
+    history.addRows(
+        writer -> {
+          for (int row = 0, offset = 0; row < payments.getEventTimesMsCount(); row++) {
+            int end = offset + payments.getRequestIds().getLengths(row);
+            writer.addClusterPrediction(
+                ids.substring(offset, end).toByteArray(), payments.getEventTimesMs(row));
+            offset = end;
+          }
+        });
+  }
+
+  private void fillRecord(Row row, PredictionRecord record) {
+    record.clearFeatures();
     record.setRequestId(row.id);
     record.setMerchantId(row.merchantId);
     record.eventTime = row.eventTime;
-    for (int index = 0; index < schema.features().size(); index++) {
-      Schema.Feature feature = schema.features().get(index);
-      if (!feature.isAggregate()) {
-        PaymentTable.setValue(record, index, row.features.apply(feature.name()));
-      }
+    for (int index = 0; index < inputCount; index++) {
+      PaymentTable.setValue(record, index, row.features.apply(schema.features().get(index).name()));
     }
-    return record;
   }
 
   /** Has only the aggregates' keys and inputs, and omits an aggregate of a retired feature. */
@@ -176,6 +236,10 @@ public final class FileAggregates {
     return name.equals("merchant_id")
         ? Aggregate.MERCHANT_ID
         : Objects.checkIndex(featureNames.indexOf(name), featureNames.size());
+  }
+
+  static FeatureKind toFeatureKind(FeatureType type) {
+    return FeatureKind.valueOf("FEATURE_KIND_" + type.name());
   }
 
   static FeatureType toFeatureType(FeatureKind kind) {

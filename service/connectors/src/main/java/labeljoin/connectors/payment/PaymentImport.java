@@ -1,52 +1,52 @@
 package labeljoin.connectors.payment;
 
-import io.grpc.Status;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import labeljoin.api.v1.Discovery;
+import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.Label;
 import labeljoin.client.LabeljoinClient;
-import labeljoin.client.LabeljoinException;
-import labeljoin.client.ScoreRequest;
-import labeljoin.connectors.ConnectorException;
+import labeljoin.client.column.PaymentBatchWriter;
+import labeljoin.connectors.history.RowValues;
 import labeljoin.connectors.label.LabelFile;
 import labeljoin.connectors.label.LabelSink;
+import labeljoin.connectors.payment.PaymentTable.Chunk;
 import labeljoin.connectors.payment.PaymentTable.Payment;
 import labeljoin.connectors.table.Cell;
 import labeljoin.connectors.table.RowReader;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TimeColumns;
-import labeljoin.core.ServiceException;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.Schema;
 import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Loads past payments and their labels into a cluster. Repeated payments and labels change nothing
  * there, so it can be run again at any time.
  *
- * <p>Each chunk's labels are in a cut before its payments are sent. So no example lacks its label,
- * even if the windows of that time have closed or the import is interrupted. Each later chunk also
- * waits for the join to have the earlier ones, so the import cannot outrun it.
+ * <p>One pass checks every row and sets the labels aside, and another sends the payments. A cluster
+ * with aggregates needs a third between them.
  */
-public final class PaymentImport {
-  /** The chunks in progress. The client's limit of pending requests must exceed their rows. */
-  private static final int CONCURRENCY = 16;
+public final class PaymentImport implements Closeable {
+  /** The chunks in progress must fill the client's window of batches. */
+  private static final int MAX_CHUNK_COUNT = 128;
+
+  private static final long HEAP_BYTES_PER_CHUNK = 16 << 20;
 
   /**
    * What is imported, beyond the table's {@link PaymentTable.Mapping}.
@@ -56,14 +56,7 @@ public final class PaymentImport {
   public record Settings(@Nullable String source, boolean skipsExpired) {}
 
   /** The rows so far. */
-  public record Counts(long paymentCount, long labelCount, long expiredCount) {
-    private Counts add(Counts other) {
-      return new Counts(
-          paymentCount + other.paymentCount,
-          labelCount + other.labelCount,
-          expiredCount + other.expiredCount);
-    }
-  }
+  public record Counts(long paymentCount, long labelCount, long expiredCount) {}
 
   private final LabeljoinClient client;
   private final PaymentTable.Mapping mapping;
@@ -71,10 +64,9 @@ public final class PaymentImport {
   private final List<String> sourceNames;
   private final LabelFile.TimeRange range;
   private final PaymentTable payments;
-  private final int[] featureIndexes;
-  private final Map<String, Integer> columnsByName = new HashMap<>();
-  private @Nullable FileAggregates aggregates;
-  private volatile Counts counts = new Counts(0, 0, 0);
+  private final LabelSpool labels = new LabelSpool();
+  private final Map<String, Integer> featureIndexesByName = new HashMap<>();
+  private Counts counts = new Counts(0, 0, 0);
 
   /** Checks every row of {@code table}, and sends nothing. */
   public PaymentImport(
@@ -118,15 +110,17 @@ public final class PaymentImport {
                         FileAggregates.toFeatureType(feature.getKind()),
                         feature.getRetired()))
             .toList();
-    payments = new PaymentTable(table, mapping, features, payment -> checkPayment(table, payment));
-    featureIndexes =
-        payments.getFeatures().stream()
-            .map(Schema.Feature::name)
-            .mapToInt(client.getSchema()::getIndex)
-            .toArray();
-    payments
-        .getFeatures()
-        .forEach(feature -> columnsByName.put(feature.name(), columnsByName.size()));
+    try {
+      payments =
+          new PaymentTable(
+              table, mapping, features, payment -> checkPayment(table, payment), this::spoolLabels);
+    } catch (IOException | RuntimeException e) {
+      labels.close();
+      throw e;
+    }
+    for (Schema.Feature feature : payments.getFeatures()) {
+      featureIndexesByName.put(feature.name(), featureIndexesByName.size());
+    }
   }
 
   public PaymentTable getPayments() {
@@ -145,38 +139,133 @@ public final class PaymentImport {
   public Counts run(Function<String, KeyValueStore> openStore, Consumer<Counts> onProgress)
       throws IOException {
     Discovery cluster = LabelSink.await(client.getDiscovery());
-    if (cluster.getAggregatesCount() > 0) {
-      FileAggregates file = new FileAggregates(client, cluster, openStore);
-      payments.readPayments(
-          CONCURRENCY,
-          chunk -> chunk,
-          chunk ->
-              chunk.forEach(payment -> file.addRow(toRow(payment), createLabelEvent(payment))));
-      file.computeValues(flushCut());
-      aggregates = file;
+    PaymentSender sender = new PaymentSender(client, labels, sourceNames, mapping.times(), range);
+    if (cluster.getAggregatesCount() == 0) {
+      sendChunks(_ -> chunk -> sendChunk(sender, chunk, _ -> true, (_, _) -> {}), onProgress);
+      return counts;
     }
-    payments.readPayments(
-        CONCURRENCY,
-        this::sendChunk,
-        sent -> {
-          counts = counts.add(sent);
-          onProgress.accept(counts);
-        });
-    if (aggregates != null) {
-      aggregates.waitUntilApplied(flushCut());
+    try (FileAggregates aggregates = new FileAggregates(client, cluster, openStore)) {
+      computeAggregates(aggregates, sender);
+      sendChunks(
+          rowCount -> {
+            RowValues values = aggregates.readValues(rowCount);
+            // Of the rows of one prediction, only the one that the aggregates have counted is sent.
+            return chunk ->
+                sendChunk(
+                    sender,
+                    chunk,
+                    row -> !values.isSkipped(row),
+                    (rows, batch) -> aggregates.writeColumns(values, rows, batch));
+          },
+          onProgress);
+      aggregates.waitUntilApplied(sender.flushCut());
     }
     return counts;
   }
 
-  private FileAggregates.Row toRow(Payment payment) {
+  @Override
+  public void close() throws IOException {
+    labels.close();
+  }
+
+  private void computeAggregates(FileAggregates aggregates, PaymentSender sender)
+      throws IOException {
+    payments.readPayments(
+        PaymentTable.getParserCount(),
+        chunk -> {
+          aggregates.addRows(
+              chunk.firstRowIndex(),
+              chunk.payments().stream().map(payment -> toRow(chunk, payment)));
+          return true;
+        },
+        _ -> {});
+    aggregates.computeValues(sender.flushCut());
+  }
+
+  private void sendChunks(
+      IntFunction<Function<Chunk, Counts>> createProcessor, Consumer<Counts> onProgress)
+      throws IOException {
+    payments.readPaymentsInStages(
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHUNK, 4, MAX_CHUNK_COUNT),
+        createProcessor,
+        sent -> {
+          counts =
+              new Counts(
+                  counts.paymentCount + sent.paymentCount,
+                  Math.max(counts.labelCount, sent.labelCount),
+                  counts.expiredCount + sent.expiredCount);
+          onProgress.accept(counts);
+        });
+  }
+
+  /** Returns the chunk's counts of payments, and the number of all labels so far. */
+  private Counts sendChunk(
+      PaymentSender sender,
+      Chunk chunk,
+      IntPredicate isSent,
+      BiConsumer<int[], PaymentBatchWriter> writeAggregates) {
+    int rowCount = chunk.payments().size();
+    int[] liveRows = sender.selectLiveRows(chunk, IntStream.range(0, rowCount).toArray());
+    int[] sentRows = Arrays.stream(liveRows).filter(isSent).toArray();
+    int durableCount =
+        sender.sendRows(
+            chunk,
+            sentRows,
+            rows -> {
+              PaymentBatchWriter batch = writeRows(chunk, rows);
+              writeAggregates.accept(rows, batch);
+              return batch.build();
+            });
+    int paymentCount = liveRows.length - (sentRows.length - durableCount);
+    return new Counts(paymentCount, sender.getLabelCount(), rowCount - paymentCount);
+  }
+
+  private PaymentBatchWriter writeRows(Chunk chunk, int[] rows) {
+    PaymentBatchWriter batch = new PaymentBatchWriter(rows.length);
+    for (int row : rows) {
+      Payment payment = chunk.payments().get(row);
+      batch.addRow(payment.id(), payment.eventTime(), payment.merchantId());
+    }
+    List<Schema.Feature> features = payments.getFeatures();
+    for (int index = 0; index < features.size(); index++) {
+      Schema.Feature feature = features.get(index);
+      FeatureKind kind = FileAggregates.toFeatureKind(feature.type());
+      chunk.values().writeColumn(index, rows, batch.addFeature(feature.name(), kind));
+    }
+    return batch;
+  }
+
+  private void spoolLabels(Chunk chunk) {
+    if (chunk.firstRowIndex() == 0) {
+      labels.clear();
+    }
+    for (Payment payment : chunk.payments()) {
+      if (payment.label() != null) {
+        labels.addEntry(
+            new LabelSpool.Entry(
+                chunk.firstRowIndex() + payment.index(),
+                payment.eventTime(),
+                sourceNames.indexOf(findSource(payment)),
+                Label.newBuilder()
+                    .setRequestId(payment.id())
+                    .setLabelTimeMs(payment.labelTime())
+                    .setDateOnly(payment.dateOnly())
+                    .setValue(payment.label())
+                    .build()));
+      }
+    }
+  }
+
+  private FileAggregates.Row toRow(Chunk chunk, Payment payment) {
     return new FileAggregates.Row(
         payment.id(),
         payment.eventTime(),
         payment.merchantId(),
         name -> {
-          Integer column = columnsByName.get(name);
-          return column == null ? null : payment.values()[column];
-        });
+          Integer index = featureIndexesByName.get(name);
+          return index == null ? null : chunk.values().getValue(payment.index(), index);
+        },
+        createLabelEvent(payment));
   }
 
   private @Nullable LabelEvent createLabelEvent(Payment payment) {
@@ -192,16 +281,20 @@ public final class PaymentImport {
 
   private void checkPayment(Table table, Payment payment) {
     if (!table.hasTypedNumbers()) {
-      Stream.of(mapping.idColumn(), mapping.merchantColumn())
-          .filter(Objects::nonNull)
-          .forEach(
-              name -> payment.row().getStringCell(name).checkExportedId("import it from Parquet"));
+      checkExportedId(payment, mapping.idColumn());
+      checkExportedId(payment, mapping.merchantColumn());
     }
     range.contains(mapping.times(), payment.row(), payment.eventTime());
     TimeColumns labelTimes = mapping.labelTimes();
     if (payment.label() != null && labelTimes != null) {
       range.checkNotAhead(labelTimes, payment.row(), payment.labelTime());
       findSource(payment);
+    }
+  }
+
+  private static void checkExportedId(Payment payment, @Nullable String column) {
+    if (column != null) {
+      payment.row().getStringCell(column).checkExportedId("import it from Parquet");
     }
   }
 
@@ -218,129 +311,5 @@ public final class PaymentImport {
             .findFirst()
             .orElseThrow(
                 () -> cell.createError("is not a label source; the sources are " + sourceNames));
-  }
-
-  private Counts sendChunk(List<Payment> chunk) {
-    long minTime = fetchMinTime();
-    List<Payment> live = chunk.stream().filter(payment -> payment.eventTime() >= minTime).toList();
-    long labelCount = sendLabels(live);
-    // Labels and payments are in different streams, so a cut could otherwise take the payments
-    // first.
-    if (labelCount > 0 || counts.paymentCount() > 0) {
-      flushCut();
-    }
-    List<CompletableFuture<?>> replies =
-        live.stream().<CompletableFuture<?>>map(this::sendPayment).toList();
-    long paymentCount = 0;
-    for (int index = 0; index < live.size(); index++) {
-      paymentCount += awaitReply(replies.get(index), live.get(index)) ? 1 : 0;
-    }
-    return new Counts(paymentCount, labelCount, chunk.size() - paymentCount);
-  }
-
-  /** Returns the event time before which a payment is skipped now. */
-  private long fetchMinTime() {
-    if (!settings.skipsExpired) {
-      return range.minTime();
-    }
-    Discovery cluster = LabelSink.await(client.getDiscovery());
-    return cluster.getClockUnconfirmed()
-        ? range.minTime()
-        : Math.max(range.minTime(), cluster.getNowMs() - cluster.getRetentionMs());
-  }
-
-  /** Of the rows of one prediction, only the one that the aggregates have counted is sent. */
-  private CompletableFuture<?> sendPayment(Payment payment) {
-    Map<String, Number> values =
-        aggregates == null ? Map.of() : aggregates.findValues(toRow(payment));
-    return values == null
-        ? CompletableFuture.completedFuture(null)
-        : client.scoreWhenReady(createRequest(payment).markImported(values));
-  }
-
-  /** Returns a joined cut with all that has been acknowledged. */
-  private long flushCut() {
-    while (true) {
-      try {
-        return LabelSink.await(client.flush()).getNumber();
-      } catch (LabeljoinException e) {
-        if (e.getCode() != Status.Code.UNAVAILABLE
-            && e.getCode() != Status.Code.DEADLINE_EXCEEDED) {
-          throw e;
-        }
-        // This throws if the cluster is down, and not merely behind.
-        LabelSink.await(client.getDiscovery());
-        LoggerFactory.getLogger(PaymentImport.class)
-            .warn("the join is behind; retrying: {}", e.getMessage());
-      }
-    }
-  }
-
-  private long sendLabels(List<Payment> chunk) {
-    Map<String, List<Label>> labelsBySource = new TreeMap<>();
-    for (Payment payment : chunk) {
-      if (payment.label() != null) {
-        labelsBySource
-            .computeIfAbsent(findSource(payment), _ -> new ArrayList<>())
-            .add(
-                Label.newBuilder()
-                    .setRequestId(payment.id())
-                    .setLabelTimeMs(payment.labelTime())
-                    .setDateOnly(payment.dateOnly())
-                    .setValue(payment.label())
-                    .build());
-      }
-    }
-    labelsBySource.forEach(
-        (source, labels) ->
-            new LabelSink(client, source)
-                .send(/* partition= */ null, labels)
-                .ifPresent(
-                    reason -> {
-                      throw new ConnectorException(reason);
-                    }));
-    return labelsBySource.values().stream().mapToLong(List::size).sum();
-  }
-
-  /** Returns false for a payment that has expired since the import began, if those are skipped. */
-  private boolean awaitReply(CompletableFuture<?> reply, Payment payment) {
-    try {
-      reply.join();
-      return true;
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof LabeljoinException failure)) {
-        throw e;
-      } else if (failure.getCode() != Status.Code.INVALID_ARGUMENT) {
-        // While deletion lags, as after a restore, the refusal of an expired payment is retryable.
-        if (payment.eventTime() < fetchMinTime()) {
-          return false;
-        }
-        throw failure;
-      } else if (settings.skipsExpired
-          && failure.getReason().equals(ServiceException.EVENT_TIME_EXPIRED)) {
-        return false;
-      }
-      throw mapping
-          .times()
-          .getCell(payment.row())
-          .createError("is in a row that the cluster refused: " + failure.getMessage());
-    }
-  }
-
-  private ScoreRequest createRequest(Payment payment) {
-    ScoreRequest request =
-        client.createRequest(payment.id(), payment.eventTime(), payment.merchantId());
-    for (int column = 0; column < featureIndexes.length; column++) {
-      int index = featureIndexes[column];
-      switch (payment.values()[column]) {
-        case null -> {}
-        case Float value -> request.setFloat32(index, value);
-        case Double value -> request.setFloat64(index, value);
-        case Long value -> request.setInt64(index, value);
-        case Boolean value -> request.setBool(index, value);
-        case Object text -> request.setString(index, text.toString());
-      }
-    }
-    return request;
   }
 }

@@ -1,16 +1,18 @@
 package labeljoin.connectors.payment;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -30,7 +32,6 @@ import labeljoin.core.config.Times;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +39,13 @@ import org.jspecify.annotations.Nullable;
  * columns' types and spellings, and checks every row. Memory is bounded.
  */
 public final class PaymentTable {
-  private static final int CHUNK_ROW_COUNT = 2048;
-  private static final int MAX_CHUNK_CELL_COUNT = 100_000;
+  private static final int CHUNK_ROW_COUNT = 1024;
+  private static final int MAX_CHUNK_CELL_COUNT = 50_000;
+
+  private static final int MAX_PARSER_COUNT = 32;
 
   /** The spellings of a column are usually settled by this many chunks. */
-  private static final int OBSERVED_CHUNK_COUNT = 32;
+  private static final int OBSERVED_CHUNK_COUNT = 64;
 
   /** A label time without a time of day can be this much before its payment. */
   private static final long MAX_LABEL_LEAD_MILLIS = Duration.ofDays(1).toMillis();
@@ -82,7 +85,7 @@ public final class PaymentTable {
   /**
    * One row.
    *
-   * @param values by index in {@link #getFeatures}; null if missing
+   * @param index its row in the {@link Chunk}
    * @param label null if the row has none, or says only that no fraud was reported
    * @param labelTime {@link Times#NONE} without a label, or a column of label times
    * @param dateOnly whether the file gives the label's time as a date alone
@@ -91,18 +94,25 @@ public final class PaymentTable {
       String id,
       long eventTime,
       String merchantId,
-      @Nullable Object[] values,
+      int index,
       @Nullable LabelValue label,
       long labelTime,
       boolean dateOnly,
       NamedRow row) {}
 
-  private record Chunk(long firstRowNumber, List<NamedRow> rows) {}
+  /**
+   * Consecutive payments.
+   *
+   * @param firstRowIndex the number of earlier rows in the table
+   * @param values by index in {@link #getFeatures}
+   */
+  public record Chunk(long firstRowIndex, List<Payment> payments, FeatureValues values) {}
+
+  private record Rows(long firstRowIndex, List<NamedRow> rows) {}
 
   private final Table table;
   private final Mapping mapping;
   private final NumberParser numbers;
-  private final NumberParser typedNumbers = new NumberParser(NumberParser.DecimalMark.POINT);
   private final List<Schema.Feature> features = new ArrayList<>();
   private final List<Integer> featureIndexes = new ArrayList<>();
   private final List<String> ignoredColumns;
@@ -114,12 +124,15 @@ public final class PaymentTable {
    *
    * @param clusterFeatures null to infer the features from the table
    * @param check a further check of each payment, on any thread
+   * @param onChecked takes the checked chunks in order. If a spelling turns out to be ambiguous, it
+   *     gets them again from the first row on
    */
   public PaymentTable(
       Table table,
       Mapping mapping,
       @Nullable List<Schema.Feature> clusterFeatures,
-      Consumer<Payment> check)
+      Consumer<Payment> check,
+      Consumer<Chunk> onChecked)
       throws IOException {
     this.table = table;
     this.mapping = mapping;
@@ -141,10 +154,10 @@ public final class PaymentTable {
     infersTypes = clusterFeatures == null;
     observeRows(infersTypes ? Long.MAX_VALUE : OBSERVED_CHUNK_COUNT, infersTypes);
     try {
-      checkRows(check);
+      checkRows(check, onChecked);
     } catch (TableException perhapsAmbiguous) {
       observeRows(Long.MAX_VALUE, false);
-      checkRows(check);
+      checkRows(check, onChecked);
     }
     // A Parquet footer shows that the export was complete.
     if (rowCount == 0 && (infersTypes || !table.hasTypedNumbers())) {
@@ -169,17 +182,41 @@ public final class PaymentTable {
    * Applies {@code processor} to chunks of payments, several at a time, and passes its results to
    * {@code consumer} in file order.
    */
-  public <T> void readPayments(
-      int concurrency, Function<List<Payment>, T> processor, Consumer<T> consumer)
+  public <T> void readPayments(int concurrency, Function<Chunk, T> processor, Consumer<T> consumer)
       throws IOException {
-    try (RowReader reader = openReader()) {
+    readPaymentsInStages(concurrency, _ -> processor, consumer);
+  }
+
+  /**
+   * Like {@link #readPayments}, but each chunk has its own processor. {@code createProcessor} takes
+   * the chunks' row counts in file order.
+   */
+  <T> void readPaymentsInStages(
+      int concurrency, IntFunction<Function<Chunk, T>> createProcessor, Consumer<T> consumer)
+      throws IOException {
+    FeatureParser parser =
+        new FeatureParser(
+            features,
+            featureIndexes,
+            numbers,
+            table.hasTypedNumbers(),
+            column -> infersTypes || TableReader.findColumns(mapping.strings, column).length > 0);
+    try (RowReader reader = openSelectedColumns()) {
       readChunks(reader)
-          .gather(Gatherers.mapConcurrent(concurrency, chunk -> processor.apply(parseChunk(chunk))))
+          .map(rows -> Map.entry(rows, createProcessor.apply(rows.rows.size())))
+          .gather(
+              Gatherers.mapConcurrent(
+                  concurrency, task -> task.getValue().apply(parseChunk(task.getKey(), parser))))
           .forEachOrdered(consumer);
     }
   }
 
-  /** Sets a feature to one of a {@link Payment}'s values, unless that is null. */
+  /** Returns a concurrency for {@link #readPayments} that keeps the cores busy. */
+  public static int getParserCount() {
+    return Math.min(MAX_PARSER_COUNT, 4 * Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Sets a feature to a boxed value, unless that is null. */
   public static void setValue(PredictionRecord record, int index, @Nullable Object value) {
     switch (value) {
       case null -> {}
@@ -213,15 +250,30 @@ public final class PaymentTable {
             .allMatch(column -> column == null || !row.getCell(column).text().isEmpty());
   }
 
-  private void checkRows(Consumer<Payment> check) throws IOException {
+  private void checkRows(Consumer<Payment> check, Consumer<Chunk> onChecked) throws IOException {
     rowCount = 0;
     readPayments(
-        Math.min(8, Runtime.getRuntime().availableProcessors()),
-        payments -> {
-          payments.forEach(check);
-          return payments.size();
+        getParserCount(),
+        chunk -> {
+          chunk.payments.forEach(check);
+          return chunk;
         },
-        count -> rowCount += count);
+        chunk -> {
+          rowCount += chunk.payments.size();
+          onChecked.accept(chunk);
+        });
+  }
+
+  private RowReader openSelectedColumns() throws IOException {
+    RowReader reader = openReader();
+    Set<Integer> indexes = new HashSet<>(featureIndexes);
+    mapping.listNamed().forEach(name -> indexes.add(reader.findColumn(name)));
+    Stream.of(mapping.times, mapping.labelTimes)
+        .filter(Objects::nonNull)
+        .flatMapToInt(times -> times.listOtherColumns(reader.getColumnNames(), reader::findColumn))
+        .forEach(indexes::add);
+    reader.selectColumns(indexes);
+    return reader;
   }
 
   private RowReader openReader() throws IOException {
@@ -229,14 +281,14 @@ public final class PaymentTable {
         Stream.concat(mapping.listNamed().stream(), mapping.strings.stream()).toList());
   }
 
-  private static Stream<Chunk> readChunks(RowReader reader) {
+  private static Stream<Rows> readChunks(RowReader reader) {
     int maxRowCount =
         Math.clamp(MAX_CHUNK_CELL_COUNT / reader.getColumnNames().size(), 1, CHUNK_ROW_COUNT);
-    AtomicLong nextRowNumber = new AtomicLong(1);
+    AtomicLong nextRowIndex = new AtomicLong();
     return Stream.<@Nullable NamedRow>generate(reader::readRow)
         .takeWhile(Objects::nonNull)
         .gather(Gatherers.<NamedRow>windowFixed(maxRowCount))
-        .map(rows -> new Chunk(nextRowNumber.getAndAdd(rows.size()), rows));
+        .map(rows -> new Rows(nextRowIndex.getAndAdd(rows.size()), rows));
   }
 
   private void selectFeatures(RowReader reader, @Nullable List<Schema.Feature> clusterFeatures) {
@@ -283,7 +335,7 @@ public final class PaymentTable {
   private void observeRows(long chunkCount, boolean infersTypes) throws IOException {
     List<ColumnProfile> profiles =
         Stream.generate(ColumnProfile::new).limit(features.size()).toList();
-    try (RowReader reader = openReader()) {
+    try (RowReader reader = openSelectedColumns()) {
       readChunks(reader)
           .limit(chunkCount)
           .forEachOrdered(
@@ -307,16 +359,22 @@ public final class PaymentTable {
       mapping.labelTimes.observe(row);
     }
     for (int index = 0; index < features.size(); index++) {
-      if (isString(index) || (!infersTypes && !row.isText(featureIndexes.get(index)))) {
+      int column = featureIndexes.get(index);
+      if (isString(index) || (!infersTypes && !mayShowDecimalMark(row, column))) {
         continue;
       }
-      Cell cell = row.getCell(featureIndexes.get(index));
+      Cell cell = row.getCell(column);
       if (infersTypes) {
         profiles.get(index).observe(cell);
       } else {
         numbers.observe(cell);
       }
     }
+  }
+
+  private boolean mayShowDecimalMark(NamedRow row, int column) {
+    return row.isText(column)
+        && Float.isNaN(row.findPlainFloat(column, numbers.hasPointEvidence()));
   }
 
   private static boolean hasLabelTime(TimeColumns labelTimes, NamedRow row) {
@@ -327,26 +385,27 @@ public final class PaymentTable {
     return features.get(featureIndex).type() == FeatureType.STRING;
   }
 
-  private List<Payment> parseChunk(Chunk chunk) {
-    return IntStream.range(0, chunk.rows.size())
-        .mapToObj(index -> parsePayment(chunk.rows.get(index), chunk.firstRowNumber + index))
-        .toList();
+  private Chunk parseChunk(Rows rows, FeatureParser parser) {
+    int count = rows.rows.size();
+    Chunk chunk = new Chunk(rows.firstRowIndex, new ArrayList<>(count), parser.createValues(count));
+    for (NamedRow row : rows.rows) {
+      chunk.payments.add(parsePayment(row, chunk, parser));
+    }
+    return chunk;
   }
 
-  private Payment parsePayment(NamedRow row, long rowNumber) {
+  private Payment parsePayment(NamedRow row, Chunk chunk, FeatureParser parser) {
+    int index = chunk.payments.size();
     long eventTime = mapping.times.parse(row);
     String id =
         mapping.idColumn == null
-            ? "row-" + rowNumber
+            ? "row-" + (chunk.firstRowIndex + index + 1)
             : parseId(row.getStringCell(mapping.idColumn));
     String merchant =
         mapping.merchantColumn == null
             ? "unknown"
             : parseId(row.getStringCell(mapping.merchantColumn));
-    @Nullable Object[] values = new Object[features.size()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = readValue(row, featureIndexes.get(index), features.get(index));
-    }
+    parser.parseRow(row, chunk.values, index);
     Cell labelCell = row.getCell(mapping.labelColumn);
     LabelValue label = labelCell.isMissing() ? null : LabelValues.parseCell(labelCell);
     long labelTime = label == null ? Times.NONE : parseLabelTime(row, label, eventTime);
@@ -356,7 +415,7 @@ public final class PaymentTable {
     boolean dateOnly =
         label != null && mapping.labelTimes != null && mapping.labelTimes.isDateOnly(row);
     return new Payment(
-        id, eventTime, merchant, values, isUnreported ? null : label, labelTime, dateOnly, row);
+        id, eventTime, merchant, index, isUnreported ? null : label, labelTime, dateOnly, row);
   }
 
   private String parseId(Cell cell) {
@@ -387,90 +446,5 @@ public final class PaymentTable {
           .createError("is before the payment's time, " + Times.formatTime(eventTime));
     }
     return Math.max(labelTime, eventTime);
-  }
-
-  /** Skips the conversion to text where the file stores the feature's type, or a wider one. */
-  private @Nullable Object readValue(NamedRow row, int columnIndex, Schema.Feature feature) {
-    FeatureType type = feature.type();
-    Number number = row.findFloatingPoint(columnIndex);
-    if (number != null && type == FeatureType.FLOAT32 && Float.isFinite(number.floatValue())) {
-      return number.floatValue() + 0f;
-    } else if (number instanceof Double value && type == FeatureType.FLOAT64) {
-      return value + 0d;
-    } else if (number != null && type == FeatureType.INT64 && !isBelowRounding(number)) {
-      throw createRoundingError(row.getCell(columnIndex));
-    }
-    return parseValue(
-        type == FeatureType.STRING ? row.getStringCell(columnIndex) : row.getCell(columnIndex),
-        feature,
-        row.isText(columnIndex) ? numbers : typedNumbers);
-  }
-
-  private static boolean isBelowRounding(Number number) {
-    return Double.isNaN(number.doubleValue())
-        || (number instanceof Float value ? Math.ulp(value) : Math.ulp(number.doubleValue())) <= 1;
-  }
-
-  private @Nullable Object parseValue(Cell cell, Schema.Feature feature, NumberParser parser) {
-    FeatureType type = feature.type();
-    if (type == FeatureType.STRING) {
-      if (!cell.isExact() && cell.text().indexOf('\ufffd') >= 0) {
-        throw cell.createError("is not UTF-8");
-      } else if (!cell.isExact()
-          && !infersTypes
-          && TableReader.findColumns(mapping.strings, cell.column()).length == 0) {
-        // The number does not show its text, and a retired feature must not fail the import.
-        if (cell.isMissing() || feature.retired()) {
-          return null;
-        }
-        throw cell.createError(
-            "is a floating-point number, but its feature is a string; export the column as text or as an integer");
-      }
-      return cell.text().isEmpty() || (!table.hasTypedNumbers() && cell.isSqlNull())
-          ? null
-          : cell.applyRule(PaymentTable::checkString);
-    } else if (cell.isMissing()) {
-      return null;
-    } else if (type == FeatureType.BOOL) {
-      return cell.parseBoolean();
-    }
-    try {
-      Number value =
-          switch (type) {
-            case INT64 -> parseInt64(cell, parser);
-            case FLOAT64 -> parser.parseDouble(cell);
-            default -> parser.parseFloat(cell);
-          };
-      if (Double.isInfinite(value.doubleValue())) {
-        throw cell.createError("is out of the range of " + type.getPublicName());
-      }
-      return value;
-    } catch (ArithmeticException e) {
-      throw cell.createError("is not an int64");
-    }
-  }
-
-  /** A spreadsheet abbreviates numbers from 12 digits on, and a double is exact up to 2^53. */
-  private long parseInt64(Cell cell, NumberParser parser) {
-    BigDecimal number = parser.parse(cell);
-    long value = number.longValueExact();
-    if (!parser.equals(typedNumbers)
-        && (number.scale() < 0
-            ? number.precision() - number.scale() >= 12
-            : (number.scale() > 0 || cell.text().contains("e") || cell.text().contains("E"))
-                && !isBelowRounding(number))) {
-      throw createRoundingError(cell);
-    }
-    return value;
-  }
-
-  private static TableException createRoundingError(Cell cell) {
-    return cell.createError(
-        "is a floating-point number that may have lost digits; export the column as an integer");
-  }
-
-  private static String checkString(String text) {
-    RequestRules.checkStringLength("a string", RequestRules.encodeUtf8("a string", text).length);
-    return text;
   }
 }

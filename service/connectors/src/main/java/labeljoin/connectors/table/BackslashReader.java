@@ -12,25 +12,31 @@ final class BackslashReader extends Reader {
   /** {@link LineReader} never returns this character. */
   private static final char MARKER = LineReader.UNDECODABLE;
 
+  private static final String ESCAPED_CHARS = "\\\"rnt\r\n\t";
+  private static final String DECODED_CHARS = "\\\"\r\n\t\r\n\t";
+
   private final BufferedReader text;
   private final String escapedChars;
-  private final String decodedChars;
   private int pendingChar = -1;
 
   BackslashReader(Reader text, char delimiter) {
     this.text = new BufferedReader(text);
-    escapedChars = "\\\"rnt\r\n\t" + delimiter;
-    decodedChars = "\\\"\r\n\t\r\n\t" + delimiter;
+    escapedChars = ESCAPED_CHARS + delimiter;
   }
 
-  String decodeValue(String value) {
-    StringBuilder decoded = new StringBuilder();
-    for (int index = 0; index < value.length(); ) {
-      char character = value.charAt(index++);
-      decoded.append(
-          character == MARKER ? decodedChars.charAt(value.charAt(index++) - '0') : character);
+  /** Decodes a range of {@code value} into {@code target}, and returns its end there. */
+  static int decodeValue(
+      char[] value, int start, int end, char delimiter, char[] target, int targetStart) {
+    int targetEnd = targetStart;
+    for (int index = start; index < end; ) {
+      char character = value[index++];
+      if (character == MARKER) {
+        int code = value[index++] - '0';
+        character = code < DECODED_CHARS.length() ? DECODED_CHARS.charAt(code) : delimiter;
+      }
+      target[targetEnd++] = character;
     }
-    return decoded.toString();
+    return targetEnd;
   }
 
   @Override

@@ -74,7 +74,8 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
   public void checkExportedId(String remedy) {
     if (isMissing()) {
       throw createError("is the marker of a missing value. If the id is exact, " + remedy);
-    } else if (REFORMATTED_ID.matcher(text).matches()) {
+    } else if ((text.indexOf('.') >= 0 || text.indexOf(',') >= 0 || text.startsWith("'"))
+        && REFORMATTED_ID.matcher(text).matches()) {
       throw createError(
           "is an id that was formatted as a number; export the column as text. If the id is exact, "
               + remedy);
@@ -97,7 +98,7 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
   /** Returns the boolean that the cell spells, if any. */
   public Optional<Boolean> findBoolean() {
     String spelling =
-        text.length() > 1 && FLOATING_POINT_BIT.matcher(text).matches()
+        text.length() > 1 && text.charAt(0) <= '1' && FLOATING_POINT_BIT.matcher(text).matches()
             ? text.substring(0, 1)
             : text.toLowerCase(Locale.ROOT);
     return TRUE_SPELLINGS.contains(spelling) || FALSE_SPELLINGS.contains(spelling)

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -163,6 +164,7 @@ public final class DirectoryTable implements Table {
     private final Part first;
     private Part current;
     private int partIndex;
+    private @Nullable Set<Integer> selectedIndexes;
 
     Reader(Collection<String> requiredColumns) throws IOException {
       this.requiredColumns = requiredColumns;
@@ -178,6 +180,12 @@ public final class DirectoryTable implements Table {
     @Override
     public int findColumn(String name) {
       return first.findColumn(name);
+    }
+
+    @Override
+    public void selectColumns(Set<Integer> columnIndexes) {
+      selectedIndexes = columnIndexes;
+      current.rows.selectColumns(columnIndexes);
     }
 
     @Override
@@ -220,6 +228,8 @@ public final class DirectoryTable implements Table {
         throw new TableException(
             "%s has the columns %s, but %s has %s; import them separately"
                 .formatted(current.path, current.names, first.path, first.names));
+      } else if (selectedIndexes != null) {
+        current.rows.selectColumns(selectedIndexes);
       }
     }
 
@@ -264,6 +274,31 @@ public final class DirectoryTable implements Table {
     @Override
     public @Nullable Number findFloatingPoint(int columnIndex) {
       return isInFile(columnIndex) ? row.findFloatingPoint(columnIndex) : null;
+    }
+
+    @Override
+    public boolean isEmpty(int columnIndex) {
+      return isInFile(columnIndex) && row.isEmpty(columnIndex);
+    }
+
+    @Override
+    public float findPlainFloat(int columnIndex, boolean acceptsPoint) {
+      return isInFile(columnIndex) ? row.findPlainFloat(columnIndex, acceptsPoint) : Float.NaN;
+    }
+
+    @Override
+    public double findPlainDouble(int columnIndex, boolean acceptsPoint) {
+      return isInFile(columnIndex) ? row.findPlainDouble(columnIndex, acceptsPoint) : Double.NaN;
+    }
+
+    @Override
+    public long findPlainInteger(int columnIndex, boolean acceptsPoint) {
+      return isInFile(columnIndex) ? row.findPlainInteger(columnIndex, acceptsPoint) : NO_INTEGER;
+    }
+
+    @Override
+    public int copyPlainText(int columnIndex, byte[] target, int offset, int maxLength) {
+      return isInFile(columnIndex) ? row.copyPlainText(columnIndex, target, offset, maxLength) : -1;
     }
 
     @Override

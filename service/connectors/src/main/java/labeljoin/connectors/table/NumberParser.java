@@ -75,6 +75,18 @@ public final class NumberParser {
     requiresPointEvidence = true;
   }
 
+  /** Returns whether "-1.234" is certain to be read with a decimal point. */
+  public boolean acceptsPlainPoint() {
+    return givenMark == DecimalMark.AUTO
+        ? commaEvidence == null && (pointEvidence != null || !requiresPointEvidence)
+        : givenMark == DecimalMark.POINT;
+  }
+
+  /** Returns whether {@link #observe} can learn nothing from a further plain number. */
+  public boolean hasPointEvidence() {
+    return pointEvidence != null;
+  }
+
   public BigDecimal parse(Cell cell) {
     return new BigDecimal(normalizeText(cell));
   }

@@ -4,68 +4,85 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.Reader;
+import java.io.CharArrayReader;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import labeljoin.connectors.table.BlockSplitter.Block;
+import labeljoin.connectors.table.BlockSplitter.Syntax;
 
-/** Splits delimited text into records. A value keeps only the padding inside its quotes. */
-final class RecordReader extends AbstractBaseCsvCallbackHandler<List<String>> {
-  private static final String DOS_END_OF_FILE = "\032";
-
-  private final @Nullable BackslashReader escapes;
-  private final Iterator<List<String>> records;
-  private List<String> values = new ArrayList<>();
-  private int charCount;
-  private long lineNumber;
-
-  RecordReader(Reader text, char delimiter, TableReader.Dialect dialect) {
-    escapes = dialect.backslashEscapes() ? new BackslashReader(text, delimiter) : null;
-    records =
-        CsvReader.builder()
-            .fieldSeparator(delimiter)
-            // LineReader never returns NUL.
-            .quoteCharacter(dialect.literalQuotes() ? '\0' : '"')
-            .trimWhitespacesAroundQuotes(true)
-            .allowUnclosedQuote(false)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .skipEmptyLines(false)
-            .maxBufferSize(LineReader.MAX_RECORD_CHARS)
-            .build(this, escapes == null ? text : escapes)
-            .iterator();
-  }
-
-  /** Returns the first line, from 1, of the record that was last read or failed. */
-  long getLineNumber() {
-    return lineNumber;
-  }
+/** Splits a block of text into records. A value keeps only the padding inside its quotes. */
+final class RecordReader extends AbstractBaseCsvCallbackHandler<Boolean> {
+  private static final char DOS_END_OF_FILE = '\032';
 
   /**
-   * Returns null at the end. Throws {@link CsvParseException} for a malformed or oversized record.
+   * The records of a block, up to the first that is malformed or oversized.
+   *
+   * @param malformedLineNumber the first line of that one, or 0
    */
-  @Nullable List<String> readRecord() {
+  record Result(List<TextRecord> records, long malformedLineNumber) {}
+
+  private final Block block;
+  private final char delimiter;
+  private final TableReader.Dialect dialect;
+  private final List<TextRecord> records = new ArrayList<>();
+
+  /** The values of all records, one after another. */
+  private final char[] text;
+
+  private int textLength;
+
+  /** The start of the current record's first value, and then the end of each. */
+  private int[] bounds = new int[16];
+
+  private int valueCount;
+  private int charCount;
+
+  private RecordReader(Block block, char delimiter, TableReader.Dialect dialect) {
+    this.block = block;
+    this.delimiter = delimiter;
+    this.dialect = dialect;
+    text = new char[block.length()];
+  }
+
+  /** Any backslash escapes of {@code block} must have passed a {@link BackslashReader}. */
+  static Result parseBlock(Block block, char delimiter, TableReader.Dialect dialect) {
+    return block.syntax() == Syntax.OVERSIZED
+        ? new Result(List.of(), block.firstLineNumber())
+        : new RecordReader(block, delimiter, dialect).readRecords();
+  }
+
+  private Result readRecords() {
     try {
-      List<String> record = records.hasNext() ? records.next() : null;
-      lineNumber = getStartingLineNumber();
-      if (record != null
-          && !record.isEmpty()
-          && record.getLast().endsWith(DOS_END_OF_FILE)
-          && (record.equals(List.of(DOS_END_OF_FILE)) || !records.hasNext())) {
-        String last = record.removeLast();
-        record.add(last.substring(0, last.length() - 1));
-      }
-      return record;
+      CsvReader.builder()
+          .fieldSeparator(delimiter)
+          .quoteCharacter(dialect.getQuote())
+          // This option selects a parser that is several times slower.
+          .trimWhitespacesAroundQuotes(block.syntax() == Syntax.RELAXED)
+          .allowUnclosedQuote(false)
+          .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .skipEmptyLines(false)
+          .maxBufferSize(LineReader.MAX_RECORD_CHARS)
+          .build(this, new CharArrayReader(block.chars(), 0, block.length()))
+          .forEach(_ -> {});
     } catch (CsvParseException e) {
-      lineNumber = getStartingLineNumber();
-      throw e.getCause() instanceof TableException unreadable ? unreadable : e;
+      return new Result(records, getLineNumber());
     }
+    if (block.isLast() && !records.isEmpty()) {
+      records.getLast().removeSuffix(DOS_END_OF_FILE);
+    }
+    return new Result(records, 0);
+  }
+
+  private long getLineNumber() {
+    return block.firstLineNumber() + getStartingLineNumber() - 1;
   }
 
   @Override
   protected void handleBegin(long startingLineNumber) {
-    values = new ArrayList<>(values.size());
+    bounds[0] = textLength;
+    valueCount = 0;
     charCount = 0;
   }
 
@@ -75,14 +92,34 @@ final class RecordReader extends AbstractBaseCsvCallbackHandler<List<String>> {
     if (charCount > LineReader.MAX_RECORD_CHARS) {
       throw new CsvParseException("the record exceeds MAX_RECORD_CHARS");
     }
-    String text = new String(buffer, offset, length);
-    String value = quoted ? text : stripPadding(text);
-    values.add(escapes == null ? value : escapes.decodeValue(value));
+    int start = offset;
+    int end = offset + length;
+    while (!quoted && start < end && isPadding(buffer[start])) {
+      start++;
+    }
+    while (!quoted && start < end && isPadding(buffer[end - 1])) {
+      end--;
+    }
+    if (dialect.backslashEscapes()) {
+      textLength = BackslashReader.decodeValue(buffer, start, end, delimiter, text, textLength);
+    } else {
+      System.arraycopy(buffer, start, text, textLength, end - start);
+      textLength += end - start;
+    }
+    if (++valueCount == bounds.length) {
+      bounds = Arrays.copyOf(bounds, 2 * valueCount);
+    }
+    bounds[valueCount] = textLength;
   }
 
   @Override
-  protected List<String> buildRecord() {
-    return values;
+  protected Boolean buildRecord() {
+    TextRecord record =
+        new TextRecord(text, Arrays.copyOf(bounds, valueCount + 1), getLineNumber());
+    if (valueCount == 1 && textLength == bounds[0] + 1) {
+      record.removeSuffix(DOS_END_OF_FILE);
+    }
+    return records.add(record);
   }
 
   static String stripPadding(String value) {
@@ -97,7 +134,7 @@ final class RecordReader extends AbstractBaseCsvCallbackHandler<List<String>> {
     return value.substring(start, end);
   }
 
-  private static boolean isPadding(char character) {
+  static boolean isPadding(char character) {
     boolean isPrintableAscii = character > ' ' && character < 0x7f;
     return !isPrintableAscii
         && (Character.isWhitespace(character)

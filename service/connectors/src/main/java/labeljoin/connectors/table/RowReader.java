@@ -2,6 +2,7 @@ package labeljoin.connectors.table;
 
 import java.io.Closeable;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ public interface RowReader extends Closeable {
 
   /** Returns the index of the column {@code name}, or -1 if there is none. */
   int findColumn(String name);
+
+  /** Declares, before the first row, that no other column will be read. */
+  default void selectColumns(Set<Integer> columnIndexes) {}
 
   /** Returns the next data row, or null at the end. */
   @Nullable NamedRow readRow();

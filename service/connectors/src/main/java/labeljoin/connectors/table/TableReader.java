@@ -1,8 +1,6 @@
 package labeljoin.connectors.table;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,7 +8,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -55,20 +52,26 @@ public final class TableReader implements RowReader {
       boolean literalQuotes,
       @Nullable Padding padding) {
     public static final Dialect DEFAULT = new Dialect(0, 0, false, false, null);
+
+    /** {@link LineReader} never returns NUL. */
+    char getQuote() {
+      return literalQuotes ? '\0' : '"';
+    }
   }
 
   private record Header(List<String> names, char delimiter, long lineNumber) {}
 
   /** One row; {@code lineNumber} is that of its first line, from 1. */
   public final class Row implements NamedRow {
-    private final List<String> values;
+    private final TextRecord values;
     private final long lineNumber;
 
     // Other threads parse the cells. The reader's fields share cache lines with its changing state.
     private final List<String> names = header.names();
     private final Path path = file;
+    private final Map<String, Integer> indexes = indexesByName;
 
-    private Row(List<String> values, long lineNumber) {
+    private Row(TextRecord values, long lineNumber) {
       this.values = values;
       this.lineNumber = lineNumber;
     }
@@ -80,15 +83,13 @@ public final class TableReader implements RowReader {
 
     @Override
     public List<String> getColumnNames() {
-      return header.names();
+      return names;
     }
 
     @Override
     public int findColumn(String name) {
-      Integer index = indexesByName.get(name);
-      return index != null
-          ? index
-          : indexesByName.computeIfAbsent(name, TableReader.this::findColumn);
+      Integer index = indexes.get(name);
+      return index != null ? index : indexes.computeIfAbsent(name, TableReader.this::findColumn);
     }
 
     @Override
@@ -110,6 +111,50 @@ public final class TableReader implements RowReader {
       }
       return padded;
     }
+
+    @Override
+    public boolean isEmpty(int columnIndex) {
+      return values.getStart(columnIndex) == values.getEnd(columnIndex);
+    }
+
+    @Override
+    public float findPlainFloat(int columnIndex, boolean acceptsPoint) {
+      return PlainNumbers.parseFloat(
+          values.text, values.getStart(columnIndex), values.getEnd(columnIndex), acceptsPoint);
+    }
+
+    @Override
+    public double findPlainDouble(int columnIndex, boolean acceptsPoint) {
+      return PlainNumbers.parseDouble(
+          values.text, values.getStart(columnIndex), values.getEnd(columnIndex), acceptsPoint);
+    }
+
+    @Override
+    public long findPlainInteger(int columnIndex, boolean acceptsPoint) {
+      return PlainNumbers.parseInteger(
+          values.text, values.getStart(columnIndex), values.getEnd(columnIndex), acceptsPoint);
+    }
+
+    @Override
+    public int copyPlainText(int columnIndex, byte[] target, int offset, int maxLength) {
+      char[] chars = values.text;
+      int start = values.getStart(columnIndex);
+      int length = values.getEnd(columnIndex) - start;
+      if (length == 0
+          || length > maxLength
+          || chars[start] == '='
+          || chars[start] == '\\'
+          || RecordReader.isPadding(chars[start])
+          || RecordReader.isPadding(chars[start + length - 1])) {
+        return -1;
+      }
+      int allBits = 0;
+      for (int index = 0; index < length; index++) {
+        allBits |= chars[start + index];
+        target[offset + index] = (byte) chars[start + index];
+      }
+      return allBits < 0x80 ? length : -1;
+    }
   }
 
   private final Path file;
@@ -117,7 +162,7 @@ public final class TableReader implements RowReader {
   private final LineReader text;
   private final List<String> titleLines = new ArrayList<>();
   private final Header header;
-  private final RecordReader records;
+  private final ParallelRecords records;
 
   /** A record with this many values has every required column. */
   private final int minValueCount;
@@ -126,6 +171,9 @@ public final class TableReader implements RowReader {
 
   /** The rows that were read ahead, since they may be the footer. */
   private final ArrayDeque<Row> pendingRows = new ArrayDeque<>();
+
+  /** The first line of the malformed record that follows {@link #pendingRows}, or 0. */
+  private long malformedLineNumber;
 
   private TableReader(
       Path file, Dialect dialect, LineReader text, Collection<String> requiredColumns) {
@@ -139,7 +187,13 @@ public final class TableReader implements RowReader {
                 .mapToInt(name -> findColumns(header.names(), name)[0])
                 .max()
                 .orElse(-1);
-    records = new RecordReader(text, header.delimiter(), dialect);
+    records =
+        new ParallelRecords(
+            text,
+            header.delimiter(),
+            dialect,
+            ParallelRecords.BLOCK_CHARS,
+            values -> isBlank(values) || isHeader(values));
   }
 
   /** Throws {@link TableException} if no line has all of {@code requiredColumns}. */
@@ -195,7 +249,7 @@ public final class TableReader implements RowReader {
   public void checkTitles(Predicate<NamedRow> isData) {
     for (int index = 0; index < titleLines.size(); index++) {
       long lineNumber = dialect.titleLineCount() + index + 1L;
-      List<String> values =
+      TextRecord values =
           splitRecord(
               String.join("\n", titleLines.subList(index, titleLines.size())), header.delimiter());
       if (values.size() >= minValueCount && isData.test(new Row(values, lineNumber))) {
@@ -228,24 +282,20 @@ public final class TableReader implements RowReader {
 
   private void readAhead(int rowCount) {
     while (pendingRows.size() < rowCount) {
-      List<String> values;
-      try {
-        values = records.readRecord();
-      } catch (CsvParseException e) {
+      if (malformedLineNumber > 0) {
         throw new TableException(
             "%s, line %d: has a quote that is not closed, text after a closing quote, or a row of more than %d characters. Double each quote inside a value, or pass --backslash-escapes if it is written as \\\". If the file quotes no values, pass --literal-quotes"
                 .formatted(
-                    file,
-                    header.lineNumber() + records.getLineNumber(),
-                    LineReader.MAX_RECORD_CHARS),
-            e);
+                    file, header.lineNumber() + malformedLineNumber, LineReader.MAX_RECORD_CHARS));
       }
-      if (values == null) {
+      RecordReader.Result block = records.readBlock();
+      if (block == null) {
         return;
       }
-      if (!isBlank(values) && !isHeader(values)) {
-        pendingRows.addLast(new Row(values, header.lineNumber() + records.getLineNumber()));
+      for (TextRecord values : block.records()) {
+        pendingRows.addLast(new Row(values, header.lineNumber() + values.lineNumber));
       }
+      malformedLineNumber = block.malformedLineNumber();
     }
   }
 
@@ -352,13 +402,9 @@ public final class TableReader implements RowReader {
   }
 
   /** Returns the first record of {@code lines}, or no values if it is malformed. */
-  private List<String> splitRecord(String lines, char delimiter) {
-    try {
-      return Objects.requireNonNullElse(
-          new RecordReader(new StringReader(lines), delimiter, dialect).readRecord(), List.of());
-    } catch (CsvParseException unbalancedQuotes) {
-      return List.of();
-    }
+  private TextRecord splitRecord(String lines, char delimiter) {
+    List<TextRecord> parsed = ParallelRecords.parseText(lines, delimiter, dialect).records();
+    return parsed.isEmpty() ? new TextRecord(new char[0], new int[1], 1) : parsed.getFirst();
   }
 
   /** Returns the indexes of the {@code names} that denote the column {@code name}. */

@@ -11,7 +11,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.Map;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -65,12 +64,7 @@ public final class TextFile implements Closeable {
   }
 
   private static FileChannel copyStream(InputStream stream) throws IOException {
-    FileChannel copy =
-        FileChannel.open(
-            Files.createTempFile("labeljoin-input", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    FileChannel copy = TemporaryFiles.openFile("input");
     try {
       stream.transferTo(Channels.newOutputStream(copy));
       return copy;

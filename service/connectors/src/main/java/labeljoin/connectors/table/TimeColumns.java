@@ -6,8 +6,10 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +30,12 @@ public final class TimeColumns {
   /** It counts as a time zone column only where its value has {@link #ZONE_SHAPE}. */
   private static final String AMBIGUOUS_COLUMN_NAME = "zone";
 
+  private record OtherColumns(List<String> columnNames, int[] indexes) {}
+
   private final List<String> names;
   private final boolean isZoneGiven;
   private final TimeParser parser;
+  private volatile OtherColumns otherColumns = new OtherColumns(List.of(), new int[0]);
 
   /**
    * Creates a reader of the columns {@code names}, whose values are joined in that order.
@@ -109,17 +114,31 @@ public final class TimeColumns {
     return parts.stream().map(getText).collect(Collectors.joining(separator));
   }
 
+  /** Returns the indexes of the columns that may hold a part of the time, although not named. */
+  public IntStream listOtherColumns(List<String> columnNames, ToIntFunction<String> findColumn) {
+    int nextIndex = findColumn.applyAsInt(names.getLast()) + 1;
+    return IntStream.range(0, columnNames.size())
+        .filter(
+            index ->
+                index == nextIndex
+                    || isZoneColumnName(columnNames.get(index))
+                    || columnNames.get(index).equalsIgnoreCase(AMBIGUOUS_COLUMN_NAME));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The rows of one pass share their list of names.
   private void checkOtherColumns(NamedRow row, Cell time) {
-    List<String> columnNames = row.getColumnNames();
-    int nextIndex = row.findColumn(names.getLast()) + 1;
-    for (int index = 0; index < columnNames.size(); index++) {
-      if (index != nextIndex
-          && !isZoneColumnName(columnNames.get(index))
-          && !columnNames.get(index).equalsIgnoreCase(AMBIGUOUS_COLUMN_NAME)) {
-        continue;
-      }
+    OtherColumns others = otherColumns;
+    if (others.columnNames != row.getColumnNames()) {
+      List<String> columnNames = row.getColumnNames();
+      others =
+          new OtherColumns(columnNames, listOtherColumns(columnNames, row::findColumn).toArray());
+      otherColumns = others;
+    }
+    for (int index : others.indexes) {
       Cell other = row.getCell(index);
-      if (TIME_OF_DAY.matcher(other.text()).matches() && parser.isDateOnly(time)) {
+      if (other.text().indexOf(':') > 0
+          && TIME_OF_DAY.matcher(other.text()).matches()
+          && parser.isDateOnly(time)) {
         throw createError(other, "the time of day", time);
       } else if (isZoneOtherThanUtc(other) && TimeParser.isLocalDateTime(time)) {
         throw createError(other, "the time zone", time);
@@ -137,7 +156,7 @@ public final class TimeColumns {
 
   private static boolean isZoneOtherThanUtc(Cell cell) {
     boolean hasZoneName = isZoneColumnName(cell.column());
-    if (cell.isMissing() || (!hasZoneName && !ZONE_SHAPE.matcher(cell.text()).matches())) {
+    if (cell.isMissing() || (!hasZoneName && !hasZoneShape(cell.text()))) {
       return false;
     }
     return TimeZones.findZone(cell.text())
@@ -146,6 +165,12 @@ public final class TimeColumns {
             hasZoneName
                 || cell.column().equalsIgnoreCase(AMBIGUOUS_COLUMN_NAME)
                 || AMBIGUOUS_ZONES.contains(cell.text()));
+  }
+
+  private static boolean hasZoneShape(String text) {
+    char first = text.charAt(0);
+    return ((first >= 'A' && first <= 'Z') || first == '+' || first == '-')
+        && ZONE_SHAPE.matcher(text).matches();
   }
 
   private static TableException createError(Cell other, String part, Cell time) {

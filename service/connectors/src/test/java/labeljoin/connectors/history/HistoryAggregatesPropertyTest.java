@@ -1,8 +1,10 @@
-package labeljoin.connectors.payment;
+package labeljoin.connectors.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Lists;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import labeljoin.connectors.payment.FileAggregates;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
@@ -81,24 +84,17 @@ class HistoryAggregatesPropertyTest {
       }
     }
     long otherTime = 10L * random.nextInt(-600, 600);
-    HistoryAggregates history = computeHistory(rows, otherTime, random);
-    HistoryAggregates reordered = computeHistory(rows, otherTime, random);
+    Map<Payment, Map<String, Double>> values = computeHistory(rows, otherTime, random);
 
-    for (Row row : rows) {
-      Map<String, Number> actual = history.findValues(createRecord(row));
-      assertThat(reordered.findValues(createRecord(row))).isEqualTo(actual);
-      if (row.time != row.payment.time) {
-        assertThat(actual).as("a later row of %s", row.payment).isNull();
-        continue;
-      }
-      Map<String, Double> expected = computeExpected(payments, row.payment, otherTime);
-      assertThat(Objects.requireNonNull(actual).keySet())
-          .as("%s", row)
-          .isEqualTo(expected.keySet());
+    assertThat(computeHistory(rows, otherTime, random)).isEqualTo(values);
+    for (Payment payment : payments) {
+      Map<String, Double> actual = Objects.requireNonNull(values.get(payment));
+      Map<String, Double> expected = computeExpected(payments, payment, otherTime);
+      assertThat(actual.keySet()).as("%s", payment).isEqualTo(expected.keySet());
       expected.forEach(
           (name, value) ->
-              assertThat(Objects.requireNonNull(actual.get(name)).doubleValue())
-                  .as("%s of %s", name, row)
+              assertThat(actual.get(name))
+                  .as("%s of %s", name, payment)
                   .isCloseTo(value, within(1e-6)));
     }
   }
@@ -120,33 +116,69 @@ class HistoryAggregatesPropertyTest {
             : NEVER);
   }
 
-  private static HistoryAggregates computeHistory(List<Row> rows, long otherTime, Random random) {
+  /** Also checks that exactly one row of each payment, at its earliest time, is not skipped. */
+  private static Map<Payment, Map<String, Double>> computeHistory(
+      List<Row> rows, long otherTime, Random random) {
     Collections.shuffle(rows, random);
-    HistoryAggregates history =
+    try (HistoryAggregates history =
         new HistoryAggregates(
             SCHEMA,
             DEDUPE_WINDOW_MILLIS,
-            new SimulatedStore(SimulatedDisk.createStandalone(), "sort"),
-            new SimulatedStore(SimulatedDisk.createStandalone(), "index"),
-            32 << 10);
-    for (Row row : rows) {
-      history.addPayment(
+            name -> new SimulatedStore(SimulatedDisk.createStandalone(), name),
+            1 << 20)) {
+      history.addRows(writer -> addRows(rows, otherTime, writer));
+      history.computeValues();
+      Map<Payment, Map<String, Double>> valuesByPayment = new HashMap<>();
+      for (List<Row> chunk : Lists.partition(rows, 1 + random.nextInt(100))) {
+        RowValues values = history.readValues(chunk.size());
+        for (int index = 0; index < chunk.size(); index++) {
+          Row row = chunk.get(index);
+          if (!values.isSkipped(index)) {
+            assertThat(row.time).isEqualTo(row.payment.time);
+            assertThat(valuesByPayment.put(row.payment, mapValues(values, index))).isNull();
+          }
+        }
+      }
+      return valuesByPayment;
+    }
+  }
+
+  private static void addRows(List<Row> rows, long otherTime, HistoryAggregates.RowWriter writer) {
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index);
+      writer.addPayment(
+          index,
           createRecord(row),
           row.label == null
               ? null
               : FileAggregates.createLabelEvent(
                   row.payment.id, row.labelTime, row.label, 0, false));
     }
-    // An interrupted import has stored these. The last is another use of an id of the file.
-    rows.subList(0, 100).forEach(row -> history.addClusterPrediction(row.payment.id, row.time));
+    // An interrupted import has stored these, or a live attempt. The last is another use of an id.
+    for (int index = 0; index < 100; index++) {
+      Row row = rows.get(index);
+      writer.addClusterPrediction(
+          row.payment.id.getBytes(StandardCharsets.UTF_8),
+          row.time + (index % 3 - 1) * DEDUPE_WINDOW_MILLIS);
+    }
     Payment reused =
         rows.stream()
             .map(Row::payment)
             .max(Comparator.comparingLong(item -> Math.abs(item.time - otherTime)))
             .orElseThrow();
-    history.addClusterPrediction(reused.id, otherTime);
-    history.computeValues();
-    return history;
+    writer.addClusterPrediction(reused.id.getBytes(StandardCharsets.UTF_8), otherTime);
+  }
+
+  private static Map<String, Double> mapValues(RowValues values, int row) {
+    PredictionRecord record = new PredictionRecord(SCHEMA);
+    values.copyValues(row, record);
+    Map<String, Double> valuesByName = new HashMap<>();
+    for (int index = 0; index < record.getFeatureCount(); index++) {
+      if (record.isPresent(index)) {
+        valuesByName.put(SCHEMA.features().get(index).name(), record.getNumber(index));
+      }
+    }
+    return valuesByName;
   }
 
   private static Map<String, Double> computeExpected(
