@@ -12,12 +12,12 @@ The stream also stood still while its batches were encoded.
 | Option | Result | |
 |---|---|---|
 | Encode each column of a row group in one task, as one page, while the next row group arrives. The library still writes the runs, page headers, statistics and footer | The command's CPU time for 2.07 million rows on 2 vCPUs fell from 20.4 to 14.4 s, and its wall time from 20 to 11 s (one run each) | Kept |
-| Texts of up to 7 bytes as their own dictionary keys; no dictionary after 4,096 values without repeats; one run for a column without nulls | Within the noise of a loaded machine | Kept: each removes frames that had 2 to 8% of the profile |
-| The parallel collector with a large young generation | 0.1 to 0.5 s of 6.5, but 0.9 to 1.3 s with the old writer | No |
+| Texts of up to 7 bytes as their own dictionary keys; no dictionary after 4,096 values without repeats; one run for a column without nulls | Within the noise of a loaded machine | Kept: they aim at frames that had 2 to 8% of the profile |
+| The parallel collector with a large young generation | No gain in three runs. The old writer gained 0.5 to 1.5 s | No |
 | Less inlining, or only the first compiler | 10 to 18 s for every variant, in three rounds on a loaded machine | No |
 | No dictionaries for numbers | Not tried. Their columns would take 4 B a value, where most take under 1 | |
 
-Row groups are now 48 MiB of batches, about 170,000 rows, where they had 1.4 million. The file is 2% larger for each row. pyarrow reads equal tables from the old and the new file.
+Row groups are now 48 MiB of batches, about 170,000 rows, where they had 1.4 million. The file is 4% larger for each row. pyarrow reads equal tables from the old and the new file.
 
 ## Result
 
