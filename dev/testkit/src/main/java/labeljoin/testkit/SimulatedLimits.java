@@ -13,7 +13,7 @@ final class SimulatedLimits {
               /* pacing= */ LogLimits.Pacing.DEFAULT,
               /* callTimeoutMillis= */ 400,
               /* syncIntervalMillis= */ 500,
-              /* alignmentBytes= */ 64,
+              /* blockBytes= */ 512,
               /* extentBytes= */ 4 << 10,
               /* minFileBytes= */ 8 << 10,
               /* maxFileBytes= */ 64 << 10,

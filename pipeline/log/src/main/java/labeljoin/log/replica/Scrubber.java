@@ -178,8 +178,8 @@ final class Scrubber {
         () -> {
           try {
             return recovering
-                ? WalScanner.recoverFile(disk, summary, limits.alignmentBytes(), skipsUnreadable)
-                : WalScanner.verifyFile(disk, summary, limits.alignmentBytes(), skipsUnreadable);
+                ? WalScanner.recoverFile(disk, summary, limits.blockBytes(), skipsUnreadable)
+                : WalScanner.verifyFile(disk, summary, limits.blockBytes(), skipsUnreadable);
           } catch (UncheckedIOException e) {
             LOG.warn("cannot scan {}: {}", summary.id().getPath(), e.getMessage());
             throw ServiceException.unavailable("cannot scan " + summary.id().getPath());

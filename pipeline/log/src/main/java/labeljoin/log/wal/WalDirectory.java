@@ -53,14 +53,17 @@ public final class WalDirectory {
   }
 
   /** An open file whose first {@code capacity} bytes are allocated. */
-  record PreparedFile(WalFile file, DiskFile handle, long capacity) {}
+  record PreparedFile(WalFile file, WalFileWriter writer, long capacity, boolean recycled) {}
 
   private record FreeFile(WalFileId id, long releasedMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(WalDirectory.class);
   private static final long FREE_FILE_LIFETIME_MILLIS = 60_000;
   private static final long TARGET_FILE_MILLIS = 10_000;
-  private static final int ZERO_WRITE_BYTES = 256 << 10;
+
+  /** Larger writes create large folios, and each commit then costs the kernel a pass over one. */
+  private static final int ZERO_WRITE_BYTES = 16 << 10;
+
   private static final int ZERO_SYNC_BYTES = 1 << 20;
 
   private final Disk disk;
@@ -250,8 +253,11 @@ public final class WalDirectory {
     return outOfSpace;
   }
 
-  /** Returns the next file to write, or null if it is not ready. */
-  @Nullable PreparedFile takePreallocatedFile() {
+  /**
+   * Returns the next file to write, or null if it is not ready. Files grow only while they are
+   * filled quickly, and not because they are replaced for their age.
+   */
+  @Nullable PreparedFile takePreallocatedFile(boolean isPreviousFilled) {
     PreparedFile taken = preallocatedFile;
     if (taken == null) {
       return null;
@@ -260,7 +266,9 @@ public final class WalDirectory {
     lastTakenMillis += elapsedMillis;
     nextFileBytes =
         Math.clamp(
-            elapsedMillis < TARGET_FILE_MILLIS ? nextFileBytes * 2 : nextFileBytes / 2,
+            isPreviousFilled && elapsedMillis < TARGET_FILE_MILLIS
+                ? nextFileBytes * 2
+                : nextFileBytes / 2,
             limits.minFileBytes(),
             limits.maxFileBytes());
     activeSequence = taken.file().getId().sequence();
@@ -302,14 +310,19 @@ public final class WalDirectory {
       if (free != null && disk.getUsableBytes() < joinReserveBytes) {
         disk.delete(free.id().getPath());
       }
+      boolean recycled = false;
       if (free != null && disk.exists(free.id().getPath())) {
+        recycled = true;
         disk.rename(free.id().getPath(), id.getPath());
       } else {
         createZeroFilledFile(id, fileBytes, Math.max(joinReserveBytes, limits.reservedDiskBytes()));
       }
       disk.syncDirectory(WalFileId.DIRECTORY);
       DiskFile handle = disk.open(id.getPath());
-      return new PreparedFile(new WalFile(new WalFile.Summary(id, 0, 0)), handle, handle.getSize());
+      long capacity = handle.getSize();
+      WalFileWriter writer = new WalFileWriter(handle, id, capacity, limits.blockBytes());
+      return new PreparedFile(
+          new WalFile(new WalFile.Summary(id, 0, 0)), writer, capacity, recycled);
     } catch (UncheckedIOException e) {
       deleteFile(id);
       throw ServiceException.unavailable("cannot allocate " + id.getPath() + ": " + e.getMessage());

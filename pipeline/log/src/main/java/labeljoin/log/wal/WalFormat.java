@@ -18,20 +18,23 @@ import labeljoin.log.protocol.Chunk;
  * <pre>
  * commit:       commit frame | chunk frames
  * frame:        checksum (i32) | frame length (i32) | type (u8) | body
- * commit body:  magic "LJWL" | format version (i32) | zeros, up to a commit length that is aligned
+ * commit body:  magic "LJWL" | format version (i32) | zeros, so that the commit ends aligned
  * chunk body:   group id (i64) | start offset (i64) | ends call (u8) | id length (u16) | stream id | data
  * </pre>
  *
  * <p>The checksum is a CRC-32C of the rest of the frame, XORed with a hash of the file's salt and
- * the frame's position. Alignment means that a torn write cannot damage an earlier commit, and that
- * a scan can find the next commit after damage.
+ * the frame's position. A commit starts at a multiple of {@link #COMMIT_ALIGNMENT_BYTES}, where a
+ * scan finds it after damage. It ends with a block, so that a torn write of the next cannot damage
+ * it, or else has a {@linkplain TailCopies copy} of that block. In version 1 every commit ends with
+ * a block.
  */
 final class WalFormat {
   static final int FRAME_HEADER_BYTES = 9;
+  static final int COMMIT_ALIGNMENT_BYTES = 8;
   static final int COMMIT = 1;
   static final int CHUNK = 2;
   private static final int MAGIC = 0x4c574a4c;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MIN_COMMIT_FRAME_BYTES = FRAME_HEADER_BYTES + 8;
   private static final int CHUNK_HEADER_BYTES = FRAME_HEADER_BYTES + 19;
 
@@ -55,18 +58,28 @@ final class WalFormat {
 
   private WalFormat() {}
 
+  /** Returns the length of a commit with the least padding. */
+  static int getCommitBytes(List<Chunk> chunks) {
+    return Math.ceilDiv(getUnpaddedBytes(chunks), COMMIT_ALIGNMENT_BYTES) * COMMIT_ALIGNMENT_BYTES;
+  }
+
+  private static int getUnpaddedBytes(List<Chunk> chunks) {
+    int byteCount = MIN_COMMIT_FRAME_BYTES;
+    for (Chunk chunk : chunks) {
+      byteCount += getChunkHeaderBytes(chunk.streamId()) + chunk.data().getLength();
+    }
+    return byteCount;
+  }
+
   /** Replaces the content of {@code buffer} with a commit that is valid at {@code position}. */
   static List<ChunkLocation> encodeCommit(
       List<Chunk> chunks, WalFileId file, long position, int alignmentBytes, ByteWriter buffer) {
-    int unpaddedBytes = MIN_COMMIT_FRAME_BYTES;
-    for (Chunk chunk : chunks) {
-      unpaddedBytes += CHUNK_HEADER_BYTES + encodeId(chunk).length + chunk.data().getLength();
-    }
+    long unpaddedEnd = position + getUnpaddedBytes(chunks);
     buffer.truncate(0);
     startFrame(buffer, COMMIT);
     buffer.writeInt(MAGIC);
     buffer.writeInt(FORMAT_VERSION);
-    int paddingIndex = buffer.reserve(Math.floorMod(-unpaddedBytes, alignmentBytes));
+    int paddingIndex = buffer.reserve(Math.floorMod(-unpaddedEnd, alignmentBytes));
     Arrays.fill(buffer.getArray(), paddingIndex, buffer.getSize(), (byte) 0);
     finishFrame(buffer, 0, file, position);
 
@@ -123,9 +136,9 @@ final class WalFormat {
    */
   static void checkFormatVersion(byte[] bytes, int index, WalFileId file) {
     int version = ByteReader.getInt(bytes, index + FRAME_HEADER_BYTES + 4);
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IllegalStateException(
-          file.getPath() + " has format version " + version + "; expected " + FORMAT_VERSION);
+          file.getPath() + " has format version " + version + "; expected 1 to " + FORMAT_VERSION);
     }
   }
 
@@ -158,8 +171,7 @@ final class WalFormat {
     buffer.setInt(index, computeChecksum(buffer.getArray(), index, length, file, position));
   }
 
-  private static int computeChecksum(
-      byte[] bytes, int index, int length, WalFileId file, long position) {
+  static int computeChecksum(byte[] bytes, int index, int length, WalFileId file, long position) {
     return Envelope.computeChecksum(bytes, index + 4, length - 4)
         ^ (int) HashCommon.murmurHash3(file.salt() + position);
   }

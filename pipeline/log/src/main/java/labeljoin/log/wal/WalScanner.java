@@ -46,7 +46,6 @@ public final class WalScanner {
   private final DiskFile file;
   private final WalFile.Summary summary;
   private final long endPosition;
-  private final int alignmentBytes;
   private final boolean skipsUnreadable;
   private final List<ChunkLocation> chunks = new ArrayList<>();
   private byte[] window = new byte[0];
@@ -55,37 +54,33 @@ public final class WalScanner {
   private long unreadableEnd;
 
   private WalScanner(
-      DiskFile file,
-      WalFile.Summary summary,
-      long endPosition,
-      int alignmentBytes,
-      boolean skipsUnreadable) {
+      DiskFile file, WalFile.Summary summary, long endPosition, boolean skipsUnreadable) {
     this.skipsUnreadable = skipsUnreadable;
     this.file = file;
     this.summary = summary;
     this.endPosition = endPosition;
-    this.alignmentBytes = alignmentBytes;
   }
 
   /**
-   * Scans a file of an earlier process to its end. It reads from the device, since that process may
-   * have left frames in the page cache that are not durable, or whose fsync has failed.
+   * Repairs a torn last block of an earlier process's file, and scans the file to its end. It reads
+   * from the device, since that process may have left frames in the page cache that are not
+   * durable, or whose fsync has failed.
    */
   public static Result recoverFile(
-      Disk disk, WalFile.Summary summary, int alignmentBytes, boolean skipsUnreadable) {
-    return scanFile(disk, summary, alignmentBytes, true, skipsUnreadable);
+      Disk disk, WalFile.Summary summary, int blockBytes, boolean skipsUnreadable) {
+    return scanFile(disk, summary, blockBytes, true, skipsUnreadable);
   }
 
   /** Scans a file up to its known length. */
   public static Result verifyFile(
-      Disk disk, WalFile.Summary summary, int alignmentBytes, boolean skipsUnreadable) {
-    return scanFile(disk, summary, alignmentBytes, false, skipsUnreadable);
+      Disk disk, WalFile.Summary summary, int blockBytes, boolean skipsUnreadable) {
+    return scanFile(disk, summary, blockBytes, false, skipsUnreadable);
   }
 
   private static Result scanFile(
       Disk disk,
       WalFile.Summary summary,
-      int alignmentBytes,
+      int blockBytes,
       boolean recovering,
       boolean skipsUnreadable) {
     String path = summary.id().getPath();
@@ -96,9 +91,11 @@ public final class WalScanner {
       disk.syncAndEvict(path);
     }
     try (DiskFile file = disk.open(path)) {
+      if (recovering) {
+        TailCopies.restoreBlocks(file, summary.id(), blockBytes, skipsUnreadable);
+      }
       long endPosition = recovering ? file.getSize() : Math.min(file.getSize(), summary.length());
-      return new WalScanner(file, summary, endPosition, alignmentBytes, skipsUnreadable)
-          .scanFrames();
+      return new WalScanner(file, summary, endPosition, skipsUnreadable).scanFrames();
     }
   }
 
@@ -153,6 +150,7 @@ public final class WalScanner {
 
   /** Returns the position of the first valid commit frame after {@code afterPosition}, or -1. */
   private long findNextCommit(long afterPosition) {
+    int alignmentBytes = WalFormat.COMMIT_ALIGNMENT_BYTES;
     for (long position = (afterPosition / alignmentBytes + 1) * alignmentBytes;
         position < endPosition;
         position += alignmentBytes) {

@@ -1,7 +1,5 @@
 package labeljoin.log.wal;
 
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +34,6 @@ public final class WriteAheadLog {
   /** The chunks of one append share {@code durable}, which the last of them completes. */
   private record PendingChunk(
       Chunk chunk, CompletableFuture<Endpoint.Empty> durable, boolean last) {}
-
-  private record Commit(List<ChunkLocation> locations, long endPosition) {}
 
   private static final class ChunkQueue {
     final ArrayDeque<PendingChunk> chunks = new ArrayDeque<>();
@@ -180,13 +176,19 @@ public final class WriteAheadLog {
 
   /** Replaces an old file, and after a failed write tests the disk with an empty commit. */
   public void runPeriodicTasks() {
-    if (!committing && directory.isActiveFileOld()) {
+    if (!committing && hasOldData()) {
       switchFileIfDue();
     }
     if (lastWriteFailed && !committing) {
       switchFileIfDue();
       startCommit();
     }
+  }
+
+  /** An idle log keeps a new file, but not the content of a recycled one. */
+  private boolean hasOldData() {
+    return directory.isActiveFileOld()
+        && (active == null || active.recycled() || active.file().getSummary().length() > 0);
   }
 
   private boolean isDiskFull() {
@@ -201,12 +203,13 @@ public final class WriteAheadLog {
 
   /** Until the next file is ready, commits extend the active one beyond its allocated size. */
   private void switchFileIfDue() {
+    boolean isFilled = active != null && active.file().getSummary().length() >= active.capacity();
     WalDirectory.PreparedFile next =
-        needsNewFile() || directory.isActiveFileOld() ? directory.takePreallocatedFile() : null;
+        needsNewFile() || hasOldData() ? directory.takePreallocatedFile(isFilled) : null;
     if (next != null) {
       if (active != null) {
-        active.file().filled = active.file().getSummary().length() >= active.capacity();
-        commitLoop.execute(active.handle()::close);
+        active.file().filled = isFilled;
+        commitLoop.execute(active.writer()::close);
       }
       active = next;
       activeFileDamaged = false;
@@ -243,34 +246,24 @@ public final class WriteAheadLog {
     scheduler.recordCommitStart();
     committing = true;
     commitStartMillis = clock.getMonotonicMillis();
-    long position = target.file().getSummary().length();
     loop.onComplete(
-        commitLoop.submit(() -> writeCommit(batch, target, position)),
+        commitLoop.submit(() -> writeCommit(batch, target)),
         commit -> finishCommit(batch, target.file(), commit),
         failure -> failCommit(batch, failure));
   }
 
-  private Commit writeCommit(
-      List<PendingChunk> batch, WalDirectory.PreparedFile target, long position) {
+  private WalFileWriter.Commit writeCommit(
+      List<PendingChunk> batch, WalDirectory.PreparedFile target) {
     long startNanos = clock.getMonotonicNanos();
-    WalFileId id = target.file().getId();
-    List<Chunk> chunks = batch.stream().map(PendingChunk::chunk).toList();
-    List<ChunkLocation> locations =
-        WalFormat.encodeCommit(chunks, id, position, limits.alignmentBytes(), commitBuffer);
-    try {
-      target
-          .handle()
-          .write(position, ByteBuffer.wrap(commitBuffer.getArray(), 0, commitBuffer.getSize()));
-    } catch (UncheckedIOException e) {
-      throw ServiceException.unavailable("cannot write " + id.getPath() + ": " + e.getMessage());
-    }
-    target.handle().sync();
-    syncListener.accept(id, position + commitBuffer.getSize());
+    List<Chunk> chunks = new ArrayList<>(batch.size());
+    batch.forEach(pending -> chunks.add(pending.chunk()));
+    WalFileWriter.Commit commit = target.writer().writeCommit(chunks, commitBuffer);
+    syncListener.accept(target.file().getId(), commit.endPosition());
     commitSeconds.accept((clock.getMonotonicNanos() - startNanos) / 1e9);
-    return new Commit(locations, position + commitBuffer.getSize());
+    return commit;
   }
 
-  private void finishCommit(List<PendingChunk> batch, WalFile file, Commit commit) {
+  private void finishCommit(List<PendingChunk> batch, WalFile file, WalFileWriter.Commit commit) {
     scheduler.recordCommitEnd();
     file.extendLength(commit.endPosition());
     commit.locations().forEach(location -> onDurable.accept(file, location));
@@ -284,7 +277,6 @@ public final class WriteAheadLog {
     startCommitIfDue();
   }
 
-  /** The next commit overwrites whatever part of this one was written. */
   private void failCommit(List<PendingChunk> batch, ServiceException failure) {
     if (!lastWriteFailed) {
       LOG.warn("{}", failure.getMessage());

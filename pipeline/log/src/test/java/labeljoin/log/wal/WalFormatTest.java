@@ -1,6 +1,7 @@
 package labeljoin.log.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,6 +123,23 @@ class WalFormatTest {
                 assertThat(scan.damagedBytes()).isPositive();
               }
             });
+  }
+
+  @Test
+  void readsFormatVersion1AndRefusesALaterOne() {
+    assertThat(scanBytes(setFirstFormatVersion(1), FILE, content.length).chunks())
+        .isEqualTo(locations);
+    assertThatIllegalStateException()
+        .isThrownBy(() -> scanBytes(setFirstFormatVersion(3), FILE, content.length))
+        .withMessageContaining("format version 3");
+  }
+
+  private byte[] setFirstFormatVersion(int version) {
+    byte[] bytes = content.clone();
+    ByteWriter.setInt(bytes, WalFormat.FRAME_HEADER_BYTES + 4, version);
+    int length = WalFormat.readFrameLength(bytes, 0, bytes.length);
+    ByteWriter.setInt(bytes, 0, WalFormat.computeChecksum(bytes, 0, length, FILE, 0));
+    return bytes;
   }
 
   @Test

@@ -95,7 +95,7 @@ class WriteAheadLogPropertyTest {
       Map<String, ByteBuffer> contents = new HashMap<>();
       for (WalFile.Summary file : savedListing.files()) {
         WalScanner.Result scan =
-            WalScanner.recoverFile(disk, file, process.getLimits().log().alignmentBytes(), false);
+            WalScanner.recoverFile(disk, file, process.getLimits().log().blockBytes(), false);
         assertThat(scan.damagedBytes()).as("a torn commit is no damage").isZero();
         for (ChunkLocation location : scan.chunks()) {
           var span =

@@ -7,7 +7,7 @@ package labeljoin.core.limits;
  * @param bufferBytes the bound on each queue of a writer and of the write-ahead log
  * @param callTimeoutMillis the timeout of a call to a peer
  * @param syncIntervalMillis how often two replicas exchange their inventories
- * @param alignmentBytes each commit starts at a multiple of this file position
+ * @param blockBytes the unit of a file that a power loss may destroy while any of it is written
  * @param extentBytes the longest file range that one index entry describes
  * @param reservedDiskBytes free space that the log leaves to the other components
  * @param stateReserveBytes the least space that is held for saving the state on a full disk
@@ -24,7 +24,7 @@ public record LogLimits(
     Pacing pacing,
     long callTimeoutMillis,
     long syncIntervalMillis,
-    int alignmentBytes,
+    int blockBytes,
     int extentBytes,
     long minFileBytes,
     long maxFileBytes,
@@ -57,7 +57,7 @@ public record LogLimits(
         /* pacing= */ Pacing.DEFAULT,
         /* callTimeoutMillis= */ 1000,
         /* syncIntervalMillis= */ 500,
-        /* alignmentBytes= */ 4096,
+        /* blockBytes= */ 4096,
         /* extentBytes= */ 256 << 10,
         /* minFileBytes= */ 1 << 20,
         /* maxFileBytes= */ 64 << 20,
@@ -78,7 +78,7 @@ public record LogLimits(
         newPacing,
         callTimeoutMillis,
         syncIntervalMillis,
-        alignmentBytes,
+        blockBytes,
         extentBytes,
         minFileBytes,
         maxFileBytes,

@@ -1,0 +1,69 @@
+package labeljoin.log.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import labeljoin.core.config.ConfigParser;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.limits.LogLimits;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.log.protocol.Chunk;
+import labeljoin.log.protocol.StreamIds;
+import labeljoin.log.protocol.StreamKind;
+import labeljoin.testkit.SimulatedProcess;
+import labeljoin.testkit.Simulator;
+import labeljoin.testkit.TestClusters;
+import org.junit.jupiter.api.Test;
+
+/** The clock is so fast that a file is replaced for its age every 500 ms. */
+class WalDirectoryTest {
+  private static final PipelineConfig CONFIG =
+      ConfigParser.parse(
+          "{clock: {origin: 2026-01-01T00:00:00Z, speed: 86400}, features: [{name: amount, type: float32}], label_sources: [{name: issuer, partitions: 1}], windows: [1d], retention: 20d, dedupe_window: 1h, training: {interval: 15m, completeness_threshold: 0.98}}");
+  private static final String STREAM_ID = StreamIds.createId("n1", StreamKind.LABELS, 1, 2, 3);
+
+  private final Simulator simulator = new Simulator(1, TestClusters.createSpec(3));
+  private final SimulatedProcess process = simulator.getMachine("n1").start();
+  private final LogLimits limits = process.getLimits().log();
+  private final EventLoop loop = process.createLoop("log");
+  private final WalDirectory directory =
+      new WalDirectory(
+          process,
+          () -> CONFIG,
+          limits,
+          loop,
+          process.createLoop("allocation"),
+          WalDirectory.Listing.EMPTY,
+          loop::execute);
+  private final WriteAheadLog log =
+      new WriteAheadLog(process, limits, loop, directory, (_, _) -> {});
+
+  @Test
+  void anIdleLogCreatesNoFurtherFiles() {
+    assertThat(runLog(0)).hasSize(2);
+  }
+
+  @Test
+  void filesThatAreReplacedForTheirAgeStaySmall() {
+    assertThat(runLog(10)).hasSizeGreaterThan(5).containsOnly(limits.minFileBytes());
+  }
+
+  @Test
+  void filesThatAreFilledQuicklyGrow() {
+    assertThat(runLog(2000)).endsWith(limits.maxFileBytes());
+  }
+
+  /** Appends {@code chunkBytes} every 10 ms, and returns the sizes of the files. */
+  private List<Long> runLog(int chunkBytes) {
+    loop.execute(log::start);
+    loop.repeatMillis(LogLimits.TICK_MILLIS, log::runPeriodicTasks);
+    if (chunkBytes > 0) {
+      Chunk chunk = new Chunk(STREAM_ID, 0, 0, true, new byte[chunkBytes]);
+      loop.repeatMillis(10, () -> log.append(List.of(chunk), true));
+    }
+    simulator.runForMillis(5000);
+    return directory.getListing().files().stream()
+        .map(file -> (long) process.getDisk().readAll(file.id().getPath()).length)
+        .toList();
+  }
+}
