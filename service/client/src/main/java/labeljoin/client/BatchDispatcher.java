@@ -256,7 +256,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
       return false;
     }
     send(best, batch, nowNanos);
-    if (best.coldStart.isCold()) {
+    if (best.coldStart.isCold() || best.latency.isSlow()) {
       hedgeToWarmStream(batch, nowNanos);
     }
     return true;
@@ -278,6 +278,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
       nextWarmStreamIndex = (nextWarmStreamIndex + 1) % streams.size();
       ScorerStream stream = streams.get(nextWarmStreamIndex);
       if (!stream.coldStart.isCold()
+          && !stream.latency.isSlow()
           && stream.canSend(batch)
           && stream.getDelayNanos(nowNanos) <= hedgeDelay.getNanos()) {
         send(stream, batch, nowNanos);

@@ -25,6 +25,7 @@ public final class ScorerLatency {
   private double meanNanos = Double.POSITIVE_INFINITY;
   private long lastReplyNanos;
   private int skippedCount;
+  private boolean isSlow;
 
   /** Records any reply, also one that a hedge has overtaken. */
   public void recordReply(long nowNanos, long latencyNanos) {
@@ -49,10 +50,15 @@ public final class ScorerLatency {
    * @param bestMeanNanos the lowest {@link #getMeanNanos} of the available scorers
    */
   public boolean takeTurn(double bestMeanNanos) {
-    boolean isSlow =
+    isSlow =
         initialReplyCount == INITIAL_REPLY_COUNT
             && meanNanos - bestMeanNanos > Math.max(bestMeanNanos, MIN_EXCESS_NANOS);
     skippedCount = isSlow ? (skippedCount + 1) % PROBE_INTERVAL_TURNS : 0;
     return skippedCount == 0;
+  }
+
+  /** Returns whether the scorer was slow at its last turn. Hedge its requests at once then. */
+  public boolean isSlow() {
+    return isSlow;
   }
 }

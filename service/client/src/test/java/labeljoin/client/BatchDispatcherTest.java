@@ -96,13 +96,24 @@ class BatchDispatcherTest {
         new BatchDispatcher(Duration.ofMillis(50), counters, () -> nowNanos);
     dispatcher.setScorers(List.of("a", "b", "c"), FakeChannel::new);
     dispatcher.maintainConnections(nowNanos);
+    List<String> firstReceivers = new ArrayList<>();
     for (int count = 0; count < 330; count++) {
+      receivers.clear();
       dispatcher.dispatch(createBatch(), nowNanos);
-      nowNanos += (receivers.getLast().equals("b") ? 30 : 5) * MILLISECOND_NANOS;
+      firstReceivers.add(receivers.getFirst());
+      boolean isSlow = receivers.getFirst().equals("b");
+      if (count >= 15) {
+        assertThat(receivers).hasSize(isSlow ? 2 : 1);
+      }
+      nowNanos += 5 * MILLISECOND_NANOS;
+      if (pendingReplies.size() == 2) {
+        pendingReplies.removeLast().run();
+      }
+      nowNanos += (isSlow ? 25 : 0) * MILLISECOND_NANOS;
       pendingReplies.removeFirst().run();
     }
-    assertThat(receivers.stream().filter("b"::equals).count()).isBetween(10L, 16L);
-    assertThat(receivers.stream().filter("a"::equals).count()).isBetween(155L, 165L);
+    assertThat(firstReceivers.stream().filter("b"::equals).count()).isBetween(10L, 16L);
+    assertThat(firstReceivers.stream().filter("a"::equals).count()).isBetween(155L, 165L);
   }
 
   @Test

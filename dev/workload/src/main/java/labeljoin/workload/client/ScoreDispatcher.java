@@ -125,12 +125,25 @@ final class ScoreDispatcher {
         }
         boolean isFirst = pending.lastScorer == null;
         hedgeTimers.add(new HedgeTimer(pending, transmit(pending, scorer)));
-        if (isFirst && ThreadLocalRandom.current().nextDouble() < settings.duplicateShare()) {
+        if (isFirst && scorer.latency.isSlow()) {
+          tryHedge(pending);
+        } else if (isFirst
+            && ThreadLocalRandom.current().nextDouble() < settings.duplicateShare()) {
           sendDuplicate(pending, scorers.get((scorers.indexOf(scorer) + 1) % scorers.size()));
         }
       }
       waiting.remove();
     }
+  }
+
+  private boolean tryHedge(Pending pending) {
+    ScorerPool scorer = hedgeCredit >= 1 ? chooseScorer(pending.lastScorer) : null;
+    if (scorer != null) {
+      hedgeCredit--;
+      hedgedCount.increment();
+      transmit(pending, scorer);
+    }
+    return scorer != null;
   }
 
   private void sendDuplicate(Pending pending, ScorerPool scorer) {
@@ -151,14 +164,8 @@ final class ScoreDispatcher {
         && (now - hedgeTimers.element().sentNanos() >= hedgeDelay.getNanos()
             || hedgeTimers.element().pending().result.isDone())) {
       Pending pending = hedgeTimers.element().pending();
-      if (!pending.result.isDone() && pending.outstandingCount == 1) {
-        ScorerPool scorer = hedgeCredit >= 1 ? chooseScorer(pending.lastScorer) : null;
-        if (scorer == null) {
-          break;
-        }
-        hedgeCredit--;
-        hedgedCount.increment();
-        transmit(pending, scorer);
+      if (!pending.result.isDone() && pending.outstandingCount == 1 && !tryHedge(pending)) {
+        break;
       }
       hedgeTimers.remove();
     }
