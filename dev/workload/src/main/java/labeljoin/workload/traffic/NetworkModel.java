@@ -3,7 +3,9 @@ package labeljoin.workload.traffic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,6 +74,22 @@ public final class NetworkModel {
   /** Without {@code hasAggregates}, the trees read the caller's features alone. */
   public static String formatModel(long seed, CardNetwork network, boolean hasAggregates) {
     return new NetworkModel(seed, network, hasAggregates).formatModel();
+  }
+
+  /** Returns rows like those that the splits divide. A number is a Float, and NaN if missing. */
+  public static List<Map<String, Object>> drawRows(long seed, CardNetwork network) {
+    return IntStream.range(0, ROW_COUNT).mapToObj(new NetworkModel(seed, network, true)::getRow).toList();
+  }
+
+  private Map<String, Object> getRow(int row) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    for (int input = 0; input < names.size(); input++) {
+      float value = columns[input][row];
+      values.put(
+          names.get(input),
+          isCategorical(input) ? categories.get(input - CardNetwork.FLOAT_COUNT).get((int) value) : (Object) value);
+    }
+    return values;
   }
 
   private void drawFeatures(int row, long key) {

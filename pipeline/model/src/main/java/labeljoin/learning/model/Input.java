@@ -1,6 +1,7 @@
 package labeljoin.learning.model;
 
 import labeljoin.core.record.DerivedFeatures;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,11 @@ public record Input(
           case EVENT_TIME -> eventTime;
           case PAYMENT_HASH -> hashPayment(record);
         };
+    return applyTable(key);
+  }
+
+  /** Returns the code or the risk level of {@code key}, or itself if this input has no table. */
+  long applyTable(long key) {
     if (categories != null) {
       return categories.findCode(key);
     }
@@ -89,10 +95,18 @@ public record Input(
     return HASHER.hashLongLongToLong(hash, 0) >>> 1;
   }
 
-  private static long computeFeatureKey(PredictionRecord record, int index, boolean fullHash) {
+  static long computeFeatureKey(PredictionRecord record, int index, boolean fullHash) {
     if (index >= record.getFeatureCount() || !record.isPresent(index)) {
       return MISSING;
     }
+    if (record.getType(index) == FeatureType.FLOAT32) {
+      return convertToKey(Float.intBitsToFloat((int) record.getBits(index)));
+    }
+    return computeOtherKey(record, index, fullHash);
+  }
+
+  /** Is separate so that the compiler inlines the common case. */
+  private static long computeOtherKey(PredictionRecord record, int index, boolean fullHash) {
     return switch (record.getType(index)) {
       case FLOAT32, FLOAT64 -> convertToKey(record.getNumber(index));
       case INT64, BOOL -> Math.max(MISSING + 1, record.getBits(index));

@@ -1,213 +1,242 @@
 package labeljoin.learning.model;
 
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 
 /**
- * A {@link Forest} at the present time, laid out for scoring many records at once. It returns the
- * same bits as {@link Forest#computeMargin} with an event time of {@link Long#MAX_VALUE}.
- * Thread-safe. journal/scoring-by-column.md has the measurements.
+ * A {@link Forest} at the present time, laid out for scoring. It returns the same bits as {@link
+ * Forest#computeMargin} with an event time of {@link Long#MAX_VALUE}. Thread-safe.
+ * journal/scoring-by-column.md has the measurements.
  *
- * <p>A set of rows is a bit mask, so each split is evaluated once for all rows, without a branch:
- *
- * <ol>
- *   <li>For each bound of each input, a mask holds the rows whose key is at least that bound.
- *   <li>A tree's leaves are numbered from left to right. Each split is the border before one leaf,
- *       and yields the rows that end in that leaf or a later one.
- *   <li>Crossing a border flips one bit of the leaf number's Gray code. So XORing the borders'
- *       masks gives each bit of that code for all rows, and the code indexes the leaf values.
- * </ol>
+ * <p>Each record becomes {@link Operands}. The trees of a block then descend together, one level at
+ * a time, in a {@link TreeHeap}. All rows pass one block before the next, so that it stays in the
+ * cache. A path that is longer than the block's heap goes on in a heap of subtrees.
  */
 final class ServingForest {
   private static final int MAX_ROW_COUNT = Model.MAX_BATCH_SIZE;
+  private static final int MAX_BLOCK_DEPTH = 8;
+  private static final int SUBTREE_DEPTH = 4;
+  private static final int MAX_BLOCK_TREE_COUNT = 256;
 
-  /** For fewer rows, following one path per tree is less work than evaluating every split. */
-  private static final int MIN_COLUMN_ROW_COUNT = 4;
+  /** A block's heap takes 8 bytes a leaf, and should fit the second-level cache. */
+  private static final int MAX_BLOCK_LEAF_COUNT = 1 << 14;
 
-  private static final int BORDER_BITS = 9;
-  private static final int BORDER_MASK = (1 << BORDER_BITS) - 1;
-  private static final int SPLIT_WORD_COUNT = 3;
+  // A leaf is the bits of its value, or a NaN that holds the index of a subtree or additive value.
+  private static final int FIRST_SUBTREE = 0x7F800001;
+  private static final int FIRST_ADDITIVE_VALUE = 0xFF800001;
 
-  /** Maps bit i of the index to the lowest bit of byte i. */
-  private static final long[] SPREAD_BITS =
-      IntStream.range(0, 1 << Byte.SIZE)
-          .mapToLong(bits -> Long.expand(bits, 0x0101010101010101L))
-          .toArray();
+  /** Consecutive trees. {@code heapIndexes} has the index in the heap of each. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Block(TreeHeap heap, int[] heapIndexes, boolean hasSubtrees) {}
 
   /** Holds nothing between calls. */
   private static final class Buffers {
-    final long[] column = new long[MAX_ROW_COUNT];
-    final long[] borderMasks = new long[BORDER_MASK + 1];
-    final long[] codeMasks = new long[Byte.SIZE];
-    final long[] codes = new long[MAX_ROW_COUNT / Long.BYTES];
-    long[] boundMasks = {};
-    long[][] keysByRow = {{}};
+    final int[] positions = new int[MAX_BLOCK_TREE_COUNT];
+    final int[] leaves = new int[MAX_BLOCK_TREE_COUNT];
+    final int[] pendingTrees = new int[MAX_BLOCK_TREE_COUNT];
+    long[] keys = new long[1];
+    int[][] operandsByRow = new int[MAX_ROW_COUNT][1];
   }
 
   private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
 
   private final Forest forest;
-  private final ForestLayout layout;
-
-  /** Each split's masks of its low bound and of the bound after its range, and its borders. */
-  private final int[] splitWords;
+  private final Operands operands;
+  private final Block[] blocks;
+  private final TreeHeap subtrees;
+  private final float[] additiveValues;
 
   ServingForest(Forest forest) {
     this.forest = forest;
-    layout = new ForestLayout(forest);
-    splitWords = layout.splits.stream().flatMapToInt(this::encodeSplit).toArray();
+    List<DecisionNode> trees = DecisionNode.convertTrees(forest);
+    Operands.Builder splits = new Operands.Builder(forest.inputs(), listSplits(trees));
+    operands = splits.build();
+    LeafEncoder leaves = new LeafEncoder();
+    List<Block> allBlocks = new ArrayList<>();
+    for (int start = 0, end = 0; start < trees.size(); start = end) {
+      for (int leafCount = 0;
+          end < trees.size() && end - start < MAX_BLOCK_TREE_COUNT && leafCount < MAX_BLOCK_LEAF_COUNT;
+          end++) {
+        leafCount += 1 << getBlockDepth(trees.get(end));
+      }
+      allBlocks.add(createBlock(trees.subList(start, end), splits, leaves));
+    }
+    blocks = allBlocks.toArray(Block[]::new);
+    leaves.addNestedSubtrees();
+    subtrees =
+        new TreeHeap(leaves.subtrees, _ -> SUBTREE_DEPTH, splits::getWord, leaves::encodeLeaf);
+    additiveValues = leaves.additiveValues.toFloatArray();
   }
 
   Forest getForest() {
     return forest;
   }
 
-  private IntStream encodeSplit(ForestLayout.Split split) {
-    int input = forest.inputIndexes()[split.node()];
-    int start = layout.boundStarts[input];
-    int end = layout.boundStarts[input + 1] - 1;
-    return IntStream.of(
-        findBound(start, end, forest.lowKeys()[split.node()]),
-        findBound(start, end, forest.highKeys()[split.node()]) + 1,
-        (((split.endLeaf() << BORDER_BITS) | split.startLeaf()) << BORDER_BITS) | split.border());
-  }
-
   /** Returns the log-odds of fraud for {@code record}. */
   double computeMargin(PredictionRecord record) {
-    long[] keys = getBuffers().keysByRow[0];
-    for (int input : layout.usedInputs) {
-      keys[input] = forest.inputs().get(input).computeKey(record, Long.MAX_VALUE);
-    }
-    double margin = forest.intercept();
-    for (int root : forest.roots()) {
-      margin = forest.applyTree(root, keys, margin);
-    }
-    return margin;
+    double[] margins = new double[1];
+    computeMargins(new PredictionRecord[] {record}, 1, margins);
+    return margins[0];
   }
 
   /** Does the same for the first {@code rowCount} records, at most {@link #MAX_ROW_COUNT}. */
   void computeMargins(PredictionRecord[] records, int rowCount, double[] margins) {
-    if (rowCount < MIN_COLUMN_ROW_COUNT) {
+    if (operands.getCount() > Operands.MAX_COUNT) {
+      long[] keys = new long[forest.inputs().size()];
       for (int row = 0; row < rowCount; row++) {
-        margins[row] = computeMargin(records[row]);
+        margins[row] = forest.computeMargin(records[row], Long.MAX_VALUE, keys);
       }
       return;
     }
-    Buffers buffers = getBuffers();
-    for (int input : layout.usedInputs) {
-      computeBoundMasks(input, records, rowCount, buffers);
+    Buffers buffers = BUFFERS.get();
+    if (buffers.operandsByRow[0].length < operands.getCount()) {
+      int length = Integer.highestOneBit(2 * operands.getCount() - 1);
+      buffers.keys = new long[length];
+      buffers.operandsByRow = new int[MAX_ROW_COUNT][length];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      operands.computeOperands(records[row], buffers.keys, buffers.operandsByRow[row]);
     }
     Arrays.fill(margins, 0, rowCount, forest.intercept());
-    for (ForestLayout.Tree tree : layout.trees) {
-      if (tree.leafCount() > 0) {
-        computeCodes(tree, rowCount, buffers);
-        addLeaves(tree, rowCount, buffers.codes, margins);
+    for (Block block : blocks) {
+      for (int row = 0; row < rowCount; row++) {
+        margins[row] = addBlock(block, buffers.operandsByRow[row], buffers, margins[row]);
+      }
+    }
+  }
+
+  /** Adds the leaves in the order of the trees, as the forest does. */
+  private double addBlock(Block block, int[] rowOperands, Buffers buffers, double startMargin) {
+    TreeHeap heap = block.heap;
+    int[] positions = buffers.positions;
+    heap.descendAll(rowOperands, positions);
+    double margin = startMargin;
+    if (block.hasSubtrees) {
+      descendSubtrees(heap, rowOperands, buffers);
+      for (int index : block.heapIndexes) {
+        margin = addLeaf(margin, buffers.leaves[index]);
+      }
+    } else {
+      for (int index : block.heapIndexes) {
+        margin = addLeaf(margin, heap.getLeaf(positions[index]));
+      }
+    }
+    return margin;
+  }
+
+  private double addLeaf(double margin, int leaf) {
+    float value = Float.intBitsToFloat(leaf);
+    return Float.isNaN(value)
+        ? Forest.addOdds(margin, additiveValues[leaf - FIRST_ADDITIVE_VALUE])
+        : margin + value;
+  }
+
+  /** Sets {@code buffers.leaves} to the final leaf of each tree of {@code blockHeap}. */
+  private void descendSubtrees(TreeHeap blockHeap, int[] rowOperands, Buffers buffers) {
+    int[] positions = buffers.positions;
+    int[] pendingTrees = buffers.pendingTrees;
+    int count = blockHeap.layout.roots.length;
+    Arrays.setAll(pendingTrees, index -> index);
+    for (TreeHeap heap = blockHeap; count > 0; heap = subtrees) {
+      int pendingCount = 0;
+      for (int index = 0; index < count; index++) {
+        int leaf = heap.getLeaf(positions[index]);
+        int tree = pendingTrees[index];
+        buffers.leaves[tree] = leaf;
+        // Without a branch: the next tree overwrites these unless the leaf is a subtree.
+        pendingTrees[pendingCount] = tree;
+        positions[pendingCount] = subtrees.layout.roots[0] + (leaf - FIRST_SUBTREE);
+        pendingCount += (int) ((FIRST_SUBTREE - 1L - leaf) >>> 63);
+      }
+      count = pendingCount;
+      subtrees.descend(rowOperands, positions, count);
+    }
+  }
+
+  private static int getBlockDepth(DecisionNode tree) {
+    return Math.min(MAX_BLOCK_DEPTH, tree.depth);
+  }
+
+  private static List<DecisionNode> listSplits(List<DecisionNode> trees) {
+    List<DecisionNode> splits = new ArrayList<>();
+    Set<DecisionNode> visited = new ObjectOpenHashSet<>();
+    for (ArrayDeque<DecisionNode> stack = new ArrayDeque<>(trees); !stack.isEmpty(); ) {
+      DecisionNode node = stack.pop();
+      if (!node.isLeaf() && visited.add(node)) {
+        splits.add(node);
+        stack.push(node.getChild(0));
+        stack.push(node.getChild(1));
+      }
+    }
+    return splits;
+  }
+
+  private static Block createBlock(
+      List<DecisionNode> trees, Operands.Builder splits, LeafEncoder leaves) {
+    List<Integer> order =
+        IntStream.range(0, trees.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> -getBlockDepth(trees.get(index))))
+            .toList();
+    int[] heapIndexes = new int[trees.size()];
+    for (int index = 0; index < heapIndexes.length; index++) {
+      heapIndexes[order.get(index)] = index;
+    }
+    return new Block(
+        new TreeHeap(
+            order.stream().map(trees::get).toList(),
+            ServingForest::getBlockDepth,
+            splits::getWord,
+            leaves::encodeLeaf),
+        heapIndexes,
+        trees.stream().anyMatch(tree -> tree.depth > MAX_BLOCK_DEPTH));
+  }
+
+  /** Numbers the subtrees and the additive values that leaves refer to. */
+  private static final class LeafEncoder {
+    final List<DecisionNode> subtrees = new ArrayList<>();
+    final FloatArrayList additiveValues = new FloatArrayList();
+    private final Object2IntMap<DecisionNode> codes = new Object2IntOpenHashMap<>();
+
+    int encodeLeaf(DecisionNode node) {
+      // Adding NaN as odds gives NaN too.
+      if (node.inputIndex == Forest.LEAF && !Float.isNaN(node.value)) {
+        return Float.floatToIntBits(node.value);
+      } else if (!codes.containsKey(node) && node.isLeaf()) {
+        codes.put(node, FIRST_ADDITIVE_VALUE + additiveValues.size());
+        additiveValues.add(node.value);
+      } else if (!codes.containsKey(node)) {
+        codes.put(node, FIRST_SUBTREE + subtrees.size());
+        subtrees.add(node);
+      }
+      return codes.getInt(node);
+    }
+
+    /** Adds the subtrees below the subtrees, at any depth. */
+    void addNestedSubtrees() {
+      for (int index = 0; index < subtrees.size(); index++) {
+        encodeDescendants(subtrees.get(index), SUBTREE_DEPTH);
+      }
+    }
+
+    private void encodeDescendants(DecisionNode node, int depth) {
+      if (depth == 0 || node.isLeaf()) {
+        encodeLeaf(node);
       } else {
-        for (int row = 0; row < rowCount; row++) {
-          margins[row] = forest.applyTree(tree.root(), buffers.keysByRow[row], margins[row]);
-        }
+        encodeDescendants(node.getChild(0), depth - 1);
+        encodeDescendants(node.getChild(1), depth - 1);
       }
-    }
-  }
-
-  private Buffers getBuffers() {
-    Buffers buffers = BUFFERS.get();
-    if (buffers.boundMasks.length < layout.bounds.length) {
-      buffers.boundMasks = new long[layout.bounds.length];
-    }
-    if (buffers.keysByRow[0].length <= forest.inputs().size()) {
-      buffers.keysByRow = new long[MAX_ROW_COUNT][forest.inputs().size() + 1];
-    }
-    return buffers;
-  }
-
-  private void computeBoundMasks(
-      int inputIndex, PredictionRecord[] records, int rowCount, Buffers buffers) {
-    Input input = forest.inputs().get(inputIndex);
-    long[] column = buffers.column;
-    for (int row = 0; row < rowCount; row++) {
-      column[row] = input.computeKey(records[row], Long.MAX_VALUE);
-    }
-    for (int row = 0; layout.hasLargeTree && row < rowCount; row++) {
-      buffers.keysByRow[row][inputIndex] = column[row];
-    }
-    long[] masks = buffers.boundMasks;
-    int start = layout.boundStarts[inputIndex];
-    int end = layout.boundStarts[inputIndex + 1] - 1;
-    Arrays.fill(masks, start, end + 1, 0);
-    for (int row = 0; row < rowCount; row++) {
-      masks[findBound(start, end, column[row])] |= 1L << row;
-    }
-    long laterRows = 0;
-    for (int bound = end - 1; bound >= start; bound--) {
-      laterRows |= masks[bound];
-      masks[bound] = laterRows;
-    }
-  }
-
-  /**
-   * Returns the index of the highest bound up to {@code key}, from {@code start} before {@code
-   * end}.
-   */
-  private int findBound(int start, int end, long key) {
-    long[] bounds = layout.bounds;
-    int index = start;
-    // A binary search without branches on the data, which would be mispredicted half of the time.
-    for (int count = end - start; count > 1; count -= count >>> 1) {
-      int half = count >>> 1;
-      long bound = bounds[index + half];
-      long difference = key - bound;
-      index += half & ~(int) ((difference ^ ((key ^ bound) & (difference ^ key))) >> 63);
-    }
-    return index;
-  }
-
-  /** Sets one byte of {@code buffers.codes} per row: the Gray code of its leaf's number. */
-  private void computeCodes(ForestLayout.Tree tree, int rowCount, Buffers buffers) {
-    long[] boundMasks = buffers.boundMasks;
-    long[] borders = buffers.borderMasks;
-    long[] codeMasks = buffers.codeMasks;
-    int borderMask = borders.length - 1;
-    borders[0] = -1;
-    borders[tree.leafCount()] = 0;
-    for (int bit = 0; bit < Byte.SIZE; bit++) {
-      codeMasks[bit] = 0;
-    }
-    int[] words = splitWords;
-    int end = (tree.firstSplit() + tree.leafCount() - 1) * SPLIT_WORD_COUNT;
-    for (int offset = tree.firstSplit() * SPLIT_WORD_COUNT;
-        offset < end;
-        offset += SPLIT_WORD_COUNT) {
-      long outside = ~boundMasks[words[offset]] | boundMasks[words[offset + 1]];
-      int word = words[offset + 2];
-      long laterRows =
-          (borders[(word >>> BORDER_BITS) & borderMask] & outside)
-              | borders[(word >>> (2 * BORDER_BITS)) & borderMask];
-      borders[word & borderMask] = laterRows;
-      codeMasks[Integer.numberOfTrailingZeros(word) & (codeMasks.length - 1)] ^= laterRows;
-    }
-    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(tree.leafCount() - 1);
-    for (int row = 0; row < rowCount; row += Long.BYTES) {
-      long codes = 0;
-      for (int bit = 0; bit < bitCount; bit++) {
-        codes |= SPREAD_BITS[(int) (codeMasks[bit] >>> row) & 0xFF] << bit;
-      }
-      buffers.codes[row / Long.BYTES] = codes;
-    }
-  }
-
-  private void addLeaves(ForestLayout.Tree tree, int rowCount, long[] codes, double[] margins) {
-    float[] values = layout.values;
-    boolean hasAdditiveLeaf = tree.hasAdditiveLeaf();
-    for (int row = 0; row < rowCount; row++) {
-      // A shift takes its distance modulo 64.
-      int leaf = tree.firstValue() + ((int) (codes[row >>> 3] >>> (row * Byte.SIZE)) & 0xFF);
-      margins[row] =
-          hasAdditiveLeaf && layout.additiveValues.get(leaf)
-              ? Forest.addOdds(margins[row], values[leaf])
-              : margins[row] + values[leaf];
     }
   }
 }
