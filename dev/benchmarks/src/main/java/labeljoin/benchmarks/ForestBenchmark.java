@@ -67,9 +67,11 @@ public final class ForestBenchmark {
     List<Map<String, Object>> rows = NetworkModel.drawRows(2, network);
     PredictionRecord[] records = createRecords(schema, rows);
     measure(ImportedModel.compileFile(Files.readAllBytes(modelFile), schema).artifact(), records);
-    List<String> lines = new ArrayList<>(List.of(String.join(",", rows.getFirst().keySet()) + ",score"));
+    List<String> lines =
+        new ArrayList<>(List.of(String.join(",", rows.getFirst().keySet()) + ",score"));
     for (int row = 0; row < records.length; row++) {
-      String values = rows.get(row).values().stream().map(Object::toString).collect(Collectors.joining(","));
+      String values =
+          rows.get(row).values().stream().map(Object::toString).collect(Collectors.joining(","));
       lines.add(values + "," + records[row].score);
     }
     Files.write(directory.resolve("rows.csv"), lines, StandardCharsets.UTF_8);
@@ -88,8 +90,7 @@ public final class ForestBenchmark {
         boolean isInteger = record.getType(index) == FeatureType.INT64;
         switch (rows.get(row).get(schema.features().get(index).name())) {
           case String text -> record.setString(index, text);
-          case Float number when isInteger ->
-              record.setBits(index, number.longValue());
+          case Float number when isInteger -> record.setBits(index, number.longValue());
           case Float number when !number.isNaN() -> record.setFloat32(index, number);
           case null, default -> record.setMissing(index);
         }

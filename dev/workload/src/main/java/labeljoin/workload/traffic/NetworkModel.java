@@ -78,7 +78,9 @@ public final class NetworkModel {
 
   /** Returns rows like those that the splits divide. A number is a Float, and NaN if missing. */
   public static List<Map<String, Object>> drawRows(long seed, CardNetwork network) {
-    return IntStream.range(0, ROW_COUNT).mapToObj(new NetworkModel(seed, network, true)::getRow).toList();
+    return IntStream.range(0, ROW_COUNT)
+        .mapToObj(new NetworkModel(seed, network, true)::getRow)
+        .toList();
   }
 
   private Map<String, Object> getRow(int row) {
@@ -87,7 +89,9 @@ public final class NetworkModel {
       float value = columns[input][row];
       values.put(
           names.get(input),
-          isCategorical(input) ? categories.get(input - CardNetwork.FLOAT_COUNT).get((int) value) : (Object) value);
+          isCategorical(input)
+              ? categories.get(input - CardNetwork.FLOAT_COUNT).get((int) value)
+              : (Object) value);
     }
     return values;
   }

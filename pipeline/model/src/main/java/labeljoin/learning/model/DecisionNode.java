@@ -39,7 +39,8 @@ final class DecisionNode {
     secondChild = null;
   }
 
-  private DecisionNode(int inputIndex, long[] rangeStarts, DecisionNode first, DecisionNode second) {
+  private DecisionNode(
+      int inputIndex, long[] rangeStarts, DecisionNode first, DecisionNode second) {
     this.inputIndex = inputIndex;
     value = 0;
     this.rangeStarts = rangeStarts;
@@ -115,7 +116,7 @@ final class DecisionNode {
       DecisionNode next = isInside ? inside : outside;
       if (isInside ? mergesInside : mergesOutside) {
         int range = Arrays.binarySearch(next.rangeStarts, key);
- next = next.getChild(range < 0 ? ~range - 1 : range);
+        next = next.getChild(range < 0 ? ~range - 1 : range);
       }
       if (starts.isEmpty() || next != children[(starts.size() - 1) % 2]) {
         children[starts.size() % 2] = next;

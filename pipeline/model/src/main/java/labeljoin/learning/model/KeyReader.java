@@ -85,7 +85,8 @@ final class KeyReader {
     CategoryCodes categories = input.categories();
     long[] listedKeys =
         categories == null ? Objects.requireNonNull(input.riskTable()).hashes() : categories.keys();
-    Long2LongOpenHashMap table = new Long2LongOpenHashMap(listedKeys.length, Hash.VERY_FAST_LOAD_FACTOR);
+    Long2LongOpenHashMap table =
+        new Long2LongOpenHashMap(listedKeys.length, Hash.VERY_FAST_LOAD_FACTOR);
     table.defaultReturnValue(categories == null ? 0 : Input.MISSING);
     table.put(Input.MISSING, input.applyTable(Input.MISSING));
     for (long key : listedKeys) {

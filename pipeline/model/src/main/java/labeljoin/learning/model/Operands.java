@@ -161,7 +161,9 @@ final class Operands {
           starts.add(split.rangeStarts[range]);
         }
       }
-      if (isThreshold(splits.getFirst()) ? starts.size() - 1 > MAX_RANK : splits.size() > MAX_SETS_PER_GROUP) {
+      if (isThreshold(splits.getFirst())
+          ? starts.size() - 1 > MAX_RANK
+          : splits.size() > MAX_SETS_PER_GROUP) {
         addGroups(input, splits.subList(0, splits.size() / 2));
         addGroups(input, splits.subList(splits.size() / 2, splits.size()));
       } else {
@@ -194,7 +196,8 @@ final class Operands {
         int shift = 2 * (index % SETS_PER_OPERAND);
         words.put(split, (operandCount + offset) << SHIFT_BITS | shift);
         for (long start : split.rangeStarts) {
-          table[Arrays.binarySearch(group.bounds, start) * width + offset] ^= Integer.MIN_VALUE >>> shift;
+          table[Arrays.binarySearch(group.bounds, start) * width + offset] ^=
+              Integer.MIN_VALUE >>> shift;
         }
       }
       Arrays.fill(table, 0, width, -1);

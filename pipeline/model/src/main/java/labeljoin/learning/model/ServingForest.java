@@ -66,7 +66,9 @@ final class ServingForest {
     List<Block> allBlocks = new ArrayList<>();
     for (int start = 0, end = 0; start < trees.size(); start = end) {
       for (int leafCount = 0;
-          end < trees.size() && end - start < MAX_BLOCK_TREE_COUNT && leafCount < MAX_BLOCK_LEAF_COUNT;
+          end < trees.size()
+              && end - start < MAX_BLOCK_TREE_COUNT
+              && leafCount < MAX_BLOCK_LEAF_COUNT;
           end++) {
         leafCount += 1 << getBlockDepth(trees.get(end));
       }

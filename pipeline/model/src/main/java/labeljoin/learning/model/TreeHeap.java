@@ -58,7 +58,9 @@ final class TreeHeap {
     }
   }
 
-  /** Moves the first {@code count} of {@code positions} from roots of the greatest depth to leaves. */
+  /**
+   * Moves the first {@code count} of {@code positions} from roots of the greatest depth to leaves.
+   */
   void descend(int[] operands, int[] positions, int count) {
     for (int level = 0; level < layout.treeCounts.length; level++) {
       descendLevel(words, operands, positions, count);

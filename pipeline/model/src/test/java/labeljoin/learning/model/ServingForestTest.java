@@ -32,8 +32,14 @@ class ServingForestTest {
           new Input(Input.Kind.FEATURE, 0, null),
           new Input(Input.Kind.FEATURE, 1, null),
           new Input(Input.Kind.FEATURE, 1, null, false),
-          new Input(Input.Kind.FEATURE, 1, new RiskTable(new long[] {-5, 0, 7}, new byte[] {7, -1, 1})),
-          new Input(Input.Kind.IMPORTED_FEATURE, 1, null, true, new CategoryCodes(new long[] {-1, 0, 7}, new int[] {7, 1, 0})));
+          new Input(
+              Input.Kind.FEATURE, 1, new RiskTable(new long[] {-5, 0, 7}, new byte[] {7, -1, 1})),
+          new Input(
+              Input.Kind.IMPORTED_FEATURE,
+              1,
+              null,
+              true,
+              new CategoryCodes(new long[] {-1, 0, 7}, new int[] {7, 1, 0})));
 
   @Property(tries = 3000, seed = "1")
   void marginEqualsThatOfTheForest(@ForAll long seed) {
@@ -171,7 +177,9 @@ class ServingForestTest {
       if (depth > 0 && random.nextInt(5) > 0) {
         long highKey = random.nextInt(keyCount);
         long lowKey =
-            random.nextInt(4) == 0 ? random.nextLong(highKey + 1) : Input.MISSING + random.nextInt(2);
+            random.nextInt(4) == 0
+                ? random.nextLong(highKey + 1)
+                : Input.MISSING + random.nextInt(2);
         splitLeaf(node, random.nextInt(1, INPUTS.size()), lowKey, highKey);
         growNode(nodes.get(node).child, depth - 1);
         growNode(nodes.get(node).child + 1, depth - 1);
