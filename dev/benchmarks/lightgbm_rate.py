@@ -34,9 +34,7 @@ def main() -> None:
         scores = booster.predict(inputs, num_threads=1)
         micros = 1e6 * (time.process_time() - start_seconds) / len(rows)
         print(f"{len(rows)} rows a call: {micros:.2f} µs a row")
-    print(
-        f"largest relative difference: {numpy.max(numpy.abs(table[:, -1] / scores - 1)):.1e}"
-    )
+    print(f"largest relative difference: {numpy.max(numpy.abs(table[:, -1] / scores - 1)):.1e}")
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ import java.util.UUID;
  * A generated payment and its ground truth. Feature values are computed on each call.
  *
  * @param key the seed of this payment's random draws
+ * @param subMillisNanos how far into the millisecond of {@code eventTime} it is due
  * @param merchantIndex 0 for the hot merchant, and otherwise a Zipf rank
  * @param trueProbability the probability of {@code isFraud}, given features, merchant and time
  * @param isFraud unless {@code isDeclined}, equal to the final label in a window of 60 days
@@ -17,6 +18,7 @@ public record Payment(
     long sequence,
     long key,
     long eventTime,
+    int subMillisNanos,
     int merchantIndex,
     double trueProbability,
     boolean isFraud,

@@ -15,7 +15,7 @@ class MeasurementTest {
       new Measurement(new ClusterClock(0, System.nanoTime() - 10_000_000_000L, 100), 0, 2);
 
   private static Payment createPayment(long eventTime) {
-    return new Payment(0, 0, eventTime, 0, 0.25, false, false, false);
+    return new Payment(0, 0, eventTime, 0, 0, 0.25, false, false, false);
   }
 
   @Test
