@@ -87,6 +87,21 @@ class LoadCommandsTest {
   }
 
   @Test
+  void benchAuditsTheAggregatesOfTheNetworkWorkload() throws Exception {
+    String output =
+        runCommand(
+            "bench",
+            "--workload network --cards 500 --rate 100 --seconds 4 --warmup-seconds 2 --seed 1 --connections 6"
+                + SMALL_NODES);
+    JsonNode figures = new ObjectMapper().readTree(output.lines().toList().getLast());
+    assertThat(figures.required("audit_passed").asBoolean()).isTrue();
+    assertThat(figures.required("live_count").asLong()).isEqualTo(4 * 500 + 6 * 100);
+    assertThat(figures.required("audited_aggregate_count").asLong()).isPositive();
+    assertThat(figures.required("on_time_share").asDouble())
+        .isLessThanOrEqualTo(1 - figures.required("over_25_ms_count").asLong() / 400.0 + 0.01);
+  }
+
+  @Test
   void benchPrintsItsConfigurationWithoutCallingTheClusterAtUrl() {
     String url = "http://127.0.0.1:" + LoopbackPorts.reserveBasePort(1);
     assertThat(runCommand("bench", "--print-config --url " + url)).contains("label_sources:");

@@ -72,8 +72,11 @@ public final class BenchCommand extends LoadCommand {
           "Authorizations per second. Default: 40,000, or 80,000 for the network workload.")
   private @Nullable Integer rateOption;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "The length of the measurement.")
-  private int secondCount = 30;
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "The length of the measurement. Default: 30, or 120 for the network workload.")
+  private @Nullable Integer secondCountOption;
 
   @Option(
       names = "--pending",
@@ -240,6 +243,8 @@ public final class BenchCommand extends LoadCommand {
 
   private BenchmarkSettings createSettings() {
     int rate = Objects.requireNonNullElse(rateOption, workload.isNetwork() ? 80_000 : 40_000);
+    int secondCount =
+        Objects.requireNonNullElse(secondCountOption, workload.isNetwork() ? 120 : 30);
     requireRange("--rate", rate, 1, 100_000_000);
     requireRange("--seconds", secondCount, 1, 86_400);
     requireRange("--pending", (double) pendingCount, 0, Long.MAX_VALUE);

@@ -1,6 +1,11 @@
 package labeljoin.workload.api;
 
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import labeljoin.adminclient.Endpoints;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,24 @@ public record ClusterStatus(
   /** Returns the age of the newest joined cut in seconds of wall time, or NaN if there is none. */
   public double getJoinLagSeconds() {
     return cut == null ? Double.NaN : Math.max(0, now - cut.time()) / speed / 1000;
+  }
+
+  /** Orders the scorers so that each is in another zone than the one before it, where possible. */
+  public Endpoints alternateZones(Endpoints endpoints) {
+    Map<URI, String> zonesByUrl = new HashMap<>();
+    nodes.forEach(node -> zonesByUrl.put(URI.create(node.httpUrl()), node.zone()));
+    Map<String, Integer> countsByZone = new HashMap<>();
+    Map<URI, Integer> indexesInZone = new HashMap<>();
+    for (URI url : endpoints.scorerUrls()) {
+      indexesInZone.put(url, countsByZone.merge(zonesByUrl.getOrDefault(url, ""), 1, Integer::sum));
+    }
+    List<URI> urls =
+        endpoints.scorerUrls().stream()
+            .sorted(
+                Comparator.comparing((URI url) -> indexesInZone.getOrDefault(url, 0))
+                    .thenComparing(url -> zonesByUrl.getOrDefault(url, "")))
+            .toList();
+    return new Endpoints(urls, endpoints.token(), endpoints.authorityFile());
   }
 
   /** Returns whether every node is up and all data has its copies. */

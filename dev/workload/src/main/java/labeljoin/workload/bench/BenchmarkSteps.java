@@ -81,7 +81,7 @@ public final class BenchmarkSteps {
       return transport.createLiveClient(rate, settings.hedgeDelay(), settings.batchInterval());
     }
     return new SingleCallClient(
-        cluster.getEndpoints(),
+        cluster.getInitialStatus().alternateZones(cluster.getEndpoints()),
         SingleCallClient.Settings.forGateways(
             settings.protocol(),
             rate,

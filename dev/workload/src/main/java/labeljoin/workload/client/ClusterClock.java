@@ -2,6 +2,7 @@ package labeljoin.workload.client;
 
 import java.util.concurrent.TimeUnit;
 import labeljoin.workload.api.ClusterStatus;
+import labeljoin.workload.traffic.Payment;
 
 /**
  * A client's estimate of the cluster clock. It is behind by at most the fastest status reply's
@@ -35,6 +36,11 @@ public record ClusterClock(long baseTime, long baseNanos, double speed) {
   /** Returns the value of {@link System#nanoTime} at which the cluster clock reads {@code time}. */
   public long toNanos(long time) {
     return baseNanos + (long) ((time - baseTime) * 1e6 / speed);
+  }
+
+  /** Returns the value of {@link System#nanoTime} at which {@code payment} is to be sent. */
+  public long getDueNanos(Payment payment) {
+    return toNanos(payment.eventTime()) + (long) (payment.subMillisNanos() / speed);
   }
 
   /** Converts seconds of wall time to milliseconds of event time. */

@@ -97,7 +97,7 @@ public final class Measurement {
         second.fraudSums.get(Group.SLOWEST_LABELS.ordinal()).addPayment(payment, reply);
       }
       if (!hadFailed) {
-        long micros = (System.nanoTime() - clock.toNanos(payment.eventTime())) / 1000;
+        long micros = (System.nanoTime() - clock.getDueNanos(payment)) / 1000;
         addLatency(second, Math.clamp(micros, 0, FAILURE_MICROS));
         if (micros > LATENCY_BOUND_MICROS) {
           addLateRequest(payment, sendNanos);
@@ -198,7 +198,7 @@ public final class Measurement {
   }
 
   private void addLateRequest(Payment payment, long sendNanos) {
-    long dueNanos = clock.toNanos(payment.eventTime());
+    long dueNanos = clock.getDueNanos(payment);
     long dueMicros = (long) (1e6 * clock.toWallSeconds(payment.eventTime() - startTime));
     lateRequestsBySlot.merge(
         dueMicros / LATE_SLOT_MICROS,

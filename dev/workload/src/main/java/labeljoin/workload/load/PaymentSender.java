@@ -99,12 +99,12 @@ final class PaymentSender {
   /** Sends the payments of one thread, and returns after the last. */
   void runThread(int threadIndex) throws InterruptedException {
     long stride = (long) share.count() * nextSequences.length();
-    long now = clock.getTime();
+    long nowNanos = System.nanoTime();
     for (long sequence = nextSequences.get(threadIndex); sequence < paymentCount; ) {
       Payment payment = generator.getPayment(sequence);
-      while (payment.eventTime() > now && payment.eventTime() > (now = clock.getTime())) {
-        LockSupport.parkNanos(
-            Math.max(TICK_NANOS, clock.toNanos(payment.eventTime()) - System.nanoTime()));
+      long dueNanos = clock.getDueNanos(payment);
+      while (dueNanos - nowNanos > 0 && dueNanos - (nowNanos = System.nanoTime()) > 0) {
+        LockSupport.parkNanos(Math.max(TICK_NANOS, dueNanos - nowNanos));
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }

@@ -300,7 +300,7 @@ public final class TrafficRun implements AutoCloseable {
         range.addReply(payment, reply, sendNanos, hadFailed);
       }
       if (replyLog != null) {
-        long latencyNanos = System.nanoTime() - settings.clock().toNanos(payment.eventTime());
+        long latencyNanos = System.nanoTime() - settings.clock().getDueNanos(payment);
         replyLog.addReply(payment.sequence(), latencyNanos, reply.score());
       }
       replySample.offer(payment, reply, sendNanos);

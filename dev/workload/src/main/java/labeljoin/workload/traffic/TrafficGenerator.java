@@ -134,7 +134,15 @@ public final class TrafficGenerator {
     boolean isDeclined =
         Hashes.drawUniform(key, DECLINE_DRAW) < declineProbability + 0.1 * probability;
     return new Payment(
-        sequence, key, eventTime, schedule.getSubMillisNanos(sequence), merchantIndex, probability, isFraud, isDeclined, isInNewPattern);
+        sequence,
+        key,
+        eventTime,
+        schedule.getSubMillisNanos(sequence),
+        merchantIndex,
+        probability,
+        isFraud,
+        isDeclined,
+        isInNewPattern);
   }
 
   public String getRequestId(long sequence) {

@@ -76,7 +76,7 @@ class NetworkAuditTest {
     "card_max_30d, -0.1",
     "card_distinct_count_30d, 1",
     "device_count_1m, -1",
-    "device_count_1h, 1",
+    "card_count_1h, 1",
     "device_sum_1d, -1",
   })
   void wrongValueOfASmallKeyFails(String name, double error) {
@@ -140,7 +140,8 @@ class NetworkAuditTest {
     replies.addReply(FIRST_IN_BURST, 2_000_000, otherReply.score());
     ScoreRequest request = GENERATOR.toScoreRequest(GENERATOR.getPayment(FIRST_IN_BURST));
     lookUpResult =
-        new Prediction(List.of(new ServedRecord(request, otherReply, Map.of())), List.of(), List.of());
+        new Prediction(
+            List.of(new ServedRecord(request, otherReply, Map.of())), List.of(), List.of());
 
     NetworkAudit audit = runAudit();
 
@@ -167,7 +168,8 @@ class NetworkAuditTest {
   }
 
   private void changeValue(int sequence, String name, double error) {
-    int index = CardNetwork.AGGREGATES.stream().map(Pipeline.Aggregate::name).toList().indexOf(name);
+    int index =
+        CardNetwork.AGGREGATES.stream().map(Pipeline.Aggregate::name).toList().indexOf(name);
     valuesBySequence.get(sequence)[index] += error;
   }
 

@@ -19,7 +19,8 @@ class OnTimeSharesTest {
       replies.addReply(sequence, isLate ? 25_000_001 : 25_000_000, 0.5f);
     }
 
-    OnTimeShares shares = new OnTimeShares(schedule, replies, index -> index / 20 != 34, 10_000, 120);
+    OnTimeShares shares =
+        new OnTimeShares(schedule, replies, index -> index / 20 != 34, 10_000, 120);
 
     assertThat(shares.getWorstMinuteShare()).isEqualTo(57.0 / 60);
     assertThat(shares.getMissingShare()).isEqualTo(2.0 / 120);

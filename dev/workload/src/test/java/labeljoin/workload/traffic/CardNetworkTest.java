@@ -31,7 +31,8 @@ class CardNetworkTest {
 
     assertThat(countValues(KeyKind.DEVICE, Arrays.stream(sequences)).values())
         .containsExactly(5000L, 5000L);
-    assertThat(Arrays.stream(sequences).map(sequence -> sequence % 2).distinct()).containsExactly(0L);
+    assertThat(Arrays.stream(sequences).map(sequence -> sequence % 2).distinct())
+        .containsExactly(0L);
   }
 
   @Test
@@ -56,7 +57,8 @@ class CardNetworkTest {
   }
 
   private LongStream streamLiveSequences(int secondCount) {
-    return LongStream.range(network.getPastCount(), network.getPastCount() + (long) secondCount * RATE);
+    return LongStream.range(
+        network.getPastCount(), network.getPastCount() + (long) secondCount * RATE);
   }
 
   private Map<Long, Long> countValues(KeyKind key, LongStream sequences) {
