@@ -60,7 +60,7 @@ final class SimulatedLimits {
               /* maxListedCount= */ 20,
               /* verificationBytes= */ 4 << 10,
               /* scrubPauseMillis= */ 5000),
-          new Limits.Aggregates(/* deadlineMillis= */ 200, /* coresPerShard= */ 1));
+          new Limits.Aggregates(/* deadlineMillis= */ 200, /* minShardCount= */ 2));
 
   private SimulatedLimits() {}
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.CopyHost;
@@ -41,8 +42,9 @@ public final class AggregateService extends BatchSender {
   private volatile Routing lastRouting;
   private volatile boolean hasBeenInSync;
 
-  public AggregateService(NodeContext context, ClusterState state) {
-    super(context, state, context.createLoop(Loop.AGGREGATE_CALLS));
+  /** {@code tickMicros} gives the interval of the log's ticks, or 0 while it has none. */
+  public AggregateService(NodeContext context, ClusterState state, LongSupplier tickMicros) {
+    super(context, state, context.createLoop(Loop.AGGREGATE_CALLS), tickMicros);
     view = new PlacementView(context.getCluster(), state);
     hasher = new IdHasher(context.getCluster().idHashKey());
     lastRouting = Routing.create(view.getPlacement(), hasher);

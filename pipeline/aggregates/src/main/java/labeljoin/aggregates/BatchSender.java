@@ -8,17 +8,21 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import labeljoin.aggregates.RequestBatch.Section;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.TickBarrier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the {@link RequestBatch batches} of all threads to the copies, in rounds of one call for
- * each slot. A call costs far more than a request in it, so rounds keep a distance. A batch that
- * arrives after that distance is sent at once. journal/aggregates-calls.md has the gain.
+ * each slot, since a call costs far more than a request in it. While the log has ticks, the threads
+ * read their requests at each tick, and the last one to finish starts the round. Any other round
+ * keeps a distance from the previous one. journal/aggregates-calls.md has the gain.
  */
 abstract class BatchSender implements Aggregates {
   private static final long MIN_ROUND_INTERVAL_MICROS = 1000;
@@ -27,15 +31,22 @@ abstract class BatchSender implements Aggregates {
   /** Between those limits, the interval keeps the calls of a large cluster at this distance. */
   private static final long INTERVAL_MICROS_PER_CALL = 500;
 
+  /** How long a tick's round waits for a further thread. */
+  private static final long BARRIER_TIMEOUT_MICROS = 600;
+
   final NodeContext context;
   final ClusterState state;
   final EventLoop loop;
+  final LongSupplier tickMicros;
 
+  private final TickBarrier barrier = new TickBarrier();
   private final Queue<RequestBatch> unsentBatches = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isRoundScheduled = new AtomicBoolean();
+  private volatile EventLoop.@Nullable Timer roundTimer;
   private volatile long nextRoundNanos;
 
-  BatchSender(NodeContext context, ClusterState state, EventLoop loop) {
+  BatchSender(NodeContext context, ClusterState state, EventLoop loop, LongSupplier tickMicros) {
+    this.tickMicros = tickMicros;
     this.context = context;
     this.state = state;
     this.loop = loop;
@@ -69,19 +80,55 @@ abstract class BatchSender implements Aggregates {
     countReads(readCount, readCount);
   }
 
+  @Override
+  public final Runnable createFlusher() {
+    return new Runnable() {
+      private long lastTick = Long.MIN_VALUE;
+
+      @Override
+      public void run() {
+        long intervalMicros = tickMicros.getAsLong();
+        long tick =
+            intervalMicros == 0
+                ? lastTick
+                : Math.floorDiv(context.getClock().getWallMicros(), intervalMicros);
+        if (tick == lastTick) {
+          scheduleRound();
+        } else if (barrier.countArrival(tick)) {
+          loop.execute(BatchSender.this::sendRound);
+        } else {
+          scheduleRound(BARRIER_TIMEOUT_MICROS);
+        }
+        lastTick = tick;
+      }
+    };
+  }
+
   final void queueBatch(RequestBatch batch) {
     unsentBatches.add(batch);
-    if (isRoundScheduled.compareAndSet(false, true)) {
-      long delayMicros = (nextRoundNanos - context.getClock().getMonotonicNanos()) / 1000;
-      if (delayMicros > 0) {
-        loop.scheduleMicros(delayMicros, this::sendRound);
-      } else {
-        loop.execute(this::sendRound);
-      }
+  }
+
+  final void scheduleRound() {
+    scheduleRound((nextRoundNanos - context.getClock().getMonotonicNanos()) / 1000);
+  }
+
+  private void scheduleRound(long delayMicros) {
+    if (!isRoundScheduled.compareAndSet(false, true)) {
+      return;
+    }
+    if (delayMicros > 0) {
+      roundTimer = loop.scheduleMicros(delayMicros, this::sendRound);
+    } else {
+      loop.execute(this::sendRound);
     }
   }
 
   private void sendRound() {
+    // In this order, a batch whose timer is cancelled is in the queue when it is drained below.
+    EventLoop.Timer timer = roundTimer;
+    if (timer != null) {
+      timer.cancel();
+    }
     long startNanos = context.getClock().getMonotonicNanos();
     nextRoundNanos = startNanos + 1000 * MIN_ROUND_INTERVAL_MICROS;
     isRoundScheduled.set(false);

@@ -20,7 +20,7 @@ final class DryRunSender extends BatchSender {
   private final Routing routing;
 
   DryRunSender(BatchSender original) {
-    super(original.context, original.state, original.loop);
+    super(original.context, original.state, original.loop, original.tickMicros);
     routing = original.getRouting();
     index =
         new SeriesIndex(

@@ -128,7 +128,7 @@ final class RequestBatch implements Aggregates.Batch {
   }
 
   @Override
-  public CompletableFuture<Lease> send() {
+  public CompletableFuture<Lease> submit() {
     lease.renewFrom(lease.readStart());
     sender.queueBatch(this);
     return result;
@@ -168,6 +168,7 @@ final class RequestBatch implements Aggregates.Batch {
     if (routing.placement().epoch() != sender.getRouting().placement().epoch()
         && !sections.stream().allMatch(section -> section.isAnswered)) {
       sender.queueBatch(this);
+      sender.scheduleRound();
     } else {
       sender.countReads(readCount, unansweredCount);
       result.complete(lease);

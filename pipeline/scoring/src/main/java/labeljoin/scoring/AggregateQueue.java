@@ -43,6 +43,7 @@ final class AggregateQueue {
   private record Waiting(long startMillis, Supplier<Request> decoder) {}
 
   private final Aggregates aggregates;
+  private final Runnable flusher;
   private final Executor executor;
   private final Sink sink;
   private final Clock clock;
@@ -63,6 +64,7 @@ final class AggregateQueue {
 
   AggregateQueue(Aggregates aggregates, Clock clock, Executor executor, Sink sink) {
     this.aggregates = aggregates;
+    flusher = aggregates.createFlusher();
     this.executor = executor;
     this.sink = sink;
     this.clock = clock;
@@ -122,9 +124,15 @@ final class AggregateQueue {
   }
 
   void sendBatches() {
-    while (!unsent.isEmpty()) {
-      Pending pending = unsent.removeFirst();
-      pending.batch.send().thenAccept(lease -> executor.execute(() -> finishBatch(pending, lease)));
+    if (!unsent.isEmpty()) {
+      for (Pending pending : unsent) {
+        pending
+            .batch
+            .submit()
+            .thenAccept(lease -> executor.execute(() -> finishBatch(pending, lease)));
+      }
+      unsent.clear();
+      flusher.run();
     }
     if (shedCount > 0) {
       aggregates.countShedRequests(shedCount);

@@ -143,6 +143,11 @@ final class AggregateQueueTest {
     }
 
     @Override
+    public Runnable createFlusher() {
+      return () -> {};
+    }
+
+    @Override
     public void countShedRequests(int requestCount) {
       shedCount += requestCount;
     }
@@ -183,7 +188,7 @@ final class AggregateQueueTest {
     }
 
     @Override
-    public CompletableFuture<Lease> send() {
+    public CompletableFuture<Lease> submit() {
       copies.sentBatches.add(this);
       return result;
     }

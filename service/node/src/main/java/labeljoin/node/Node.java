@@ -73,7 +73,8 @@ public record Node(
       LogNode log = LogNode.start(context, state);
       supervisor.startRole(
           "shuffle", (role, roleState) -> ShuffleSource.start(role, roleState, log.getReader()));
-      AggregateService aggregates = new AggregateService(context, state);
+      AggregateService aggregates =
+          new AggregateService(context, state, log.getWriter()::getTickMicros);
       supervisor.startRole(
           "aggregates", (role, roleState) -> aggregates.startCopies(role, roleState, cuts, join));
       ErasureProtocol.serveScorerEndpoints(context, log.getWriter(), aggregates);

@@ -32,10 +32,15 @@ final class ShardLoops {
     addLoop(hostLoop);
   }
 
-  /** Returns the number of shards of a new copy. */
+  /**
+   * Returns the number of shards of a new copy: 2 from 8 cores on, and 4 from 32. Each shortens a
+   * batch, and costs it a wake-up.
+   */
   int getShardsPerCopy() {
-    int coresPerShard = context.getLimits().aggregates().coresPerShard();
-    return Math.clamp(context.getProcessorCount() / coresPerShard, 1, MAX_SHARDS_PER_COPY);
+    return Math.clamp(
+        (int) Math.sqrt(context.getProcessorCount() / 2.0),
+        context.getLimits().aggregates().minShardCount(),
+        MAX_SHARDS_PER_COPY);
   }
 
   /** Returns the host's loop, as a view that is stalled while it is overloaded. */

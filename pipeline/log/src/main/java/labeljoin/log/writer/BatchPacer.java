@@ -3,6 +3,7 @@ package labeljoin.log.writer;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.runtime.Clock;
+import labeljoin.core.runtime.TickBarrier;
 import labeljoin.log.protocol.StreamKind;
 
 /**
@@ -27,16 +28,12 @@ final class BatchPacer {
   private final Clock clock;
   private final long intervalMicros;
   private final long maxWaitMicros;
+  private final TickBarrier barrier = new TickBarrier();
   private long windowStartMillis;
   private long overlapCount;
   private long flushedTick = Long.MIN_VALUE;
   private long activeUntilMillis = Long.MIN_VALUE;
   private volatile long busyUntilMillis = Long.MIN_VALUE;
-
-  // The producers use these three, under this object's lock.
-  private long countedTick = Long.MIN_VALUE;
-  private int finishedProducerCount;
-  private int expectedProducerCount;
 
   BatchPacer(Clock clock, LogLimits.Pacing pacing) {
     this.clock = clock;
@@ -63,22 +60,12 @@ final class BatchPacer {
         long tick = getCurrentTick();
         if (tick != finishedTick) {
           finishedTick = tick;
-          if (countFinishedProducer(tick)) {
+          if (barrier.countArrival(tick)) {
             releaseBatch.run();
           }
         }
       }
     };
-  }
-
-  /** Returns whether no further producer is expected in {@code tick}. */
-  private synchronized boolean countFinishedProducer(long tick) {
-    if (tick != countedTick) {
-      expectedProducerCount = tick == countedTick + 1 ? finishedProducerCount : 0;
-      finishedProducerCount = 0;
-      countedTick = tick;
-    }
-    return ++finishedProducerCount >= expectedProducerCount;
   }
 
   /** Returns how long a batch of {@code kind} waits, unless a producer releases it. */

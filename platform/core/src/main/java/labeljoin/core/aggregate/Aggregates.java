@@ -12,11 +12,12 @@ public interface Aggregates {
     void addRecord(PredictionRecord record);
 
     /**
-     * Completes on any thread, within a deadline, and never fails. A request that has values may be
-     * acknowledged only if its record is durable before the returned lease ends: a copy that has
-     * restarted relies on finding it in a cut from then on.
+     * Queues the batch until the next {@linkplain #createFlusher flush} at the latest. Completes on
+     * any thread, within a deadline, and never fails. A request that has values may be acknowledged
+     * only if its record is durable before the returned lease ends: a copy that has restarted
+     * relies on finding it in a cut from then on.
      */
-    CompletableFuture<Lease> send();
+    CompletableFuture<Lease> submit();
 
     /** Sets the aggregates that could be had. Call it for each request, in their order. */
     void setNextValues(PredictionRecord record);
@@ -29,6 +30,9 @@ public interface Aggregates {
   boolean isComputed(int featureIndex);
 
   Batch createBatch();
+
+  /** Returns a task that one thread runs whenever it has submitted all batches that it has. */
+  Runnable createFlusher();
 
   /** Records that requests got no values, and were sent to no copy, because of an overload. */
   void countShedRequests(int requestCount);

@@ -95,9 +95,9 @@ public record Limits(
    *
    * @param deadlineMillis the time after which a value is missing. By default a late score is worth
    *     more than one without aggregates
-   * @param coresPerShard a new copy gets one thread for this many cores
+   * @param minShardCount a new copy has at least this many indexes and threads
    */
-  public record Aggregates(long deadlineMillis, int coresPerShard) {}
+  public record Aggregates(long deadlineMillis, int minShardCount) {}
 
   public static Limits createDefault(long heapBytes) {
     return new Limits(
@@ -138,6 +138,6 @@ public record Limits(
             /* verificationBytes= */ 128 << 10,
             /* scrubPauseMillis= */ 30_000),
         new Aggregates(
-            Long.getLong("labeljoin.aggregates.deadlineMillis", 200), /* coresPerShard= */ 8));
+            Long.getLong("labeljoin.aggregates.deadlineMillis", 200), /* minShardCount= */ 1));
   }
 }
