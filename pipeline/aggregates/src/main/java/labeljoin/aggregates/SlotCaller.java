@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
-import labeljoin.aggregates.copy.AggregateProtocol.StoredBatches;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
@@ -16,17 +15,13 @@ import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets two answers for each batch of one slot. Answering costs a copy more than storing, so it asks
- * only two. The third, the standby, is asked once one of them has failed or is late, and otherwise
- * gets the answered batches in bulk. Whichever copy was not needed is the standby from then on.
- * Used on the sender's loop.
+ * Sends each batch of one slot to its three copies, and gets two answers. Answering costs a copy
+ * more than storing, so the third, the standby, is asked to answer only once another has failed or
+ * is late. Whichever copy was not needed is the standby from then on. Used on the sender's loop.
  */
 final class SlotCaller {
   /** Applies while the last batch got no two answers, so that scoring keeps its bound. */
   private static final long OUTAGE_DEADLINE_MILLIS = 10;
-
-  /** A large key's values may lack the last 100 ms, and the standby answers other scorers. */
-  private static final long STORE_DELAY_MILLIS = 20;
 
   /** A call is late after twice the mean latency and this. */
   private static final long HEDGE_MARGIN_MICROS = 1500;
@@ -44,9 +39,6 @@ final class SlotCaller {
   private final String defaultStandbyId;
   private String standbyId;
   private long standbySinceMillis;
-
-  /** The answered batches that the standby has not been sent. */
-  private List<Batch> unstoredBatches = new ArrayList<>();
 
   private long meanLatencyMicros;
   private boolean hasOutage;
@@ -81,47 +73,18 @@ final class SlotCaller {
 
   private void setStandby(String nodeId) {
     if (!nodeId.equals(standbyId)) {
-      sendUnstoredBatches();
       standbyId = nodeId;
       standbySinceMillis = context.getClock().getMonotonicMillis();
     }
   }
 
-  private void storeLater(String nodeId, Batch batch) {
-    if (!nodeId.equals(standbyId)) {
-      sendStoredBatches(nodeId, List.of(batch));
-      return;
+  /** A standby that has stored a batch quickly, and is in sync, could answer again. */
+  private void recordStored(String nodeId, long latencyMicros) {
+    if (nodeId.equals(standbyId)
+        && latencyMicros < getHedgeDelayMicros()
+        && context.getClock().getMonotonicMillis() - standbySinceMillis >= MIN_STANDBY_MILLIS) {
+      setStandby(defaultStandbyId);
     }
-    if (unstoredBatches.isEmpty()) {
-      loop.scheduleMillis(STORE_DELAY_MILLIS, this::sendUnstoredBatches);
-    }
-    unstoredBatches.add(batch);
-  }
-
-  private void sendUnstoredBatches() {
-    if (!unstoredBatches.isEmpty()) {
-      sendStoredBatches(standbyId, unstoredBatches);
-      unstoredBatches = new ArrayList<>();
-    }
-  }
-
-  /** A copy fetches from its peers what it has missed. A quick reply shows that it could answer. */
-  private void sendStoredBatches(String nodeId, List<Batch> batches) {
-    long startMicros = getNowMicros();
-    loop.onComplete(
-        context
-            .getNetwork()
-            .call(
-                nodeId, AggregateProtocol.STORE, new StoredBatches(batches), deadlineMillis, loop),
-        _ -> {
-          if (nodeId.equals(standbyId)
-              && getNowMicros() - startMicros < getHedgeDelayMicros()
-              && context.getClock().getMonotonicMillis() - standbySinceMillis
-                  >= MIN_STANDBY_MILLIS) {
-            setStandby(defaultStandbyId);
-          }
-        },
-        _ -> {});
   }
 
   private final class QuorumCall {
@@ -133,7 +96,7 @@ final class SlotCaller {
     private final List<String> silentIds = new ArrayList<>(slot.nodeIds());
     private EventLoop.@Nullable Timer timer;
     private @Nullable Answers first;
-    private boolean isThirdCalled;
+    private boolean isThirdAsked;
     private int failureCount;
 
     QuorumCall(Placement placement, Batch batch) {
@@ -148,16 +111,19 @@ final class SlotCaller {
         }
       }
       if (hasOutage) {
-        callThirdCopy();
+        askThirdCopy();
         timer = loop.scheduleMillis(OUTAGE_DEADLINE_MILLIS, () -> result.complete(List.of()));
+      } else if (batch.isRead()) {
+        callCopy(thirdId, batch.withoutRead());
+        timer = loop.scheduleMicros(getHedgeDelayMicros(), this::askThirdCopy);
       } else {
-        timer = loop.scheduleMicros(getHedgeDelayMicros(), this::callThirdCopy);
+        askThirdCopy();
       }
     }
 
-    private void callThirdCopy() {
-      if (!isThirdCalled && !result.isDone()) {
-        isThirdCalled = true;
+    private void askThirdCopy() {
+      if (!isThirdAsked && !result.isDone()) {
+        isThirdAsked = true;
         callCopy(thirdId, batch);
       }
     }
@@ -165,17 +131,23 @@ final class SlotCaller {
     private void callCopy(String nodeId, Batch request) {
       loop.onComplete(
           context.getNetwork().call(nodeId, AggregateProtocol.COUNT, request, deadlineMillis, loop),
-          answers -> handleAnswers(nodeId, answers),
-          _ -> addFailure());
+          answers -> handleAnswers(nodeId, request, answers),
+          _ -> {
+            if (request.isRead() == batch.isRead()) {
+              addFailure();
+            }
+          });
     }
 
     /** Whichever side has the newer placement passes it on, so neither needs the controller. */
-    private void handleAnswers(String nodeId, Answers answers) {
+    private void handleAnswers(String nodeId, Batch request, Answers answers) {
       if (answers.epoch() < placement.epoch()) {
-        callCopy(nodeId, batch.withPlacement(Codec.encode(placement)));
+        callCopy(nodeId, request.withPlacement(Codec.encode(placement)));
       } else if (answers.epoch() > placement.epoch()) {
         view.adoptPlacement(Codec.decode(answers.contents().getFirst(), Placement.class));
         finish(List.of());
+      } else if (request.isRead() != batch.isRead()) {
+        recordStored(nodeId, getNowMicros() - startMicros);
       } else {
         silentIds.remove(nodeId);
         if (first == null) {
@@ -191,15 +163,13 @@ final class SlotCaller {
       hasOutage = false;
       long latencyMicros = Math.min(getNowMicros() - startMicros, 2 * getHedgeDelayMicros());
       meanLatencyMicros += (latencyMicros - meanLatencyMicros) / SMOOTHING_CALL_COUNT;
-      if (!silentIds.contains(thirdId)) {
+      if (batch.isRead() && !silentIds.contains(thirdId)) {
         setStandby(silentIds.getFirst());
-      } else if (!isThirdCalled && !batch.sections().isEmpty()) {
-        storeLater(thirdId, batch);
       }
     }
 
     private void addFailure() {
-      callThirdCopy();
+      askThirdCopy();
       if (++failureCount == slot.nodeIds().size() - 1) {
         hasOutage = true;
         finish(List.of());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.core.config.Role;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
@@ -33,8 +34,8 @@ class AggregateCallTest {
     simulator
         .getNetwork()
         .setFilter(
-            (_, receiverId, endpoint, _) -> {
-              if (endpoint.name().equals("aggregates.count")) {
+            (_, receiverId, _, request) -> {
+              if (request instanceof AggregateProtocol.Batch batch && batch.isRead()) {
                 readCounts.merge(receiverId, 1, Integer::sum);
               }
               return false;

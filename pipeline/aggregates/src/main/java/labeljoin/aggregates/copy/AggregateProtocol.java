@@ -3,14 +3,12 @@ package labeljoin.aggregates.copy;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import labeljoin.aggregates.index.Answer;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.format.PackedMessage;
 import labeljoin.core.runtime.Endpoint;
-import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
 
 /**
@@ -18,13 +16,9 @@ import labeljoin.core.runtime.Endpoint.TrafficClass;
  * protocol.
  */
 public final class AggregateProtocol {
-  /** From a scorer to two copies. A copy that is not in sync stores the rows, and refuses. */
+  /** From a scorer to every copy. A copy that is not in sync stores the rows, and refuses. */
   public static final Endpoint<Batch, Answers> COUNT =
       new Endpoint<>("aggregates.count", 1, Batch.class, Answers.class, TrafficClass.SCORING);
-
-  /** From a scorer to the third copy. One that is not in sync stores the rows, and refuses. */
-  public static final Endpoint<StoredBatches, Empty> STORE =
-      new Endpoint<>("aggregates.store", 1, StoredBatches.class, Empty.class, TrafficClass.SCORING);
 
   static final Endpoint<SyncRequest, SyncReply> SYNC =
       new Endpoint<>(
@@ -50,6 +44,10 @@ public final class AggregateProtocol {
           input.readBoolean(),
           PackedMessage.readArrays(input),
           PackedMessage.readArray(input));
+    }
+
+    public Batch withoutRead() {
+      return new Batch(epoch, slotId, id, false, sections, placement);
     }
 
     public Batch withPlacement(byte[] encoded) {
@@ -97,33 +95,6 @@ public final class AggregateProtocol {
     @Override
     public int estimateSize() {
       return 3 * Long.BYTES + PackedMessage.getArraysSize(contents);
-    }
-  }
-
-  /** Batches of one slot that the other two copies have answered. */
-  public record StoredBatches(List<Batch> batches) implements PackedMessage {
-    public static StoredBatches readFrom(DataInput input) throws IOException {
-      List<Batch> batches = new ArrayList<>();
-      for (int count = input.readInt(); count > 0; count--) {
-        batches.add(Batch.readFrom(input));
-      }
-      if (batches.isEmpty()) {
-        throw new IOException("the message has no batch");
-      }
-      return new StoredBatches(batches);
-    }
-
-    @Override
-    public void writeTo(DataOutput output) throws IOException {
-      output.writeInt(batches.size());
-      for (Batch batch : batches) {
-        batch.writeTo(output);
-      }
-    }
-
-    @Override
-    public int estimateSize() {
-      return Integer.BYTES + batches.stream().mapToInt(Batch::estimateSize).sum();
     }
   }
 

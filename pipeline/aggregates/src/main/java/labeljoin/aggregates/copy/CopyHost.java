@@ -26,7 +26,6 @@ import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.MemoryBudget;
 import labeljoin.core.record.IdHasher;
-import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.Network;
@@ -143,13 +142,6 @@ public final class CopyHost {
     Network network = context.getNetwork();
     network.serve(
         AggregateProtocol.COUNT, shardLoops.getHostLoop(), (_, batch) -> answerBatch(batch));
-    network.serve(
-        AggregateProtocol.STORE,
-        shardLoops.getHostLoop(),
-        (_, request) -> {
-          getCopy(request.batches().getFirst().slotId()).storeBatches(request.batches());
-          return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
-        });
     network.serve(
         AggregateProtocol.SYNC,
         loop,

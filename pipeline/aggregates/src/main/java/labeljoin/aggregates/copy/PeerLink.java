@@ -1,6 +1,7 @@
 package labeljoin.aggregates.copy;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
 import labeljoin.aggregates.placement.PlacementProtocol;
@@ -105,7 +106,7 @@ final class PeerLink {
       loop.scheduleMillis(PlacementProtocol.LEASE_WAIT_MILLIS, () -> findRequiredCut(gapNumber));
     }
     for (int index = 0; index < reply.contents().size(); index++) {
-      copy.repairBatch(missingIds.getLong(index), reply.contents().get(index));
+      copy.storeBatch(missingIds.getLong(index), List.of(reply.contents().get(index)));
     }
     missingIds.removeElements(0, reply.contents().size());
     boolean isBehind = !missingIds.isEmpty();

@@ -22,6 +22,9 @@ import labeljoin.core.runtime.NodeContext;
  * on the host's loop, and its {@link CopyShard shards} hold the rows.
  */
 final class SlotCopy {
+  /** A read waits for the shards to store at most this much of earlier batches. */
+  private static final int MAX_UNSTORED_BYTES = 32 << 10;
+
   private final NodeContext context;
   private final Slot slot;
   private final List<CopyShard> shards;
@@ -30,6 +33,8 @@ final class SlotCopy {
   private final CutFollower follower;
   private final List<PeerLink> links;
 
+  private final List<byte[]> unstoredSections = new ArrayList<>();
+  private int unstoredBytes;
   private long minCut;
 
   SlotCopy(
@@ -106,15 +111,19 @@ final class SlotCopy {
 
   /** Stores the batch, and answers it on any thread. Throws unless this copy is in sync. */
   CompletableFuture<Answers> answerBatch(Batch batch) {
-    checkNotOverloaded();
+    if (isOverloaded()) {
+      throw createRefusal("overloaded");
+    } else if (!isInSync()) {
+      storeBatch(batch.id(), batch.sections());
+      throw createRefusal("not in sync");
+    }
     Answers empty = new Answers(batch.epoch(), getAppliedCut(), shards.size(), List.of());
-    boolean isInSync = isInSync();
-    if (!isInSync || !batch.isRead()) {
-      storeNewBatches(List.of(batch));
-      checkInSync(isInSync);
+    if (!batch.isRead()) {
+      storeBatch(batch.id(), batch.sections());
       return CompletableFuture.completedFuture(empty);
     }
     history.addBatch(batch.id(), batch.sections(), context.getClock().getMonotonicMillis());
+    flushSections();
     PendingAnswers pending = new PendingAnswers(empty, batch.sections().size() * shards.size());
     int contentIndex = 0;
     for (byte[] section : batch.sections()) {
@@ -127,50 +136,36 @@ final class SlotCopy {
     return pending.result;
   }
 
-  /** Stores those of the batches that are new. Then it throws unless this copy is in sync. */
-  void storeBatches(List<Batch> batches) {
-    checkNotOverloaded();
-    storeNewBatches(batches);
-    checkInSync(isInSync());
+  private ServiceException createRefusal(String state) {
+    return ServiceException.unavailable(
+        "the aggregates of node " + context.getSelf().id() + " are " + state);
   }
 
-  private void storeNewBatches(List<Batch> batches) {
-    long nowMillis = context.getClock().getMonotonicMillis();
-    List<byte[]> sections = new ArrayList<>();
-    for (Batch batch : batches) {
-      if (history.addBatch(batch.id(), batch.sections(), nowMillis)) {
-        sections.addAll(batch.sections());
-      }
+  /** The shards get the rows before the next read, which wakes their threads anyway. */
+  void storeBatch(long id, List<byte[]> sections) {
+    if (!history.addBatch(id, sections, context.getClock().getMonotonicMillis())) {
+      return;
     }
-    storeRequests(sections);
-  }
-
-  private void checkInSync(boolean isInSync) {
-    if (!isInSync) {
-      throw ServiceException.unavailable(
-          "the aggregates of node " + context.getSelf().id() + " are not in sync");
+    for (byte[] section : sections) {
+      unstoredSections.add(section);
+      unstoredBytes += section.length;
+    }
+    if (unstoredBytes > MAX_UNSTORED_BYTES) {
+      flushSections();
     }
   }
 
-  void repairBatch(long id, byte[] requests) {
-    if (history.addBatch(id, List.of(requests), context.getClock().getMonotonicMillis())) {
-      storeRequests(List.of(requests));
+  private void flushSections() {
+    if (unstoredSections.isEmpty()) {
+      return;
     }
-  }
-
-  private void storeRequests(List<byte[]> sections) {
-    byte[][] requestsByShard = splitter.splitRows(sections);
+    byte[][] requestsByShard = splitter.splitRows(unstoredSections);
+    unstoredSections.clear();
+    unstoredBytes = 0;
     for (int index = 0; index < shards.size(); index++) {
       if (requestsByShard[index].length > 0) {
         shards.get(index).storeRequests(requestsByShard[index]);
       }
-    }
-  }
-
-  private void checkNotOverloaded() {
-    if (isOverloaded()) {
-      throw ServiceException.unavailable(
-          "the aggregates of node " + context.getSelf().id() + " are overloaded");
     }
   }
 
@@ -190,6 +185,7 @@ final class SlotCopy {
   }
 
   void followCut(long joinedCut) {
+    flushSections();
     follower.followCut(joinedCut);
   }
 
