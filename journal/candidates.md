@@ -34,6 +34,13 @@ A model uses one naming for all of its columns, which settles a schema that has 
 They come from tables that belong to a version. Tables that were frozen at the import would go stale: the review saw average precision fall from 0.60 to 0.29 in 11 days with one version.
 So such a model is published again with each new table. Doing that for every imported model would have put merchant features into all records, but would change `model_version` during every pin.
 
+## What a report cannot know
+
+An imported model may have learned any payment from before its import, so a report on those has the note `trained_on_period`. An option for the end of its training data was left out, since the note already says what to do.
+
+Records without merchant features cannot get them afterwards for a report: any later table has their own labels in it. So the report and a refusal name the share of such records. A threshold needs only the distribution of the
+scores that the version will serve, so there the version's own tables fill them in.
+
 ## Explanations
 
 | Option | Result |

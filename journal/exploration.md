@@ -48,6 +48,28 @@ The threshold now comes from the number of days with the lowest standard error, 
 The sample's size is the limit: a drift needs few days, and a low error many. Feedback from the scorers' counts of declines would remove both, and was not built.
 On three nodes with about 14,500 payments a day and a rate of 20%, a model with two scores and then the learner had 0.96 to 1.04 on ten whole days, in one run.
 
+## A version that stays
+
+A pinned or held version kept its threshold, so its rate followed the traffic. The contract gives a version one threshold, so the same model is now published again with another.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which payments? | The trainer's sample | It has only payments behind a frontier, and the commonest hold stops the frontiers |
+| | Histograms from the scorers | Exact and free of scans, but a failover loses them, and they add work to the scoring path |
+| | The report's sample of the join | Chosen. It needs no label, and has up to 250,000 rows a day |
+| During a pause? | Publish too | A pause promises that only a command commits a version, so it keeps its threshold |
+
+`DeclineRateRuns` has a pinned model whose rate rises by about a tenth a day. Each row has 10 days of two seeds, at 100,000 payments a day with R = 2% and at 30,000 with 5%.
+
+| Revision every 3 hours | Days within 10% | Range |
+|---|---|---|
+| To the rate of the fitted days | 23 of 40 | 1.04 to 1.15 |
+| Extrapolated if three days show a steady drift | 39 of 40 | 0.89 to 1.05. A step within the middle day passed for a drift, and gave 0.86 in `DeclineRateTest` |
+| If four days do. Chosen | 40 of 40 | 0.91 to 1.03 |
+
+All rows have the same seeds, so the last may be flattered. With three days, a model without drift had 0.95 to 1.05 on 20 days. `DeclineRateTest` runs the whole path in the simulator, with the feeds stopped.
+Its first version used the learner's model of one feature, whose 11 distinct scores gave 0.88 of the rate: ties remain a limit.
+
 ## How the learner uses the propensity
 
 | Option | Attack approved while blocked | Days from its end to approval | Ratio in the 4 days after both of its features are retired |

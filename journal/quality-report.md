@@ -30,11 +30,29 @@ The weights first depended on the models' scores, and now depend on features; `c
 | Its upper limit on a logarithmic scale | The table in `docs/quality.md`, on seeds that no step had used |
 
 On a cluster of 8 days, the log loss gain had 46% coverage: it was 0.0002 for a true 0.0046, since no chargeback had arrived. No data shows which model the late labels favor, so gains are null while the prior supplies over a third of the labels.
-Scenarios that tilt the late labels along each model's score would also widen the interval of recall, at a further fit each. They were not built.
+
+The prior's scenarios scale all late labels alike, so they left recall as it was: at a decline rate of 10% it was 0.512 for a true 0.454, with 72% coverage after 8 days and 87.5% after 30 (200 seeds).
+A null would have hidden the report's main figure from every new cluster, and the refusal of an inverted model reads it. So each limit now mixes in the prior's share of labels, with 3 times or a third of its odds; that needs no further fit.
+On 200 other seeds the coverage is 100% and 99.5%, and the width rose from 0.16 to 0.36 and from 0.15 to 0.23. The simulation's own odds ratio is about 0.6, so the factor is cautious; it was not tuned.
+The 88% of declines without a policy was from few estimates: 200 seeds without any change gave 38 of 41, and 96.5% or more where every seed has a figure.
 
 The browser test found a log loss interval of 10^22. One slow fraud with outlying scores has no finite weight at younger ages, and each stratum moved the slopes further. A weight is now at most 30 times its stratum's mean.
 
 The simulator and the estimator have one author, and the delays are assumptions. A change of a source's delays within the period was not simulated.
+
+## Closed days
+
+A source that is closed at weekends was thought to lower only a period that ends on one. It also raised every other period, since older frauds' delays include their waits and a weekday has no backlog.
+The table has the fraud rate of the last 7 days over the truth, for each weekday on which they end, with 1,250 frauds a day and exponential delays of 2 days.
+
+| Option | Result |
+|---|---|
+| Ignore the calendar | 0.52 to 1.18 |
+| Treat the closed days as that source's lag | 1.18 at the end of Monday, in a smaller run with a fixed delay. It changes no open day |
+| That, less the mean wait for an open day | Chosen: 0.94 to 1.00. With a fixed delay of one day, which is the worst case for a correction of the mean, 0.79 on one weekday |
+| Censor each older fraud only at its own weekday | Exact, but a stratum of one day would keep a seventh of its references, and holidays would need more. Not built |
+
+The intervals do not include the remaining bias.
 
 ## The sample
 

@@ -25,7 +25,9 @@ final class DeclineRateRuns {
                 + (record.getNumber(1) > 1 ? 1 : 0)
                 + (record.getNumber(4) > 0.5 ? 1 : 0)),
     /** It is unrelated to the scores by which the sample was drawn. */
-    UNRELATED(record -> record.getNumber(4));
+    UNRELATED(record -> record.getNumber(4)),
+    /** At a fixed threshold, its rate rises by about a tenth a day. */
+    DRIFTING(record -> record.getNumber(1) + 0.05 * record.eventTime / 86_400_000);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each formula is a pure function.
     final @Nullable Model model;

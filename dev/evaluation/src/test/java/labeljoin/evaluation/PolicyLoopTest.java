@@ -51,6 +51,14 @@ class PolicyLoopTest {
   }
 
   @Test
+  void keepsTheDeclineRateOfAPinnedModelWhoseScoresDrift() {
+    assertThat(
+            DeclineRateRuns.measureRatios(
+                DeclineRateRuns.Served.DRIFTING, new PolicyStream(5, 30_000, 0, 0), 0.05, 6))
+        .allSatisfy(ratio -> assertThat(ratio).isBetween(0.9, 1.1));
+  }
+
+  @Test
   void aModelWithFourDistinctScoresGetsTheClosestDeclineRate() {
     // Its thresholds decline about 2%, 19% and 65%.
     assertThat(measureTiedRate(0.05)).isBetween(0.01, 0.025);

@@ -16,6 +16,8 @@ import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Threshold;
+import labeljoin.learning.learner.ThresholdFit;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.RetiredFeatures;
 import labeljoin.learning.trainer.TrainerDriver;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * the learner, the monitors and the gate see the resulting labels.
  */
 final class PolicyRun {
+  private static final long THRESHOLD_CHECK_MILLIS = DAY / 8;
+
   /** The totals of one day. The last two are of the payments in the attack's region. */
   static final class Day {
     int paymentCount;
@@ -126,10 +130,18 @@ final class PolicyRun {
               trainer.getRecentPayments().findThreshold(servedPolicy, model, servingSchema));
       policy = servedPolicy;
     }
-    while (servedRecords.size() < stream.countPaymentsUntil(endTime)) {
-      servePayment(servedRecords.size(), servedPolicy, day);
+    for (long checkTime = time + THRESHOLD_CHECK_MILLIS;
+        time < endTime;
+        checkTime += THRESHOLD_CHECK_MILLIS) {
+      time = Math.min(checkTime, endTime);
+      while (servedRecords.size() < stream.countPaymentsUntil(time)) {
+        servePayment(servedRecords.size(), servedPolicy, day);
+      }
+      if (pinnedModel != null && servedPolicy != null && servedPolicy.hasDeclineRate()) {
+        servedPolicy = servedPolicy.withThreshold(reviseThreshold(servedPolicy));
+        policy = servedPolicy;
+      }
     }
-    time = endTime;
     JoinActivity activity = join.makeCut(time);
     CutSummary cut = join.getCut();
     long[] watermarks = {time, time, time};
@@ -147,6 +159,17 @@ final class PolicyRun {
     } else {
       day.warnings.add(result.refusalReason());
     }
+  }
+
+  private Threshold reviseThreshold(Policy servedPolicy) {
+    ThresholdFit fit = new ThresholdFit(servedPolicy, model, servingSchema);
+    do {
+      long toTime = time - fit.getDayIndex() * DAY;
+      servedRecords
+          .subList(stream.countPaymentsUntil(toTime - DAY), stream.countPaymentsUntil(toTime))
+          .forEach(served -> fit.addPayment(served, 1));
+    } while (fit.finishRevisionDay());
+    return fit.reviseThreshold();
   }
 
   private void servePayment(int sequence, @Nullable Policy servedPolicy, Day day) {

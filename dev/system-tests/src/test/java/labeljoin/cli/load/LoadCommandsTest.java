@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.cli.Main;
+import labeljoin.cli.TestCluster;
 import labeljoin.cli.UsageException;
 import labeljoin.cli.tools.ToolsMain;
 import labeljoin.server.runtime.LoopbackPorts;
@@ -130,6 +131,26 @@ class LoadCommandsTest {
     List<String> lines = Files.readAllLines(scores);
     assertThat(lines).hasSize(6001);
     assertThat(lines.subList(1, 1441)).allMatch(line -> line.endsWith(",0"));
+  }
+
+  @Test
+  void aSecondReplayOnOneClusterReportsNoQuality() throws Exception {
+    StringBuilder table = new StringBuilder("time,amount,fraud\n");
+    for (int row = 0; row < 100; row++) {
+      table.append(row * 60 + "," + row + "," + (row % 10 == 0 ? 1 : 0) + "\n");
+    }
+    String arguments =
+        Files.writeString(directory.resolve("payments.csv"), table)
+            + " --time-column time --label-column fraud --label-delay 1h --batch 1d";
+    try (TestCluster cluster =
+        TestCluster.start(runCommand("replay", arguments + " --print-config"), 3)) {
+      arguments += " --url " + String.join(",", cluster.get().getScorerUrls());
+
+      assertThat(runCommand("replay", arguments)).contains("ROC AUC").doesNotContain("too high");
+      assertThat(runCommand("replay", arguments))
+          .contains("the quality is unknown")
+          .doesNotContain("ROC AUC");
+    }
   }
 
   @Test

@@ -184,6 +184,13 @@ class ModelsCommandTest {
             .isCloseTo(row.path("score").asDouble(), within(1e-6));
       }
       assertExplainsAsLightgbm(cluster, readGzip(fixtures.resolve("lightgbm-pandas.rows.gz")));
+      client.postJson("/v1/flush", Map.of());
+      assertThat(
+              client
+                  .getJson("/v1/quality?model=own&model=1&from_time=2025-01-01T00:00:00Z")
+                  .path("notes")
+                  .toString())
+          .contains("model own was imported, and may have been trained", "model 1 was imported");
       assertThat(runModels("list")).contains("imported from lightgbm", "Version 1 is pinned");
       assertThat(client.getJson("/v1/status").at("/stages/training/detail").asText())
           .contains("pinned");

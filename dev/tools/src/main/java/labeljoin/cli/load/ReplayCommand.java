@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -51,6 +52,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class ReplayCommand extends LoadCommand {
   private static final int MAX_DEFAULT_BATCH_COUNT = 100;
+  private static final int CHECKED_ID_COUNT = 200;
   private static final long[] BATCH_LENGTHS = {
     Pipeline.MINUTE,
     15 * Pipeline.MINUTE,
@@ -203,6 +205,7 @@ public final class ReplayCommand extends LoadCommand {
       throws IOException, InterruptedException {
     long from = parseBound("--from", fromTime, Long.MIN_VALUE);
     long to = parseBound("--to", toTime, Long.MAX_VALUE);
+    String replayedId = findStoredId(cluster, table);
     Set<Integer> modelVersions = new HashSet<>();
     AuditReport audit;
     try (Writer output =
@@ -235,13 +238,40 @@ public final class ReplayCommand extends LoadCommand {
     System.out.print(audit);
     RankingQuality quality = table.measureQuality();
     System.out.printf(
-        Locale.ROOT,
-        "%,d rows, %,d fraud: ROC AUC %.4f, average precision %.4f%n",
-        quality.rowCount(),
-        quality.fraudCount(),
-        quality.rocAuc(),
-        quality.averagePrecision());
+        Locale.ROOT, "%,d rows, %,d fraud: ", quality.rowCount(), quality.fraudCount());
+    if (replayedId != null) {
+      System.out.println(
+          "the quality is unknown, since the cluster already had request id "
+              + replayedId
+              + ", and its models may have learned these labels; replay on a new cluster");
+    } else {
+      System.out.printf(
+          Locale.ROOT,
+          "ROC AUC %.4f, average precision %.4f%s%n",
+          quality.rocAuc(),
+          quality.averagePrecision(),
+          cluster.getInitialStatus().hasData()
+              ? "; too high if the cluster's earlier data had these payments under other ids"
+              : "");
+    }
     return audit.isPassed() ? 0 : 1;
+  }
+
+  /** Returns one of a sample of the file's ids for which the cluster has a record, or null. */
+  private static @Nullable String findStoredId(HttpCluster cluster, ReplayFile table) {
+    if (!cluster.getInitialStatus().hasData()) {
+      return null;
+    }
+    cluster.flush();
+    long stride = Math.ceilDiv(table.getCount(), CHECKED_ID_COUNT);
+    Iterator<PastPayment> payments = table.readPayments().iterator();
+    for (long index = 0; payments.hasNext(); index++) {
+      String requestId = payments.next().request().requestId();
+      if (index % stride == 0 && !cluster.getPrediction(requestId).records().isEmpty()) {
+        return requestId;
+      }
+    }
+    return null;
   }
 
   private AuditReport replayWithAggregates(HttpCluster cluster, ReplayFile table, Replay replay)

@@ -66,6 +66,12 @@ final class ForestModel implements Model {
   }
 
   @Override
+  public boolean readsDerivedFeatures() {
+    return forest.getForest().inputs().stream()
+        .anyMatch(input -> input.kind() == Input.Kind.DERIVED_FEATURE);
+  }
+
+  @Override
   public Explanation explainScore(PredictionRecord record, Schema schema) {
     return ScoreExplainer.explainScore(forest.getForest(), record, schema);
   }

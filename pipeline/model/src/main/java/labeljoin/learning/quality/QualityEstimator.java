@@ -23,6 +23,12 @@ public final class QualityEstimator {
   /** The intervals hold if from 0 to 3 times as many labels are to come as the prior expects. */
   private static final List<Double> PRIOR_SCALES = List.of(0.0, 3.0);
 
+  /**
+   * The intervals of recall hold if the labels that the prior supplies have up to this many times
+   * the odds of the reported ones to reach a threshold, or that fraction.
+   */
+  private static final double MAX_LATE_ODDS_RATIO = 3;
+
   /** A lower share of labels that rest on the prior changes no interval visibly. */
   static final double MIN_ASSUMED_SHARE = 0.002;
 
@@ -166,8 +172,12 @@ public final class QualityEstimator {
               loss == null || firstLoss == null
                   ? null
                   : firstLoss.subtract(loss).toEstimate(cohort),
-              evaluation.evaluateThresholds(
-                  options.declineRates(), thresholds.get(index), options.hasAmounts()),
+              evaluation
+                  .evaluateThresholds(
+                      options.declineRates(), thresholds.get(index), options.hasAmounts())
+                  .stream()
+                  .map(this::widenRecall)
+                  .toList(),
               canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of()));
       if (index == 0 && scenarios.getFirst().delays().getAssumedShare() <= MAX_ASSUMED_SHARE) {
         firstPrecision = precision;
@@ -175,6 +185,28 @@ public final class QualityEstimator {
       }
     }
     return models;
+  }
+
+  /** The scenarios scale all late labels alike, which leaves a share of them as it is. */
+  private ThresholdFigures widenRecall(ThresholdFigures figures) {
+    Estimate recall = figures.recall();
+    return recall == null
+        ? figures
+        : new ThresholdFigures(
+            figures.declineRate(),
+            figures.threshold(),
+            figures.declinedShare(),
+            figures.precision(),
+            new Estimate(
+                recall.estimate(),
+                mixLateRecall(recall.low(), 1 / MAX_LATE_ODDS_RATIO),
+                mixLateRecall(recall.high(), MAX_LATE_ODDS_RATIO)),
+            figures.fraudAmount());
+  }
+
+  private double mixLateRecall(double recall, double oddsRatio) {
+    double lateRecall = oddsRatio * recall / (oddsRatio * recall + 1 - recall);
+    return recall + scenarios.getFirst().delays().getAssumedShare() * (lateRecall - recall);
   }
 
   private static ModelFigures extendModel(ModelFigures first, ModelFigures other) {

@@ -64,8 +64,8 @@ final class QualityNotes {
       addNote(
           Code.ASSUMED_DELAYS,
           "too few frauds are as old as the longest window, so %s of the fraud is assumed from the"
-              + " delay prior. The intervals allow for 0 to 3 times as many such labels, but not"
-              + " for other payments getting them; import history to measure them%s",
+              + " delay prior. The intervals allow for 0 to 3 times as many such labels, and those of recall"
+              + " for a third to 3 times their odds of reaching a threshold; import history to measure them%s",
           formatShare(assumedShare),
           assumedShare > QualityEstimator.MAX_ASSUMED_SHARE
               ? ". The gains are null, since those labels may favor either model"

@@ -92,6 +92,7 @@ public record QualityReport(Figures total, @Nullable List<Segment> segments, Lis
     LAGGING_SOURCE,
     TRAINED_ON_PERIOD,
     UNTRAINED_SCORES,
+    MISSING_MERCHANT_FEATURES,
     FEED_WARNING;
 
     public String getApiName() {

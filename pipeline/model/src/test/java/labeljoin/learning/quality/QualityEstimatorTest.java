@@ -86,6 +86,13 @@ class QualityEstimatorTest {
   }
 
   @Test
+  void aYoungClustersRecallAllowsForLateFraudThatTheModelMisses() {
+    CoverageRun run = new CoverageRun(new Scenario("", 8000, 1, 8, 8, 1, 4), 0, 10);
+
+    assertThat(run.tallies.get("served recall at 0.1").getCoverage()).isGreaterThanOrEqualTo(0.9);
+  }
+
+  @Test
   void aReferenceWithAnExtremeWeightKeepsTheFitFinite() {
     var cohort = new SimulatedCohort(new Scenario("", 8000, 1, 8, 8, 0.05, 1), 5052);
 

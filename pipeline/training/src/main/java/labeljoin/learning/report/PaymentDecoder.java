@@ -44,6 +44,9 @@ final class PaymentDecoder {
   private final Map<String, String> segmentStrings = new HashMap<>();
   private long segmentCharCount;
   private boolean hasVersionZero;
+  private double periodWeight;
+  private double underivedWeight;
+  private long lastUnderivedTime = Long.MIN_VALUE;
 
   /** Throws {@code INVALID_ARGUMENT} for a bad feature name. Ages end at {@code labelTime}. */
   PaymentDecoder(Schema schema, QualityQuery query, long labelTime) {
@@ -69,6 +72,16 @@ final class PaymentDecoder {
     return hasVersionZero;
   }
 
+  /** Returns about the share of the period's payments that were logged without derived features. */
+  double getUnderivedShare() {
+    return periodWeight == 0 ? 0 : underivedWeight / periodWeight;
+  }
+
+  /** Returns the event time of the last sampled one of those payments. */
+  long getLastUnderivedTime() {
+    return lastUnderivedTime;
+  }
+
   /** The payment's scores are complete only after {@link #scorePending}. */
   Payment decodePayment(SampledPrediction prediction, boolean inPeriod) {
     if (pending.size() == records.length) {
@@ -82,6 +95,11 @@ final class PaymentDecoder {
     hasVersionZero |= inPeriod && record.modelVersion == 0;
     if (inPeriod) {
       pending.add(scores);
+      periodWeight += prediction.weight();
+      if (DerivedFeatures.areMissing(record)) {
+        underivedWeight += prediction.weight();
+        lastUnderivedTime = Math.max(lastUnderivedTime, prediction.eventTime());
+      }
     }
     return new Payment(
         labelTime - prediction.eventTime(),

@@ -26,8 +26,10 @@ public record QualityQuery(
    *
    * @param model null for the logged scores
    * @param trainedUntil the latest payment that it can have learned from, or {@link Times#NONE}
+   * @param imported if true, {@code trainedUntil} is only the time by which the cluster had the
+   *     model
    */
-  public record Subject(String name, @Nullable Model model, long trainedUntil) {
-    public static final Subject LOGGED = new Subject(SERVED, null, Times.NONE);
+  public record Subject(String name, @Nullable Model model, long trainedUntil, boolean imported) {
+    public static final Subject LOGGED = new Subject(SERVED, null, Times.NONE, false);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
@@ -16,6 +17,8 @@ import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.ReportCalendar;
 import labeljoin.learning.quality.Payment;
 import labeljoin.learning.quality.QualityEstimator;
 import labeljoin.learning.quality.QualityReport;
@@ -31,6 +34,7 @@ import labeljoin.learning.report.QualityQuery.Subject;
  * <p>Ages end at the {@link #getLabelTime label time}, the latest watermark of a source. The labels
  * of a source whose watermark is earlier count as that much slower, for old payments as for new
  * ones. So a source that lags or has paused widens the intervals, and does not lower the estimates.
+ * The same holds for a source that its calendar has closed.
  */
 public final class QualityReader {
   /** The joiners read the blocks of this many feature values, 8 million rows of 40 features. */
@@ -46,6 +50,9 @@ public final class QualityReader {
   /** Of the earlier payments without a fraud label, only the ages are used. */
   private static final int EARLIER_SAMPLE_SIZE = 10_000;
 
+  /** A lower share of payments without merchant features gets no note. */
+  private static final double MIN_UNDERIVED_SHARE = 0.01;
+
   private final JoinReader join;
   private final PipelineConfig config;
   private final Schema schema;
@@ -58,7 +65,12 @@ public final class QualityReader {
 
   /** Creates a reader that decodes, scores and estimates on {@code executor}, for seconds. */
   public QualityReader(
-      JoinReader join, PipelineConfig config, Schema schema, CutSummary cut, Executor executor) {
+      JoinReader join,
+      PipelineConfig config,
+      Schema schema,
+      CutSummary cut,
+      Declarations declarations,
+      Executor executor) {
     this.join = join;
     this.config = config;
     this.schema = schema;
@@ -70,7 +82,22 @@ public final class QualityReader {
         IntStream.range(0, config.labelSources().size()).mapToObj(this::findWatermark).toList();
     long latestTime = watermarks.stream().max(Long::compare).orElseThrow();
     labelTime = latestTime;
-    sourceLagsMillis = watermarks.stream().map(watermark -> latestTime - watermark).toList();
+    sourceLagsMillis =
+        IntStream.range(0, watermarks.size())
+            .mapToObj(
+                index -> {
+                  ReportCalendar calendar =
+                      declarations.calendars().get(config.labelSources().get(index).name());
+                  long watermark = watermarks.get(index);
+                  // The delays of older frauds include their waits for an open day. At a time
+                  // without a backlog, the labels are ahead of those delays by the mean wait.
+                  return latestTime
+                      - (calendar == null
+                          ? watermark
+                          : calendar.findTimeWithoutBacklog(watermark)
+                              + calendar.computeMeanWaitMillis());
+                })
+            .toList();
   }
 
   /** Returns the time up to which the reports count labels. */
@@ -103,6 +130,64 @@ public final class QualityReader {
             sample -> QualityEstimator.estimateReportedShares(sample, delaysMillis), executor);
   }
 
+  /**
+   * Passes a weighted sample of {@code [fromTime, toTime)} to {@code consumer}, on the executor.
+   */
+  public CompletableFuture<?> readPredictions(
+      long fromTime, long toTime, Consumer<List<SampledPrediction>> consumer) {
+    return readRange(
+        fromTime,
+        toTime,
+        MAX_SCANNED_VALUE_COUNT / getRowValueCount() / 4,
+        getSampleSize(),
+        consumer);
+  }
+
+  private int getRowValueCount() {
+    return schema.features().size() + ROW_OVERHEAD;
+  }
+
+  private int getSampleSize() {
+    return (int) Math.min(MAX_SAMPLE_SIZE, MAX_SAMPLED_VALUE_COUNT / getRowValueCount());
+  }
+
+  private CompletableFuture<?> readRange(
+      long fromTime,
+      long toTime,
+      long maxScannedCount,
+      int sampleSize,
+      Consumer<List<SampledPrediction>> consumer) {
+    if (fromTime >= toTime) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Pages<SampledPrediction> pages =
+        join.readSample(
+            new JoinReader.SampleQuery(
+                cut.number(),
+                fromTime,
+                toTime,
+                windowIndex,
+                windowMillis,
+                sourceLagsMillis,
+                maxScannedCount,
+                sampleSize));
+    return readPages(pages, consumer).whenComplete((_, _) -> pages.close());
+  }
+
+  private CompletableFuture<Void> readPages(
+      Pages<SampledPrediction> pages, Consumer<List<SampledPrediction>> consumer) {
+    return pages
+        .readNext()
+        .thenComposeAsync(
+            page -> {
+              consumer.accept(page);
+              return page.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : readPages(pages, consumer);
+            },
+            executor);
+  }
+
   /** A source that has sent no watermark is taken to be up to date. */
   private long findWatermark(int sourceIndex) {
     long watermark =
@@ -120,8 +205,8 @@ public final class QualityReader {
     Scan period = new Scan(decoder, /* inPeriod= */ true);
     Scan earlier = new Scan(decoder, /* inPeriod= */ false);
     return period
-        .readRange(query.fromTime(), query.toTime())
-        .thenCompose(_ -> earlier.readRange(earliestTime, query.fromTime()))
+        .readPayments(query.fromTime(), query.toTime())
+        .thenCompose(_ -> earlier.readPayments(earliestTime, query.fromTime()))
         .thenApplyAsync(
             _ ->
                 new QualitySample(
@@ -142,8 +227,22 @@ public final class QualityReader {
         notes.add(
             new Note(
                 Code.TRAINED_ON_PERIOD,
-                "model %s was trained on payments up to %s, which flatters it; set from_time to that time"
+                (subject.imported()
+                        ? "model %s was imported, and may have been trained on payments up to %s, which would flatter it; set from_time after its training data"
+                        : "model %s was trained on payments up to %s, which flatters it; set from_time to that time")
                     .formatted(subject.name(), Times.formatTime(subject.trainedUntil()))));
+      }
+      if (subject.model() != null
+          && subject.model().readsDerivedFeatures()
+          && decoder.getUnderivedShare() >= MIN_UNDERIVED_SHARE) {
+        notes.add(
+            new Note(
+                Code.MISSING_MERCHANT_FEATURES,
+                "model %s reads merchant features, which about %d%% of the payments lack, the last at %s; its figures are of scores without them"
+                    .formatted(
+                        subject.name(),
+                        Math.round(100 * decoder.getUnderivedShare()),
+                        Times.formatTime(decoder.getLastUnderivedTime()))));
       }
     }
     if (decoder.hasVersionZero() && query.subjects().contains(Subject.LOGGED)) {
@@ -157,7 +256,7 @@ public final class QualityReader {
       notes.add(
           new Note(
               Code.LAGGING_SOURCE,
-              "the labels of source %s count only up to its watermark, %s"
+              "the labels of source %s count only up to %s, by its watermark or calendar"
                   .formatted(
                       config
                           .labelSources()
@@ -172,7 +271,7 @@ public final class QualityReader {
   private final class Scan {
     private final PaymentDecoder decoder;
     private final boolean inPeriod;
-    private final int rowValueCount = schema.features().size() + ROW_OVERHEAD;
+
     private final int sampleSize;
     private final BoundedSample unflagged;
     private final BoundedSample flagged = new BoundedSample(MAX_FRAUD_COUNT);
@@ -182,48 +281,27 @@ public final class QualityReader {
     Scan(PaymentDecoder decoder, boolean inPeriod) {
       this.decoder = decoder;
       this.inPeriod = inPeriod;
-      sampleSize =
-          inPeriod
-              ? (int) Math.min(MAX_SAMPLE_SIZE, MAX_SAMPLED_VALUE_COUNT / rowValueCount)
-              : EARLIER_SAMPLE_SIZE;
+      sampleSize = inPeriod ? getSampleSize() : EARLIER_SAMPLE_SIZE;
       // The join only estimates how many rows a range has.
       unflagged = new BoundedSample(sampleSize * 3 / 2);
     }
 
-    CompletableFuture<?> readRange(long fromTime, long toTime) {
-      if (fromTime >= toTime) {
-        return CompletableFuture.completedFuture(null);
-      }
-      Pages<SampledPrediction> pages =
-          join.readSample(
-              new JoinReader.SampleQuery(
-                  cut.number(),
-                  fromTime,
-                  toTime,
-                  windowIndex,
-                  windowMillis,
-                  sourceLagsMillis,
-                  MAX_SCANNED_VALUE_COUNT / rowValueCount / (inPeriod ? 1 : 2),
-                  sampleSize));
-      return readPages(pages).whenComplete((_, _) -> pages.close());
+    CompletableFuture<?> readPayments(long fromTime, long toTime) {
+      return readRange(
+          fromTime,
+          toTime,
+          MAX_SCANNED_VALUE_COUNT / getRowValueCount() / (inPeriod ? 1 : 2),
+          sampleSize,
+          page -> {
+            page.forEach(this::addPrediction);
+            decoder.scorePending();
+          });
     }
 
     List<Payment> listPayments() {
       return Stream.of(unflagged, flagged, explored)
           .flatMap(BoundedSample::streamPayments)
           .toList();
-    }
-
-    private CompletableFuture<Void> readPages(Pages<SampledPrediction> pages) {
-      return pages
-          .readNext()
-          .thenComposeAsync(
-              page -> {
-                page.forEach(this::addPrediction);
-                decoder.scorePending();
-                return page.isEmpty() ? CompletableFuture.completedFuture(null) : readPages(pages);
-              },
-              executor);
     }
 
     private void addPrediction(SampledPrediction prediction) {

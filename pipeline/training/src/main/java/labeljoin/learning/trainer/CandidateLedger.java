@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.TimedCommand;
+import labeljoin.core.config.Times;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.trainer.CandidateList.Entry;
@@ -46,7 +47,7 @@ final class CandidateLedger {
     return learner.set(
         current.entries().stream().anyMatch(entry -> entry.model().round() > model.round())
             ? current
-            : current.withEntry(new Entry(CandidateReader.LEARNER, directory, model)));
+            : current.withEntry(new Entry(CandidateReader.LEARNER, directory, model, Times.NONE)));
   }
 
   /** Deletes the files of replaced and deleted candidates. The next call repeats a failure. */

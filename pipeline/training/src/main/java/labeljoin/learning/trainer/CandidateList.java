@@ -30,8 +30,12 @@ record CandidateList(long changeCount, List<Entry> entries) {
   static final List<String> STAGED_DIRECTORIES =
       IntStream.range(0, 16).mapToObj(index -> "candidate-" + index).toList();
 
-  /** A candidate whose files are in the archive's {@code directory}. */
-  record Entry(String name, String directory, Candidate model) {}
+  /**
+   * A candidate whose files are in the archive's {@code directory}.
+   *
+   * @param stagedTime the cluster time of the command that staged it; none for the learner's
+   */
+  record Entry(String name, String directory, Candidate model, long stagedTime) {}
 
   /** The quality report names a model by a version's number, {@code served} or such a name. */
   private static final Pattern STAGED_NAME =

@@ -12,6 +12,7 @@ import labeljoin.core.model.Model;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
+import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.trainer.CandidateList.Entry;
@@ -49,9 +50,18 @@ public final class CandidateReader {
       return summarizeEntry(entry);
     }
 
-    /** See {@link Manifest#computeTrainedUntil(PipelineConfig)}. */
+    public boolean isImported() {
+      return entry.model().notes().containsKey(ImportedModel.FORMAT_NOTE);
+    }
+
+    /**
+     * See {@link Manifest#computeTrainedUntil(PipelineConfig)}. For an imported model, it is the
+     * time of the import.
+     */
     public long computeTrainedUntil(PipelineConfig config) {
-      return Manifest.computeTrainedUntil(entry.model().windows(), config);
+      return isImported()
+          ? entry.stagedTime()
+          : Manifest.computeTrainedUntil(entry.model().windows(), config);
     }
 
     /** Returns a model for logged records. It has no merchant tables, so it derives no feature. */

@@ -11,6 +11,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Threshold;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeclineThresholds {
   private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long SCAN_TIMEOUT_MILLIS = 120_000;
 
   private final ControllerTerm term;
   private final ClusterState state;
@@ -43,21 +45,27 @@ final class DeclineThresholds {
 
   /** Version 0, which has no files, gives every payment the same score, and so declines none. */
   CompletableFuture<Threshold> findThreshold(Policy policy, @Nullable ModelFiles files) {
-    if (files == null) {
-      return CompletableFuture.completedFuture(Threshold.NONE);
-    }
+    return files == null
+        ? CompletableFuture.completedFuture(Threshold.NONE)
+        : callTrainer(
+            TrainingProtocol.COMPUTE_THRESHOLD, new ThresholdQuery(policy, files), TIMEOUT_MILLIS);
+  }
+
+  /** See {@link TrainingProtocol#REVISE_THRESHOLD}. */
+  CompletableFuture<Threshold> reviseThreshold(Policy policy, ModelFiles files) {
+    return callTrainer(
+        TrainingProtocol.REVISE_THRESHOLD, new ThresholdQuery(policy, files), SCAN_TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<Threshold> callTrainer(
+      Endpoint<ThresholdQuery, Threshold> endpoint, ThresholdQuery query, long timeoutMillis) {
     String nodeId = trainerNodeId.get();
     return nodeId == null
         ? CompletableFuture.failedFuture(
             ServiceException.unavailable("decline_rate needs a node with the trainer role"))
         : term.getContext()
             .getNetwork()
-            .call(
-                nodeId,
-                TrainingProtocol.COMPUTE_THRESHOLD,
-                new ThresholdQuery(policy, files),
-                TIMEOUT_MILLIS,
-                term.getLoop());
+            .call(nodeId, endpoint, query, timeoutMillis, term.getLoop());
   }
 
   /** While it is true, the newest entry may be replaced, so no version may be committed for it. */

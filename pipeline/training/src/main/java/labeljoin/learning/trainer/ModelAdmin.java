@@ -167,6 +167,12 @@ public final class ModelAdmin {
                 new TrainingProtocol.DeclareCoverage(source, coverage, deadline)));
   }
 
+  /** Returns the declarations that this node knows, without a call. */
+  public Declarations getDeclarations() {
+    TrainingProtocol.Assignment assignment = services.state().get(TrainingProtocol.ASSIGNMENT);
+    return assignment == null ? Declarations.NONE : assignment.statements().declarations();
+  }
+
   public CompletableFuture<Declarations> readDeclarations() {
     return runOnLoop(
         () -> scope.callController(TrainingProtocol.READ_DECLARATIONS, Empty.INSTANCE));
@@ -241,7 +247,11 @@ public final class ModelAdmin {
   /** Repeats the change on the new list if another command has changed {@code list}. */
   private CompletableFuture<Summary> stageSource(String name, Source source, CandidateList list) {
     Entry entry =
-        new Entry(name, list.chooseDirectory(name), source.model().withPeriod(list.changeCount()));
+        new Entry(
+            name,
+            list.chooseDirectory(name),
+            source.model().withPeriod(list.changeCount()),
+            services.context().getClusterClock().getEventTime());
     Summary summary = CandidateReader.summarizeEntry(entry);
     if (list.findEntry(name).map(CandidateReader::summarizeEntry).equals(Optional.of(summary))) {
       return CompletableFuture.completedFuture(summary);
@@ -377,7 +387,7 @@ public final class ModelAdmin {
   private CompletableFuture<Manifest> publishAgain(
       PublishedVersion source, NewestVersion parent, String noteName) {
     Map<String, String> notes = new TreeMap<>(source.manifest().notes());
-    notes.keySet().removeAll(Set.of(ROLLBACK_NOTE, PIN_NOTE));
+    notes.keySet().removeAll(Set.of(ROLLBACK_NOTE, PIN_NOTE, ThresholdReviser.NOTE));
     notes.put(noteName, Integer.toString(source.getNumber()));
     Candidate model =
         new Candidate(

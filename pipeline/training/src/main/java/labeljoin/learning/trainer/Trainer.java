@@ -14,7 +14,6 @@ import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.Timeouts;
-import labeljoin.core.record.Schema;
 import labeljoin.core.record.Threshold;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -23,8 +22,6 @@ import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.learner.RecentPayments;
-import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.serving.VersionReader;
 import labeljoin.learning.trainer.TrainingProtocol.Assignment;
 import labeljoin.learning.trainer.TrainingProtocol.RecoveryQuery;
 import labeljoin.learning.trainer.TrainingProtocol.Report;
@@ -47,8 +44,7 @@ public final class Trainer {
   private final EventLoop loop;
   private final EventLoop computeLoop;
 
-  /** Apart from {@code computeLoop}, so that publishing does not wait for the next round's fit. */
-  private final EventLoop thresholdLoop;
+  private final ThresholdFitter thresholds;
 
   private final TrainerMetrics metrics;
   private final FeatureMonitor featureMonitor;
@@ -62,7 +58,7 @@ public final class Trainer {
     this.services = services;
     loop = services.context().createLoop(Loop.TRAINER);
     computeLoop = services.context().createLoop(Loop.LEARNER);
-    thresholdLoop = services.context().createLoop(Loop.THRESHOLDS);
+    thresholds = new ThresholdFitter(services);
     metrics = new TrainerMetrics(services.context().getMetrics());
     featureMonitor = new FeatureMonitor(services);
   }
@@ -80,6 +76,12 @@ public final class Trainer {
             TrainingProtocol.COMPUTE_THRESHOLD,
             trainer.loop,
             (_, query) -> trainer.computeThreshold(query));
+    context
+        .getNetwork()
+        .serve(
+            TrainingProtocol.REVISE_THRESHOLD,
+            trainer.loop,
+            (_, query) -> trainer.thresholds.reviseThreshold(query));
     return trainer;
   }
 
@@ -103,13 +105,7 @@ public final class Trainer {
       throw ServiceException.unavailable(
           "decline_rate needs the trainer, which has not run a round yet");
     }
-    Schema schema = services.state().getSchema();
-    return new VersionReader(services.state(), services.archive(), thresholdLoop)
-        .readFile(query.files().period(), query.files().artifactHash())
-        .thenApplyAsync(
-            artifact ->
-                payments.findThreshold(query.policy(), Artifacts.load(artifact, List.of()), schema),
-            thresholdLoop);
+    return thresholds.computeThreshold(query, payments);
   }
 
   /** Reads the activity of an empty range of cuts, which every partition's owner must answer. */

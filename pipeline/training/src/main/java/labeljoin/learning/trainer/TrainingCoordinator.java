@@ -89,6 +89,7 @@ public final class TrainingCoordinator implements ControllerModule {
     private final CandidateLedger candidates;
     private final VersionPublisher publisher;
     private final DeclineThresholds thresholds;
+    private final ThresholdReviser thresholdReviser;
     private final FeatureRetirement retirement;
     private final TrainerSelector selector;
     private final StoredValue<Assignment> assignment;
@@ -114,6 +115,8 @@ public final class TrainingCoordinator implements ControllerModule {
           new DeclineThresholds(term, state, () -> assignment.getCommitted().trainerNodeId());
       publisher =
           new VersionPublisher(term, versions, () -> assignment.getLatest().lostCut(), thresholds);
+      thresholdReviser =
+          new ThresholdReviser(term, versions, thresholds, publisher, this::mayPublishAgain);
       retirement = new FeatureRetirement(term, state, archive);
       report = Report.createEmpty(0, 0, 0);
       commandEndMillis = getMonotonicMillis() + ModelAdmin.RETRY_TIMEOUT_MILLIS;
@@ -279,11 +282,16 @@ public final class TrainingCoordinator implements ControllerModule {
               && newest.manifest().notes().containsKey(ImportedModel.TABLES_NOTE)
               && !newest.files().tableHashes().equals(learner.files().tableHashes())
               && assignment.getLatest().pinned()
-              && !assignment.getLatest().paused()
-              && publisher.isIdle()
-              && getMonotonicMillis() >= commandEndMillis
+              && mayPublishAgain()
           ? newest
           : null;
+    }
+
+    /** Returns whether the newest model may get a further version without a command. */
+    private boolean mayPublishAgain() {
+      return !assignment.getLatest().paused()
+          && publisher.isIdle()
+          && getMonotonicMillis() >= commandEndMillis;
     }
 
     private CompletableFuture<PublishedVersion> publishTables(PublishTables request) {
@@ -434,6 +442,7 @@ public final class TrainingCoordinator implements ControllerModule {
       if (publisher.isIdle()) {
         thresholds.setMissingThreshold(versions.getSchedule().getNewest(), trainedCut);
       }
+      thresholdReviser.checkThresholdIfDue();
       retirement.finishRetirements(publisher.listCurrentAndLaterModels());
       rounds.archiveOldRounds();
       versions.archiveOldVersions();

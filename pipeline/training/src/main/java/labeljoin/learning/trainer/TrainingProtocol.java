@@ -339,6 +339,13 @@ final class TrainingProtocol {
   static final Endpoint<ThresholdQuery, Threshold> COMPUTE_THRESHOLD =
       define("compute-threshold", ThresholdQuery.class, Threshold.class);
 
+  /**
+   * Served by the active trainer. Replies with the policy's threshold while that suits the newest
+   * payments.
+   */
+  static final Endpoint<ThresholdQuery, Threshold> REVISE_THRESHOLD =
+      define("revise-threshold", ThresholdQuery.class, Threshold.class);
+
   /** Replies for the newest version. */
   static final Endpoint<Policy, Threshold> FIND_THRESHOLD =
       define("find-threshold", Policy.class, Threshold.class);

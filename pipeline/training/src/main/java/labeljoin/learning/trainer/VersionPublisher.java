@@ -132,6 +132,14 @@ final class VersionPublisher {
     return publication.result;
   }
 
+  /** Like {@link #publish}. It asks for no other threshold, unless the policy changes. */
+  CompletableFuture<PublishedVersion> publishWithThreshold(
+      Candidate candidate, VersionThreshold threshold) {
+    CompletableFuture<PublishedVersion> result = publish(candidate, /* chosen= */ false);
+    Objects.requireNonNull(pending).threshold = threshold;
+    return result;
+  }
+
   /** Finishes the publication of an earlier term, if there is one. Call it first. */
   void resumePublication() {
     PublishedVersion version = ledger.getInheritedVersion();

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.lang.reflect.Proxy;
+import java.time.DayOfWeek;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -20,6 +24,8 @@ import labeljoin.core.join.Pages;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.declaration.ReportCalendar;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.quality.QualityReport.Code;
 import labeljoin.learning.quality.QualityReport.Note;
@@ -81,12 +87,81 @@ class QualityReaderTest {
             createReader(100, NOW, NOW, NOW),
             20,
             Subject.LOGGED,
-            new Subject("new", MODEL, NOW - DAY_MILLIS));
+            new Subject("new", MODEL, NOW - DAY_MILLIS, false));
 
     assertThat(report.total().models().getLast().averagePrecisionGain().low()).isPositive();
     assertThat(report.notes())
         .extracting(Note::code)
         .containsExactly(Code.TIED_SCORES, Code.TRAINED_ON_PERIOD, Code.UNTRAINED_SCORES);
+  }
+
+  @Test
+  void saysThatThePaymentsLackTheMerchantFeaturesThatAModelReads() {
+    Model model =
+        new Model() {
+          @Override
+          public void deriveFeatures(PredictionRecord record) {}
+
+          @Override
+          public boolean readsDerivedFeatures() {
+            return true;
+          }
+
+          @Override
+          public float score(PredictionRecord record) {
+            return 0.5f;
+          }
+        };
+
+    QualityReport report =
+        readReport(
+            createReader(10, NOW, NOW, NOW), 20, new Subject("new", model, Times.NONE, false));
+
+    assertThat(report.notes())
+        .filteredOn(note -> note.code() == Code.MISSING_MERCHANT_FEATURES)
+        .singleElement()
+        .extracting(Note::message)
+        .asString()
+        .contains("about 100%");
+  }
+
+  @Test
+  void aDeclaredWeekendDoesNotBiasAShortPeriod() {
+    ReportCalendar calendar =
+        new ReportCalendar(List.of(DayOfWeek.values()).subList(0, 5), List.of());
+    for (long now = NOW; now < NOW + 7 * DAY_MILLIS; now += DAY_MILLIS) {
+      long time = now;
+      JoinReader join =
+          createJoin(
+              query ->
+                  createPages(
+                      query,
+                      1000,
+                      time,
+                      calendar,
+                      random -> (long) (2 * DAY_MILLIS * random.nextExponential())));
+      CutSummary cut =
+          new CutSummary(1, now, new long[0], new double[0], new long[] {now, now, now});
+      QualityReader reader =
+          new QualityReader(
+              join,
+              CONFIG,
+              CONFIG.initialSchema(),
+              cut,
+              Declarations.NONE.withCalendar("issuer", calendar),
+              Runnable::run);
+
+      QualityReport report =
+          reader
+              .readReport(
+                  new QualityQuery(
+                      now - 7 * DAY_MILLIS, now, List.of(Subject.LOGGED), List.of(0.1), null, null))
+              .join();
+
+      assertThat(report.total().fraudRate().estimate())
+          .as("day %d", now / DAY_MILLIS)
+          .isCloseTo(0.5, withinPercentage(10));
+    }
   }
 
   @Test
@@ -112,17 +187,37 @@ class QualityReaderTest {
 
   private static QualityReader createReader(int dailyCount, long... watermarks) {
     JoinReader join =
-        (JoinReader)
-            Proxy.newProxyInstance(
-                JoinReader.class.getClassLoader(),
-                new Class<?>[] {JoinReader.class},
-                (_, _, arguments) -> createPages((SampleQuery) arguments[0], dailyCount));
+        createJoin(
+            query ->
+                createPages(
+                    query,
+                    dailyCount,
+                    NOW,
+                    new ReportCalendar(List.of(DayOfWeek.values()), List.of()),
+                    _ -> DAY_MILLIS));
     CutSummary cut = new CutSummary(1, NOW, new long[0], new double[0], watermarks);
-    return new QualityReader(join, CONFIG, CONFIG.initialSchema(), cut, Runnable::run);
+    return new QualityReader(
+        join, CONFIG, CONFIG.initialSchema(), cut, Declarations.NONE, Runnable::run);
   }
 
-  /** A payment's amount is its fraud probability. The issuer reports each fraud after a day. */
-  private static Pages<SampledPrediction> createPages(SampleQuery query, int dailyCount) {
+  private static JoinReader createJoin(Function<SampleQuery, Pages<SampledPrediction>> readSample) {
+    return (JoinReader)
+        Proxy.newProxyInstance(
+            JoinReader.class.getClassLoader(),
+            new Class<?>[] {JoinReader.class},
+            (_, _, arguments) -> readSample.apply((SampleQuery) arguments[0]));
+  }
+
+  /**
+   * A payment's amount is its fraud probability. The issuer reports each fraud after a delay, or on
+   * its next open day.
+   */
+  private static Pages<SampledPrediction> createPages(
+      SampleQuery query,
+      int dailyCount,
+      long now,
+      ReportCalendar calendar,
+      ToLongFunction<SplittableRandom> drawDelay) {
     SplittableRandom random = new SplittableRandom(query.fromTime());
     List<SampledPrediction> rows = new ArrayList<>();
     PredictionRecord record = new PredictionRecord(CONFIG.initialSchema());
@@ -131,9 +226,16 @@ class QualityReaderTest {
       float amount = random.nextFloat();
       record.setFloat32(0, amount);
       record.score = 0.005f;
-      long reportTime = time + DAY_MILLIS + lagMillis;
+      Arrays.fill(record.derivedFeatures, Float.NaN);
+      long reportTime = time + drawDelay.applyAsLong(random);
+      while (!calendar.isOpen((int) (reportTime / DAY_MILLIS))) {
+        reportTime += DAY_MILLIS;
+      }
+
       long[] times =
-          random.nextFloat() < amount && reportTime <= NOW ? new long[] {reportTime} : new long[0];
+          random.nextFloat() < amount && reportTime + Math.max(0, lagMillis) <= now
+              ? new long[] {reportTime + lagMillis}
+              : new long[0];
       rows.add(
           new SampledPrediction(
               random.nextLong(), time, 1, record.encode(), false, times, times.length * lagMillis));

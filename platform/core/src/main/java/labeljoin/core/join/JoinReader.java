@@ -71,7 +71,8 @@ public interface JoinReader {
    * sampleSize} others. A range within both limits is returned whole.
    *
    * @param windowMillis the length of the window {@code windowIndex}, whose labels are returned
-   * @param sourceLagsMillis by source index; see {@link SampledPrediction#labelChangeTimes}
+   * @param sourceLagsMillis by source index, and possibly negative; see {@link
+   *     SampledPrediction#labelChangeTimes}
    */
   record SampleQuery(
       long cut,

@@ -26,6 +26,11 @@ public interface Model {
    */
   float score(PredictionRecord record);
 
+  /** Returns whether {@link #score} depends on {@code record.derivedFeatures}. */
+  default boolean readsDerivedFeatures() {
+    return false;
+  }
+
   /** Explains {@link #score}, far more slowly. By default no feature contributes. */
   default Explanation explainScore(PredictionRecord record, Schema schema) {
     double score = score(record);

@@ -10,4 +10,9 @@ public final class DerivedFeatures {
   public static final List<String> NAMES = List.of("merchant_volume", "merchant_fraud_rate");
 
   private DerivedFeatures() {}
+
+  /** Returns whether {@code record} was scored without a merchant table. */
+  public static boolean areMissing(PredictionRecord record) {
+    return Float.isNaN(record.derivedFeatures[0]);
+  }
 }

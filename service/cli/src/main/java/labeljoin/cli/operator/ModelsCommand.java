@@ -120,7 +120,7 @@ public final class ModelsCommand {
       if (manifest.path("version").asInt() == servingVersion) {
         notes.add("serving");
       }
-      for (String name : List.of("rollback_of", "pin_of", "imported_from")) {
+      for (String name : List.of("rollback_of", "pin_of", "imported_from", "new_threshold_for")) {
         if (manifest.path("notes").has(name)) {
           notes.add(name.replace('_', ' ') + " " + manifest.path("notes").path(name).asText());
         }

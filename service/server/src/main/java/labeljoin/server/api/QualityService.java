@@ -18,6 +18,7 @@ import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Loop;
+import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.report.QualityQuery;
 import labeljoin.learning.report.QualityQuery.Subject;
@@ -75,7 +76,7 @@ public final class QualityService {
               arguments.fromTime(), Math.min(now, toTime) - DEFAULT_PERIOD_MILLIS);
       List<String> names =
           arguments.models().isEmpty() ? List.of(QualityQuery.SERVED) : arguments.models();
-      QualityReader reader = createReader(cut);
+      QualityReader reader = createReader(cut, api.modelAdmin.getDeclarations());
       QualityQuery query =
           new QualityQuery(
               fromTime,
@@ -95,23 +96,23 @@ public final class QualityService {
   }
 
   /**
-   * Blocks until it has the figures of the served scores and of {@code model} on recent payments.
+   * Blocks until it has the report of the served scores and of {@code model} on recent payments.
    */
-  public QualityReport.Figures compareWithServed(Model model, double declineRate) {
+  public QualityReport compareWithServed(Model model, double declineRate) {
     try (var _ = limit.acquire()) {
       CutSummary cut = Blocking.await(api.reads.readCut(null));
-      QualityReader reader = createReader(cut);
+      QualityReader reader = createReader(cut, api.modelAdmin.getDeclarations());
       long periodMillis =
           Math.max(DEFAULT_PERIOD_MILLIS, api.getConfig().getLongestWindow().lengthMillis());
       QualityQuery query =
           new QualityQuery(
               reader.getLabelTime() - periodMillis,
               reader.getLabelTime(),
-              List.of(Subject.LOGGED, new Subject("new", model, Times.NONE)),
+              List.of(Subject.LOGGED, new Subject("new", model, Times.NONE, false)),
               List.of(declineRate),
               null,
               null);
-      return Blocking.await(reader.readReport(query), Blocking.PAGE_TIMEOUT).total();
+      return Blocking.await(reader.readReport(query), Blocking.PAGE_TIMEOUT);
     }
   }
 
@@ -124,15 +125,21 @@ public final class QualityService {
     try (var _ = limit.acquire()) {
       return Arrays.stream(
               Blocking.await(
-                  createReader(cut).readReportedShares(lengthsMillis), Blocking.PAGE_TIMEOUT))
+                  createReader(cut, Declarations.NONE).readReportedShares(lengthsMillis),
+                  Blocking.PAGE_TIMEOUT))
           .mapToObj(share -> (float) share)
           .toList();
     }
   }
 
-  private QualityReader createReader(CutSummary cut) {
+  private QualityReader createReader(CutSummary cut, Declarations declarations) {
     return new QualityReader(
-        api.services.join(), api.getConfig(), api.services.state().getSchema(), cut, executor);
+        api.services.join(),
+        api.getConfig(),
+        api.services.state().getSchema(),
+        cut,
+        declarations,
+        executor);
   }
 
   private static void checkArguments(Arguments arguments) {
@@ -174,10 +181,19 @@ public final class QualityService {
     if (VERSION.matcher(name).matches()) {
       int number = new BigInteger(name).min(BigInteger.valueOf(Integer.MAX_VALUE)).intValue();
       ServedModels.Version version = Blocking.await(models.loadVersion(number));
-      return new Subject(name, version.model(), number == 0 ? Times.NONE : version.trainedUntil());
+      if (number == 0) {
+        return new Subject(name, version.model(), Times.NONE, false);
+      }
+      boolean imported = version.trainedUntil() == Times.NONE;
+      return new Subject(
+          name,
+          version.model(),
+          imported ? version.effectiveFrom() : version.trainedUntil(),
+          imported);
     }
     LoadedCandidate candidate = Blocking.await(api.modelAdmin.loadCandidate(name));
-    return new Subject(name, candidate.getModel(), candidate.computeTrainedUntil(config));
+    return new Subject(
+        name, candidate.getModel(), candidate.computeTrainedUntil(config), candidate.isImported());
   }
 
   /** The correction for delay holds only while the sources report as they did. */

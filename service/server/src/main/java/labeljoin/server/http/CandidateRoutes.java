@@ -3,6 +3,7 @@ package labeljoin.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -99,21 +100,24 @@ final class CandidateRoutes {
     if (request.getFlag("force")) {
       return;
     }
-    QualityReport.Figures figures;
+    QualityReport report;
     try {
-      figures = api.quality.compareWithServed(loadModel.get(), ModelReview.DECLINE_RATE);
+      report = api.quality.compareWithServed(loadModel.get(), ModelReview.DECLINE_RATE);
     } catch (ServiceException failure) {
       throw new ServiceException(
           failure.getCode(),
           "cannot check the model on recent payments, which --force (force=true) skips: "
               + failure.getMessage());
     }
-    List<String> objections = ModelReview.listObjections(figures);
+    List<String> objections = new ArrayList<>(ModelReview.listObjections(report.total()));
     if (!objections.isEmpty()) {
+      report.notes().stream()
+          .filter(note -> note.code() == QualityReport.Code.MISSING_MERCHANT_FEATURES)
+          .forEach(note -> objections.add("however, " + note.message()));
       throw new ServiceException(
           ErrorCode.CONFLICT,
           "the model is plainly wrong on %d recent payments. %s. --force (force=true) serves it anyway"
-              .formatted(figures.paymentCount(), String.join("; ", objections)));
+              .formatted(report.total().paymentCount(), String.join("; ", objections)));
     }
   }
 

@@ -1,0 +1,126 @@
+package labeljoin.learning.trainer;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.join.DailyCount;
+import labeljoin.core.join.JoinProgress;
+import labeljoin.core.model.Model;
+import labeljoin.core.record.Schema;
+import labeljoin.core.record.Threshold;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.Loop;
+import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.learner.RecentPayments;
+import labeljoin.learning.learner.ThresholdFit;
+import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.model.MerchantTable;
+import labeljoin.learning.report.QualityReader;
+import labeljoin.learning.serving.ModelFiles;
+import labeljoin.learning.serving.VersionReader;
+import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
+
+/** Computes the thresholds of a decline rate, on the trainer's node. Thread-safe. */
+final class ThresholdFitter {
+  private final TrainerServices services;
+
+  /** Apart from the learner's, so that publishing does not wait for the next round's fit. */
+  private final EventLoop loop;
+
+  private final VersionReader versions;
+
+  ThresholdFitter(TrainerServices services) {
+    this.services = services;
+    loop = services.context().createLoop(Loop.THRESHOLDS);
+    versions = new VersionReader(services.state(), services.archive(), loop);
+  }
+
+  /** Fits a new version to the trainer's sample, which takes no scan. */
+  CompletableFuture<Threshold> computeThreshold(ThresholdQuery query, RecentPayments payments) {
+    Schema schema = services.state().getSchema();
+    return loadModel(query.files(), () -> payments.lacksDerivedFeatures(schema))
+        .thenApplyAsync(model -> payments.findThreshold(query.policy(), model, schema), loop);
+  }
+
+  /**
+   * Checks a serving version on the join's newest payments. Unlike the trainer's sample, they do
+   * not wait for a frontier.
+   */
+  CompletableFuture<Threshold> reviseThreshold(ThresholdQuery query) {
+    JoinProgress join = services.state().get(StateKeys.JOIN_PROGRESS);
+    if (join == null) {
+      throw ServiceException.unavailable("the join's progress has not arrived");
+    }
+    return services
+        .cuts()
+        .readSummary(join.joinedCut())
+        .thenCompose(
+            cut ->
+                loadModel(query.files(), () -> true)
+                    .thenComposeAsync(
+                        model -> {
+                          Schema schema = services.state().getSchema();
+                          PipelineConfig config =
+                              PipelineConfig.getCurrent(services.context(), services.state());
+                          return fitDays(
+                              new QualityReader(
+                                  services.joinReader(),
+                                  config,
+                                  schema,
+                                  cut,
+                                  Declarations.NONE,
+                                  loop),
+                              cut.time(),
+                              new ThresholdFit(query.policy(), model, schema));
+                        },
+                        loop));
+  }
+
+  private CompletableFuture<Threshold> fitDays(
+      QualityReader reader, long toTime, ThresholdFit fit) {
+    long fromTime = toTime - DailyCount.DAY_MILLIS;
+    return reader
+        .readPredictions(
+            fromTime,
+            toTime,
+            page ->
+                page.forEach(
+                    prediction -> fit.addPayment(prediction.record(), prediction.weight())))
+        .thenComposeAsync(
+            _ ->
+                fit.finishRevisionDay()
+                    ? fitDays(reader, fromTime, fit)
+                    : CompletableFuture.completedFuture(fit.reviseThreshold()),
+            loop);
+  }
+
+  /** Loads the merchant tables only if the model reads them, and {@code needsTables}. */
+  private CompletableFuture<Model> loadModel(ModelFiles files, BooleanSupplier needsTables) {
+    return versions
+        .readFile(files.period(), files.artifactHash())
+        .thenComposeAsync(
+            artifact -> {
+              Model model = Artifacts.load(artifact, List.of());
+              if (!model.readsDerivedFeatures() || !needsTables.getAsBoolean()) {
+                return CompletableFuture.completedFuture(model);
+              }
+              List<CompletableFuture<MerchantTable>> tables =
+                  files.tableHashes().stream()
+                      .map(
+                          hash ->
+                              versions
+                                  .readFile(files.period(), hash)
+                                  .thenApply(MerchantTable::wrap))
+                      .toList();
+              return CompletableFuture.allOf(tables.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(
+                      _ ->
+                          Artifacts.load(
+                              artifact, tables.stream().map(CompletableFuture::join).toList()));
+            },
+            loop);
+  }
+}
