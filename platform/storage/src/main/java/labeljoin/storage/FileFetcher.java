@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.Disk;
@@ -138,8 +140,19 @@ final class FileFetcher {
     return version != null && isFetchingBase(version.baseName());
   }
 
+  /**
+   * The copy of a replaced version continues, since the next one extends it. Otherwise a file that
+   * takes longer to copy than its versions last would start again for each.
+   */
   void cancelUnless(Predicate<String> isRequired) {
-    fetches.values().forEach(fetch -> fetch.cancelled = !isRequired.test(fetch.file.name()));
+    Set<String> requiredBaseNames =
+        fetches.values().stream()
+            .filter(fetch -> isRequired.test(fetch.file.name()))
+            .map(fetch -> fetch.baseName)
+            .collect(Collectors.toSet());
+    fetches
+        .values()
+        .forEach(fetch -> fetch.cancelled = !requiredBaseNames.contains(fetch.baseName));
   }
 
   /** A file that cannot be deleted now is deleted with the other unreferenced ones. */

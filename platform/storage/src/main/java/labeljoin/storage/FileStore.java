@@ -72,7 +72,7 @@ public final class FileStore {
 
   /** Lets other nodes copy this store's files. */
   public void startServing() {
-    transfer.serve(this::getPath, this::verify);
+    transfer.serve(file -> getPath(versions.findCurrentVersion(file).name()), this::verify);
   }
 
   /** Sets what gets each file that was reported as lost, and has proved intact after all. */

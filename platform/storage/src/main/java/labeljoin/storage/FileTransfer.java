@@ -107,9 +107,8 @@ public final class FileTransfer {
    * Like {@link #serveDirectory}; {@code onMismatch} gets each file that a receiver found to have a
    * wrong checksum.
    */
-  void serve(Function<String, String> getPath, Consumer<FileRef> onMismatch) {
-    servePieces(
-        readEndpoint, request -> readFromDisk(getPath.apply(request.file().name()), request));
+  void serve(Function<FileRef, String> findPath, Consumer<FileRef> onMismatch) {
+    servePieces(readEndpoint, request -> readFromDisk(findPath.apply(request.file()), request));
     context
         .getNetwork()
         .serve(

@@ -28,6 +28,9 @@ final class VersionedFiles {
   /** By base name, the version that was copied last. It saves a listing for each copy. */
   private final Map<String, FileRef> lastCopies = new HashMap<>();
 
+  /** By base name, the last result of {@link #findCurrentVersion}, likewise. */
+  private final Map<String, FileRef> longestVersions = new HashMap<>();
+
   /** The base names whose files may be longer than their longest version. */
   private final Set<String> untrimmedNames = new TreeSet<>();
 
@@ -84,9 +87,18 @@ final class VersionedFiles {
   FileRef findCurrentVersion(FileRef file) {
     FileVersion version = FileVersion.parseName(file.name());
     try {
-      return version == null || disk.exists(directory + "/" + file.name())
-          ? file
-          : findLongest(listNames(version.baseName())).orElse(file);
+      if (version == null || exists(file)) {
+        return file;
+      }
+      FileRef longest = longestVersions.get(version.baseName());
+      if (longest == null || longest.size() < file.size() || !exists(longest)) {
+        longest = findLongest(listNames(version.baseName())).orElse(null);
+      }
+      if (longest == null || longest.size() < file.size()) {
+        return file;
+      }
+      longestVersions.put(version.baseName(), longest);
+      return longest;
     } catch (UncheckedIOException e) {
       return file;
     }
@@ -111,6 +123,7 @@ final class VersionedFiles {
     if (last != null && name.equals(last.name())) {
       lastCopies.remove(baseName);
     }
+    longestVersions.remove(baseName);
     untrimmedNames.add(baseName);
   }
 
@@ -157,6 +170,10 @@ final class VersionedFiles {
         }
       }
     }
+  }
+
+  private boolean exists(FileRef version) {
+    return disk.exists(directory + "/" + version.name());
   }
 
   private long getSize(FileRef version) {

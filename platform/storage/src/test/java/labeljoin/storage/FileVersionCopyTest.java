@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.EventLoop;
@@ -53,6 +54,27 @@ class FileVersionCopyTest {
     keepOnly(List.of(versions.getLast()));
     assertThat(awaitCopy(copy)).isTrue();
     assertThat(getDisk("n1").getReadByteCount()).isEqualTo(content.length);
+  }
+
+  @Example
+  void finishesTheCopyOfAVersionThatIsReplacedMeanwhile() {
+    startCluster(1);
+    getDisk("n1").setReadMicros(100_000);
+    CompletableFuture<FileRef> first = startCopy(versions.get(6), false, "n1");
+    simulator.runForMillis(50);
+    Node source = nodes.get("n1");
+    Predicate<String> isRequired = versions.getLast().name()::equals;
+    source.loop.execute(
+        () -> source.store.deleteUnreferenced(source.store.listNames(), isRequired));
+    CompletableFuture<FileRef> second = startCopy(versions.getLast(), true, "n1");
+    Node receiver = nodes.get("n2");
+    receiver.loop.execute(() -> receiver.store.cancelFetchesUnless(isRequired));
+    simulator.runForMillis(10);
+    assertThat(first).isNotDone();
+
+    assertThat(awaitCopy(second)).isTrue();
+    assertThat(getDisk("n1").getReadByteCount()).isEqualTo(content.length);
+    checkHeldVersions();
   }
 
   @Example
