@@ -43,25 +43,20 @@ final class UuidText {
   }
 
   static void format(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
-    long second = formatDigits(ByteReader.getInt(source, sourceOffset + 4));
-    long third = formatDigits(ByteReader.getInt(source, sourceOffset + 8));
-    ByteWriter.setLong(target, targetOffset, formatDigits(ByteReader.getInt(source, sourceOffset)));
+    long second = HexDigits.formatBytes(ByteReader.getInt(source, sourceOffset + 4), 'a');
+    long third = HexDigits.formatBytes(ByteReader.getInt(source, sourceOffset + 8), 'a');
+    ByteWriter.setLong(
+        target, targetOffset, HexDigits.formatBytes(ByteReader.getInt(source, sourceOffset), 'a'));
     ByteWriter.setInt(target, targetOffset + 9, (int) second);
     ByteWriter.setInt(target, targetOffset + 14, (int) (second >>> Integer.SIZE));
     ByteWriter.setInt(target, targetOffset + 19, (int) third);
     ByteWriter.setInt(target, targetOffset + 24, (int) (third >>> Integer.SIZE));
     ByteWriter.setLong(
-        target, targetOffset + 28, formatDigits(ByteReader.getInt(source, sourceOffset + 12)));
+        target,
+        targetOffset + 28,
+        HexDigits.formatBytes(ByteReader.getInt(source, sourceOffset + 12), 'a'));
     for (int offset : HYPHEN_OFFSETS) {
       target[targetOffset + offset] = '-';
     }
-  }
-
-  /** Returns the eight digits of four bytes. Both are little-endian. */
-  private static long formatDigits(int bytes) {
-    long spread = Integer.toUnsignedLong(bytes);
-    spread = (spread | (spread << 16)) & 0x0000_FFFF_0000_FFFFL;
-    spread = (spread | (spread << 8)) & 0x00FF_00FF_00FF_00FFL;
-    return HexDigits.formatValues(((spread >>> 4) | (spread << 8)) & HexDigits.VALUE_MASK, 'a');
   }
 }

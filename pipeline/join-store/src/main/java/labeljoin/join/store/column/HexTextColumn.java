@@ -67,6 +67,57 @@ record HexTextColumn(
   }
 
   @Override
+  public void writeValues(
+      ColumnReader reader, MiniblockRows rows, ByteWriter output, @Nullable ByteWriter lengths) {
+    int start = output.getSize();
+    for (int row = 0; row < rows.count; row++) {
+      output.writeBytes(template);
+      if (lengths != null) {
+        lengths.writeShort(template.length);
+      }
+    }
+    output.truncate(output.reserve(Long.BYTES));
+    int lowCount = Math.min(positions.length, DIGITS_PER_WORD);
+    writeRuns(reader.getLongs(low, rows), rows.count, 0, lowCount, output.getArray(), start);
+    writeRuns(
+        reader.getLongs(high, rows),
+        rows.count,
+        lowCount,
+        positions.length,
+        output.getArray(),
+        start);
+  }
+
+  /** Like {@link #writeDigits} for adjacent values, with up to eight digits in one write. */
+  private void writeRuns(long[] words, int rowCount, int start, int end, byte[] array, int offset) {
+    char firstLetter = (char) alphabet[10];
+    for (int index = start; index < end; ) {
+      int count = countRun(positions, index, end);
+      int position = offset + positions[index];
+      int shift = Long.SIZE - 4 * (end - index);
+      long mask = -1L >>> (Long.SIZE - Byte.SIZE * count);
+      for (int row = 0; row < rowCount; row++, position += template.length) {
+        int bytes = Integer.reverseBytes((int) (words[row] << shift >>> Integer.SIZE));
+        long characters = HexDigits.formatBytes(bytes, firstLetter);
+        ByteWriter.setLong(
+            array, position, (characters & mask) | (ByteReader.getLong(array, position) & ~mask));
+      }
+      index += count;
+    }
+  }
+
+  /** Returns how many positions from {@code start} on are adjacent, up to the bytes of a word. */
+  private static int countRun(byte[] positions, int start, int end) {
+    int count = 1;
+    while (count < Long.BYTES
+        && start + count < end
+        && positions[start + count] == positions[start] + count) {
+      count++;
+    }
+    return count;
+  }
+
+  @Override
   public int getMaxLength() {
     return template.length;
   }
@@ -116,11 +167,8 @@ record HexTextColumn(
     int[] offsets = values.offsets;
     for (int index = start; index < end; ) {
       int position = positions[index];
-      int count = 0;
-      while (count < Long.BYTES && index < end && positions[index] == position + count) {
-        count++;
-        index++;
-      }
+      int count = countRun(positions, index, end);
+      index += count;
       int unusedBits = Long.SIZE - Byte.SIZE * count;
       for (int row = 0; row < rowCount; row++) {
         long characters = ByteReader.getLong(array, offsets[row] + position);

@@ -77,7 +77,9 @@ record TableColumn(
     }
     if (length > 0) {
       int offset = reader.loadHeap(entriesOffset + start, length);
-      output.writeBytes(reader.getHeapArray(), offset, length);
+      int target = output.reserve(length + 2 * Long.BYTES);
+      copyEntry(reader.getHeapArray(), offset, output.getArray(), target, length);
+      output.truncate(target + length);
     }
   }
 
@@ -91,7 +93,10 @@ record TableColumn(
     long[] entries = reader.getLongs(indexes, rows);
     int heapOffset = reader.loadWholeHeap();
     byte[] heap = reader.getHeapArray();
-    for (int row = 0; row < rows.count; row++) {
+    int count = rows.count;
+    int totalLength = count * prefix.length;
+    // Each element becomes the entry's offset in the heap's array, and its length.
+    for (int row = 0; row < count; row++) {
       int index = (int) entries[row];
       int start = index * fixedLength;
       int length = fixedLength;
@@ -100,12 +105,24 @@ record TableColumn(
         start = getOffset(heap, offset);
         length = getOffset(heap, offset + offsetBytes) - start;
       }
+      entries[row] = (long) (heapOffset + entriesOffset + start) << Integer.SIZE | length;
+      totalLength += length;
+    }
+    int offset = output.reserve(totalLength + 2 * Long.BYTES);
+    byte[] target = output.getArray();
+    for (int row = 0; row < count; row++) {
       if (prefix.length > 0) {
-        output.writeBytes(prefix);
+        System.arraycopy(prefix, 0, target, offset, prefix.length);
+        offset += prefix.length;
       }
-      copyEntry(heap, heapOffset + entriesOffset + start, length, output);
-      if (lengths != null) {
-        lengths.writeShort(prefix.length + length);
+      copyEntry(heap, (int) (entries[row] >> Integer.SIZE), target, offset, (int) entries[row]);
+      offset += (int) entries[row];
+    }
+    output.truncate(offset);
+    if (lengths != null) {
+      int lengthsOffset = lengths.reserve(Short.BYTES * count);
+      for (int row = 0; row < count; row++) {
+        lengths.setShort(lengthsOffset + Short.BYTES * row, prefix.length + (int) entries[row]);
       }
     }
   }
@@ -116,16 +133,15 @@ record TableColumn(
   }
 
   /** Two words cost less than a copy of variable length. The heap's buffer is padded for them. */
-  private static void copyEntry(byte[] heap, int offset, int length, ByteWriter output) {
+  private static void copyEntry(
+      byte[] heap, int offset, byte[] target, int targetOffset, int length) {
     if (length > 2 * Long.BYTES) {
-      output.writeBytes(heap, offset, length);
-      return;
+      System.arraycopy(heap, offset, target, targetOffset, length);
+    } else {
+      ByteWriter.setLong(target, targetOffset, ByteReader.getLong(heap, offset));
+      ByteWriter.setLong(
+          target, targetOffset + Long.BYTES, ByteReader.getLong(heap, offset + Long.BYTES));
     }
-    int target = output.reserve(2 * Long.BYTES);
-    ByteWriter.setLong(output.getArray(), target, ByteReader.getLong(heap, offset));
-    ByteWriter.setLong(
-        output.getArray(), target + Long.BYTES, ByteReader.getLong(heap, offset + Long.BYTES));
-    output.truncate(target + length);
   }
 
   private int getOffset(byte[] array, int offset) {

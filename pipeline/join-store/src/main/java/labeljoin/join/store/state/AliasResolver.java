@@ -35,7 +35,7 @@ final class AliasResolver {
       state.held.claimEvents(
           aliasHash,
           alias.name(),
-          Long.MIN_VALUE,
+          () -> Long.MIN_VALUE,
           Times.NONE,
           cut,
           held -> {

@@ -374,10 +374,16 @@ public final class CutApplier {
 
     String id = new String(requestId, StandardCharsets.UTF_8);
     Prediction prediction = state.annotations.loadPrediction(row, cut);
+    Long[] minLabelTime = {null};
     state.held.claimEvents(
         row.idHash(),
         id,
-        findMinLabelTime(row),
+        () -> {
+          if (minLabelTime[0] == null) {
+            minLabelTime[0] = findMinLabelTime(row);
+          }
+          return minLabelTime[0];
+        },
         row.eventTime(),
         cut,
         held -> {

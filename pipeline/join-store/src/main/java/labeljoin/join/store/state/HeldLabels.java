@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import labeljoin.core.config.Times;
@@ -245,16 +246,19 @@ public final class HeldLabels {
    * Removes and passes on the id's events that had not become unmatched in an earlier cut: those
    * that name {@code eventTime}, and those from {@code minLabelTime} that name none. An alias,
    * whose {@code eventTime} is {@link Times#NONE}, takes all.
+   *
+   * @param minLabelTime is at most {@code eventTime}. It reads a table, and most claims do not need
+   *     it
    */
   void claimEvents(
       long idHash,
       String requestId,
-      long minLabelTime,
+      LongSupplier minLabelTime,
       long eventTime,
       long cut,
       Consumer<HeldEvent> claimant) {
     Claim last = lastClaims.getAndMoveToLast(idHash);
-    if (last != null && !last.mayFindEvent(requestId, minLabelTime, eventTime)) {
+    if (last != null && !last.mayFindEvent(requestId, minLabelTime.getAsLong(), eventTime)) {
       return;
     }
     LongSummaryStatistics otherEventTimes = new LongSummaryStatistics();
@@ -266,7 +270,9 @@ public final class HeldLabels {
             (held, overflowKey) -> {
               Long namedTime = held.event().eventTime();
               if ((!isHeld(held) && held.arrivalCut() != cut)
-                  || (namedTime == null && held.event().labelTime() < minLabelTime)) {
+                  || (namedTime == null
+                      && held.event().labelTime() < eventTime
+                      && held.event().labelTime() < minLabelTime.getAsLong())) {
                 return;
               }
               if (namedTime != null && namedTime != eventTime && eventTime != Times.NONE) {
@@ -278,7 +284,7 @@ public final class HeldLabels {
             });
     largeSets.remove(idHash);
     if (overflowCount > 0) {
-      lastClaims.put(idHash, new Claim(requestId, minLabelTime, otherEventTimes));
+      lastClaims.put(idHash, new Claim(requestId, minLabelTime.getAsLong(), otherEventTimes));
       if (lastClaims.size() > MAX_CLAIM_COUNT) {
         lastClaims.removeFirst();
       }
