@@ -86,6 +86,8 @@ public final class ApiServer implements AutoCloseable {
     server.bindHttp(
         HttpApi.createForScorer(api, batchScorers, resources, requestTimeout, server.workers));
     server.closeActions.push(() -> drainScoring(api.scoring, server.getGrpcApi()));
+    server.closeActions.push(resources.balancer()::close);
+    resources.balancer().start();
     if (warmsUp) {
       Thread.ofPlatform().name("warm-up-driver").daemon().start(() -> runWarmUp(api));
     }

@@ -186,12 +186,9 @@ public final class NodeProcess implements AutoCloseable {
         guard);
   }
 
-  /**
-   * Each thread costs two wake-ups and one pass over the model per tick of the log, and serves
-   * about 60,000 single calls or 300,000 batched payments a second.
-   */
+  /** Only as many of them serve as the load needs; see journal/client-threads.md. */
   private static int chooseClientThreadCount(int processorCount) {
-    return processorCount < 6 ? 1 : 1 + Math.ceilDiv(processorCount, 16);
+    return Math.min(16, Math.ceilDiv(processorCount, 3));
   }
 
   @Override

@@ -92,7 +92,7 @@ final class FakeScorer implements AutoCloseable {
   final FakeComponents.FakeCuts cuts = new FakeComponents.FakeCuts();
   final FakeComponents.FakeJoin join = new FakeComponents.FakeJoin(log);
   final FakeComponents.FakeModels models = new FakeComponents.FakeModels(join);
-  final EventLoopGroup thread = NettyThreads.createGroup("test-client", 1);
+  final EventLoopGroup thread;
   final NodeSpec self;
   final NodeServices services;
   final ServerResources resources;
@@ -108,12 +108,22 @@ final class FakeScorer implements AutoCloseable {
   }
 
   FakeScorer(NodeSpec self, Authorizer authorizer, Duration requestTimeout, long memoryBytes) {
-    this(self, authorizer, requestTimeout, memoryBytes, null);
+    this(self, authorizer, requestTimeout, memoryBytes, null, 1);
   }
 
   /** Calls the other nodes through {@code network}. */
   FakeScorer(Network network) {
-    this(createSpec(), Authorizer.DISABLED, Duration.ofSeconds(30), TEST_MEMORY_BYTES, network);
+    this(createSpec(), Authorizer.DISABLED, Duration.ofSeconds(30), TEST_MEMORY_BYTES, network, 1);
+  }
+
+  FakeScorer(int threadCount) {
+    this(
+        createSpec(),
+        Authorizer.DISABLED,
+        Duration.ofSeconds(30),
+        TEST_MEMORY_BYTES,
+        null,
+        threadCount);
   }
 
   private FakeScorer(
@@ -121,8 +131,10 @@ final class FakeScorer implements AutoCloseable {
       Authorizer authorizer,
       Duration requestTimeout,
       long memoryBytes,
-      Network network) {
+      Network network,
+      int threadCount) {
     this.self = self;
+    thread = NettyThreads.createGroup("test-client", threadCount);
     setMembers(List.of(self));
     state.setValue(StateKeys.SCHEMA, SCHEMA);
     state.setValue(StateKeys.HEALTH, Health.GOOD);

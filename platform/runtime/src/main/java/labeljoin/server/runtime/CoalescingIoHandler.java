@@ -32,9 +32,13 @@ final class CoalescingIoHandler extends ForwardingIoHandler {
         }
       };
 
+  /** After this many, the loop has no busy connection, and waits for an event instead. */
+  private static final int MAX_EMPTY_POLL_COUNT = 3;
+
   private final PollSchedule schedule = new PollSchedule();
   private final LongSupplier tickMicros;
   private volatile @Nullable Thread parkedThread;
+  private int emptyPollCount;
 
   CoalescingIoHandler(IoHandler delegate, LongSupplier tickMicros) {
     super(delegate);
@@ -44,8 +48,8 @@ final class CoalescingIoHandler extends ForwardingIoHandler {
   @Override
   public int run(IoHandlerContext context) {
     long intervalNanos = tickMicros.getAsLong() * 1000;
-    if (intervalNanos == 0) {
-      return super.run(context);
+    if (intervalNanos == 0 || emptyPollCount >= MAX_EMPTY_POLL_COUNT) {
+      return countPoll(super.run(context));
     }
     long startNanos = getWallNanos();
     long delayNanos = schedule.getDelayNanos(startNanos, intervalNanos);
@@ -54,7 +58,12 @@ final class CoalescingIoHandler extends ForwardingIoHandler {
       return 0;
     }
     schedule.recordPoll(startNanos, intervalNanos);
-    return super.run(NON_BLOCKING);
+    return countPoll(super.run(NON_BLOCKING));
+  }
+
+  private int countPoll(int eventCount) {
+    emptyPollCount = eventCount > 0 ? 0 : Math.min(emptyPollCount + 1, MAX_EMPTY_POLL_COUNT);
+    return eventCount;
   }
 
   /** The thread is published before the task queue is checked, so no wake-up is lost. */

@@ -173,9 +173,35 @@ public final class Authorizer {
     if (hasExpired(token)) {
       throw createUnknownFailure();
     }
-    return new Grant(
-        token.scopes(),
-        () -> hasExpired(token) || !token.equals(getTokens().tokensByHash().get(hash)));
+    return new Grant(token.scopes(), new RevocationCheck(token, hash));
+  }
+
+  /** Looks the token up only when the tokens have changed, since every request is checked. */
+  private final class RevocationCheck implements BooleanSupplier {
+    private final Tokens.Token token;
+    private final String hash;
+    private volatile @Nullable Tokens confirmingTokens;
+
+    RevocationCheck(Tokens.Token token, String hash) {
+      this.token = token;
+      this.hash = hash;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Changed tokens are a new object.
+    public boolean getAsBoolean() {
+      if (hasExpired(token)) {
+        return true;
+      }
+      Tokens tokens = getTokens();
+      if (tokens != confirmingTokens) {
+        if (!token.equals(tokens.tokensByHash().get(hash))) {
+          return true;
+        }
+        confirmingTokens = tokens;
+      }
+      return false;
+    }
   }
 
   private static boolean hasExpired(Tokens.Token token) {

@@ -183,7 +183,7 @@ public final class WarmUp {
         new ServerBootstrap()
             .group(thread)
             .channel(LocalServerChannel.class)
-            .childHandler(HttpApi.createForWarmUp(api.services.context(), batchScorers))
+            .childHandler(HttpApi.createForWarmUp(api.services.context(), batchScorers, resources))
             .bind(LocalAddress.ANY)
             .sync()
             .channel();

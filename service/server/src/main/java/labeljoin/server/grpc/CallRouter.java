@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.function.Supplier;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,10 @@ final class CallRouter {
   private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
 
   private final Authorizer authorizer;
-  private final ScoringCalls scoring;
+  private final Supplier<ScoringCalls> scoringOfLoop;
   private final ImportCalls imports;
   private final WorkerCalls workerCalls;
+  private ScoringCalls scoring;
 
   /** The last call's, since hashing a token would cost as much as decoding a payment. */
   private @Nullable CharSequence authorization;
@@ -33,11 +35,21 @@ final class CallRouter {
   private @Nullable CallHeaders scoreHeaders;
 
   CallRouter(
-      Authorizer authorizer, ScoringCalls scoring, ImportCalls imports, WorkerCalls workerCalls) {
+      Authorizer authorizer,
+      Supplier<ScoringCalls> scoringOfLoop,
+      ImportCalls imports,
+      WorkerCalls workerCalls) {
     this.imports = imports;
     this.authorizer = authorizer;
-    this.scoring = scoring;
+    this.scoringOfLoop = scoringOfLoop;
+    scoring = scoringOfLoop.get();
     this.workerCalls = workerCalls;
+  }
+
+  /** Takes the scoring calls of the connection's new event loop, and returns them. */
+  ScoringCalls bindToLoop() {
+    scoring = scoringOfLoop.get();
+    return scoring;
   }
 
   /** Gives {@code stream} its call, or closes it. */

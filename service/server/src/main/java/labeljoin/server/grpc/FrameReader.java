@@ -39,7 +39,6 @@ abstract class FrameReader extends Http2FrameAdapter {
         }
       };
 
-  private final byte[] array = INPUT.get();
   private final CallHeadersDecoder headersDecoder = new CallHeadersDecoder();
   private final DefaultHttp2FrameReader nettyReader =
       new DefaultHttp2FrameReader(new BlockDecoder());
@@ -78,6 +77,7 @@ abstract class FrameReader extends Http2FrameAdapter {
 
   /** Consumes {@code input}. After an exception, the caller must {@link #close} this reader. */
   final void readInput(ChannelHandlerContext context, ByteBuf input) throws Http2Exception {
+    byte[] array = INPUT.get();
     while (input.isReadable() && !closed) {
       int end = 0;
       if (hasIncomplete) {
@@ -88,8 +88,8 @@ abstract class FrameReader extends Http2FrameAdapter {
       int length = Math.min(input.readableBytes(), array.length - end);
       input.readBytes(array, end, length);
       end += length;
-      int position = hasPreface ? 0 : readPreface(end);
-      position = hasPreface ? readFrames(context, position, end) : 0;
+      int position = hasPreface ? 0 : readPreface(array, end);
+      position = hasPreface ? readFrames(context, array, position, end) : 0;
       hasIncomplete = position < end && !closed;
       if (hasIncomplete) {
         incomplete.writeBytes(array, position, end - position);
@@ -103,7 +103,7 @@ abstract class FrameReader extends Http2FrameAdapter {
     nettyReader.close();
   }
 
-  private int readPreface(int end) throws Http2Exception {
+  private int readPreface(byte[] array, int end) throws Http2Exception {
     int length = Math.min(end, PREFACE.length);
     if (!Arrays.equals(array, 0, length, PREFACE, 0, length)) {
       throw Http2Exception.connectionError(
@@ -114,7 +114,8 @@ abstract class FrameReader extends Http2FrameAdapter {
   }
 
   /** Returns the position after the last whole frame. */
-  private int readFrames(ChannelHandlerContext context, int start, int end) throws Http2Exception {
+  private int readFrames(ChannelHandlerContext context, byte[] array, int start, int end)
+      throws Http2Exception {
     int position = start;
     while (end - position >= HEADER_BYTES && !closed) {
       int length = Integer.reverseBytes(ByteReader.getInt(array, position)) >>> Byte.SIZE;
@@ -125,7 +126,7 @@ abstract class FrameReader extends Http2FrameAdapter {
         break;
       }
       try {
-        readFrame(context, position, length);
+        readFrame(context, array, position, length);
       } catch (Http2Exception.StreamException e) {
         onStreamError(e.streamId(), e.error());
       }
@@ -134,7 +135,7 @@ abstract class FrameReader extends Http2FrameAdapter {
     return position;
   }
 
-  private void readFrame(ChannelHandlerContext context, int position, int length)
+  private void readFrame(ChannelHandlerContext context, byte[] array, int position, int length)
       throws Http2Exception {
     int type = array[position + 3];
     int flags = array[position + 4] & ~Http2Flags.END_STREAM;
@@ -150,12 +151,12 @@ abstract class FrameReader extends Http2FrameAdapter {
         && length <= CallHeadersDecoder.MAX_HEADER_LIST_BYTES) {
       onHeaders(streamId, headersDecoder.decodeBlock(streamId, array, offset, length), endsStream);
     } else {
-      readUnusualFrame(context, position, length);
+      readUnusualFrame(context, array, position, length);
     }
   }
 
-  private void readUnusualFrame(ChannelHandlerContext context, int position, int length)
-      throws Http2Exception {
+  private void readUnusualFrame(
+      ChannelHandlerContext context, byte[] array, int position, int length) throws Http2Exception {
     int type = array[position + 3];
     if (type == Http2FrameTypes.HEADERS
         || type == Http2FrameTypes.PUSH_PROMISE

@@ -14,8 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.server.api.ChannelOutput;
-import labeljoin.server.api.FlushQueue;
+import labeljoin.server.connection.ChannelOutput;
 
 /**
  * Writes the HTTP/2 frames of one connection. Header blocks use no dynamic table, so the usual ones
@@ -32,7 +31,7 @@ final class FrameWriter {
   static final byte[] OK_TRAILERS = encodeHeader("grpc-status", "0");
 
   /** Data waits for the socket, so only a client that reads nothing causes this much output. */
-  private static final long MAX_UNSENT_BYTES = 2 << 20;
+  static final long MAX_UNSENT_BYTES = 2 << 20;
 
   /** Keeps a header block within one frame, and within the 8 KiB that clients accept. */
   private static final int MAX_DESCRIPTION_CHARS = 600;
@@ -45,9 +44,9 @@ final class FrameWriter {
   private final ChannelOutput output;
   private boolean tableUpdateDue;
 
-  FrameWriter(Channel channel, FlushQueue flushQueue) {
+  FrameWriter(Channel channel, ChannelOutput output) {
     this.channel = channel;
-    output = new ChannelOutput(channel, flushQueue, MAX_UNSENT_BYTES);
+    this.output = output;
   }
 
   static byte[] encodeTrailers(Status status) {

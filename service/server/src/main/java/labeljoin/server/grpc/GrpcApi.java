@@ -31,8 +31,8 @@ import labeljoin.scoring.MemoryPool;
 import labeljoin.server.ServerResources;
 import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.ConnectionLimit;
-import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.ScorerApi;
+import labeljoin.server.connection.ConnectionBalancer;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   private final Duration messageTimeout;
   private final Function<BatchScorer, ScoringCalls> scoringFactory;
   private final Map<BatchScorer, ScoringCalls> scoringByTrafficClass = new ConcurrentHashMap<>();
-  private final Map<Executor, FlushQueue> flushQueues = new ConcurrentHashMap<>();
+  private final ConnectionBalancer balancer;
   private final HealthService health;
   private final ImportCalls imports;
   private final WorkerCalls workerCalls;
@@ -63,6 +63,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
       Executor workers) {
     this.batchScorers = batchScorers;
     unreadReplies = api.scoring.memory.unreadReplies;
+    balancer = resources.balancer();
     authorizer = resources.authorizer();
     tls = resources.tls() == null ? null : resources.tls().deriveValue(GrpcApi::createTlsContext);
     messageTimeout = requestTimeout.multipliedBy(3);
@@ -162,17 +163,19 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
     if (tls != null) {
       channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
-    ScoringCalls scoring =
-        scoringByTrafficClass.computeIfAbsent(batchScorers.getCurrentScorer(), scoringFactory);
     channel
         .pipeline()
         .addLast(
             new GrpcConnection(
                 channel,
-                flushQueues.computeIfAbsent(channel.eventLoop(), FlushQueue::new),
-                new CallRouter(authorizer, scoring, imports, workerCalls),
+                balancer,
+                new CallRouter(authorizer, this::getCurrentScoring, imports, workerCalls),
                 messageTimeout,
                 unreadReplies));
+  }
+
+  private ScoringCalls getCurrentScoring() {
+    return scoringByTrafficClass.computeIfAbsent(batchScorers.getCurrentScorer(), scoringFactory);
   }
 
   @SuppressWarnings("deprecation") // Many tools know only this version.

@@ -28,6 +28,14 @@ interface GrpcCall {
     closeStream.run();
   }
 
+  /** Returns whether the connection may move to another event loop now. */
+  default boolean isQuiescent() {
+    return true;
+  }
+
+  /** The connection has moved to the event loop of {@code scoring}. */
+  default void onMoved(ScoringCalls scoring) {}
+
   /** Some of the queued replies have been sent. */
   default void onRepliesSent() {}
 

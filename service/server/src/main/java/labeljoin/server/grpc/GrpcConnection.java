@@ -16,12 +16,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import labeljoin.scoring.MemoryPool;
-import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.OutOfMemoryGuard;
-import org.jspecify.annotations.Nullable;
+import labeljoin.server.connection.ConnectionBalancer;
+import labeljoin.server.connection.LoopBinding;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -34,7 +33,7 @@ import org.slf4j.event.Level;
  * <p>The connection's receive window is refilled at once, so a stream that is not being read never
  * blocks another. Memory is bounded by the {@link MemoryPool} instead.
  */
-final class GrpcConnection extends ChannelInboundHandlerAdapter {
+final class GrpcConnection extends ChannelInboundHandlerAdapter implements LoopBinding.Handler {
   static final int RECEIVE_WINDOW_BYTES = 2 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GrpcConnection.class);
@@ -55,6 +54,7 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   final Channel channel;
+  final LoopBinding binding;
   final FrameWriter writer;
   int sendWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 
@@ -64,7 +64,6 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
   private final MemoryPool.Account unreadReplies;
   private final FrameListener reader = new FrameListener();
   private final Int2ObjectMap<GrpcStream> streams = new Int2ObjectOpenHashMap<>();
-  private @Nullable ScheduledFuture<?> timeoutCheck;
   private int initialSendWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
   private int unacknowledgedBytes;
   private long unreadReplyBytes;
@@ -83,14 +82,15 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
    */
   GrpcConnection(
       Channel channel,
-      FlushQueue flushQueue,
+      ConnectionBalancer balancer,
       CallRouter router,
       Duration messageTimeout,
       MemoryPool.Account unreadReplies) {
     this.unreadReplies = unreadReplies;
     this.channel = channel;
     this.router = router;
-    writer = new FrameWriter(channel, flushQueue);
+    binding = new LoopBinding(channel, this, balancer, FrameWriter.MAX_UNSENT_BYTES);
+    writer = new FrameWriter(channel, binding.output);
     messageTimeoutNanos = messageTimeout.toNanos();
     writeTimeoutNanos = messageTimeoutNanos / 3 * 4;
   }
@@ -102,18 +102,12 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
             .maxConcurrentStreams(MAX_STREAM_COUNT)
             .initialWindowSize(RECEIVE_WINDOW_BYTES));
     writer.writeWindowUpdate(0, RECEIVE_WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
-    long period = messageTimeoutNanos / CHECKS_PER_TIMEOUT;
-    timeoutCheck =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(this::checkTimeouts, period, period, TimeUnit.NANOSECONDS);
+    binding.start(messageTimeoutNanos / CHECKS_PER_TIMEOUT);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (timeoutCheck != null) {
-      timeoutCheck.cancel(false);
-    }
+    binding.stop();
     listStreams().forEach(GrpcStream::cancel);
     reader.close();
   }
@@ -143,6 +137,7 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     readSinceCheck = true;
+    binding.countInput(input.readableBytes());
     try {
       if (channel.isActive()) {
         reader.readInput(context, input);
@@ -239,7 +234,24 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
     return new ArrayList<>(streams.values());
   }
 
-  private void checkTimeouts() {
+  @Override
+  public boolean isQuiescent() {
+    return streams.values().stream().allMatch(GrpcStream::isQuiescent);
+  }
+
+  @Override
+  public void onMoved() {
+    ScoringCalls scoring = router.bindToLoop();
+    streams.values().forEach(stream -> stream.onMoved(scoring));
+  }
+
+  @Override
+  public void resumeReading() {
+    channel.config().setAutoRead(true);
+  }
+
+  @Override
+  public void checkTimeouts() {
     long now = System.nanoTime();
     lastReadNanos = readSinceCheck ? now : lastReadNanos;
     lastCallNanos = streams.isEmpty() && checkedStreamId == lastStreamId ? lastCallNanos : now;

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
@@ -80,8 +81,24 @@ final class GrpcStream {
     requests = new MessageReader(newCall, memory);
   }
 
+  /** Returns the current loop, which may change once the call {@link GrpcCall#isQuiescent}. */
   ScheduledExecutorService getLoop() {
     return connection.channel.eventLoop();
+  }
+
+  /** Returns what runs the tasks of other threads on this stream's loop. Thread-safe. */
+  Executor getExecutor() {
+    return connection.binding;
+  }
+
+  boolean isQuiescent() {
+    return call == null || call.isQuiescent();
+  }
+
+  void onMoved(ScoringCalls scoring) {
+    if (call != null) {
+      call.onMoved(scoring);
+    }
   }
 
   /** Returns the size of the replies that wait for the client. */

@@ -132,7 +132,7 @@ final class ImportCalls {
       } finally {
         releaseBytes(message.length + CALL_BYTES);
       }
-      stream.getLoop().execute(OutOfMemoryGuard.guardTask(sendReply));
+      stream.getExecutor().execute(OutOfMemoryGuard.guardTask(sendReply));
     }
   }
 }

@@ -34,11 +34,11 @@ final class ScoreStream implements GrpcCall {
   private static final Refusal OVERLOAD_REFUSAL =
       GrpcErrors.toRefusal(BatchScorer.createOverloadFailure());
 
-  private final ScoringCalls calls;
-  private final BatchScorer batchScorer;
   private final GrpcStream stream;
   private final Authorizer.Grant grant;
-  private final StreamAdmission admission;
+  private ScoringCalls calls;
+  private BatchScorer batchScorer;
+  private StreamAdmission admission;
   private int pendingBatchCount;
 
   /**
@@ -65,6 +65,18 @@ final class ScoreStream implements GrpcCall {
   @Override
   public boolean hasOneRequest() {
     return false;
+  }
+
+  @Override
+  public boolean isQuiescent() {
+    return pendingBatchCount == 0 && !holdsBatch;
+  }
+
+  @Override
+  public void onMoved(ScoringCalls scoring) {
+    calls = scoring;
+    batchScorer = calls.batchScorer;
+    admission = batchScorer.createStreamAdmission();
   }
 
   @Override

@@ -70,6 +70,11 @@ final class ScoringCalls {
     }
 
     @Override
+    public boolean isQuiescent() {
+      return false;
+    }
+
+    @Override
     public void onMessage(byte[] array, int offset, int length, boolean compressed) {
       grant.check(Authorizer.SCORE);
       if (compressed) {

@@ -212,6 +212,6 @@ final class WorkerCall extends ServerCall<Message, Message> implements GrpcCall 
   }
 
   private void runOnLoop(Runnable task) {
-    stream.getLoop().execute(OutOfMemoryGuard.guardTask(task));
+    stream.getExecutor().execute(OutOfMemoryGuard.guardTask(task));
   }
 }

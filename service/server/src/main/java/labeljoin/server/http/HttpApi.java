@@ -20,11 +20,10 @@ import labeljoin.server.ServerResources;
 import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConnectionLimit;
-import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.ScorerApi;
+import labeljoin.server.connection.ConnectionBalancer;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
-import labeljoin.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
 /** Installs the HTTP API on each accepted channel. */
@@ -43,24 +42,24 @@ public final class HttpApi extends ChannelInitializer<Channel> {
   private final @Nullable Supplier<SslContext> tls;
   private final @Nullable BatchScorers batchScorers;
   private final Map<BatchScorer, ScoreHandler> scoreHandlers = new ConcurrentHashMap<>();
-  private final Map<Executor, FlushQueue> flushQueues = new ConcurrentHashMap<>();
+  private final ConnectionBalancer balancer;
 
   private HttpApi(
       NodeContext context,
       MemoryPool memory,
       List<Route> routes,
       @Nullable BatchScorers batchScorers,
-      Authorizer authorizer,
-      @Nullable NodeTls tls,
+      ServerResources resources,
       Duration requestTimeout,
       Executor workers) {
     this.routes = routes;
     this.batchScorers = batchScorers;
     this.workers = workers;
-    this.tls = tls == null ? null : tls.deriveValue(HttpApi::createTlsContext);
+    balancer = resources.balancer();
+    tls = resources.tls() == null ? null : resources.tls().deriveValue(HttpApi::createTlsContext);
     limits = new HttpLimits(memory, requestTimeout);
     maxConnectionCount = Math.clamp(context.getMemoryBytes() / (128 << 10), 1024, 32_768);
-    router = new Router(routes, authorizer, context.getSelf());
+    router = new Router(routes, resources.authorizer(), context.getSelf());
   }
 
   /** Serves every call. {@code workers} runs each one other than scoring; its tasks block. */
@@ -92,8 +91,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
         api.scoring.memory,
         routes,
         batchScorers,
-        resources.authorizer(),
-        resources.tls(),
+        resources,
         requestTimeout,
         workers);
   }
@@ -131,21 +129,20 @@ public final class HttpApi extends ChannelInitializer<Channel> {
         new MemoryPool(context.getMemoryBytes()),
         routes,
         null,
-        resources.authorizer(),
-        resources.tls(),
+        resources,
         DEFAULT_REQUEST_TIMEOUT,
         workers);
   }
 
-  /** Serves {@code /v1/score} alone, without TLS or tokens, for an in-process channel. */
-  public static HttpApi createForWarmUp(NodeContext context, BatchScorers batchScorers) {
+  /** Serves {@code /v1/score} alone, for an in-process channel. */
+  public static HttpApi createForWarmUp(
+      NodeContext context, BatchScorers batchScorers, ServerResources resources) {
     return new HttpApi(
         context,
         new MemoryPool(context.getMemoryBytes()),
         List.of(ScoreHandler.ROUTE),
         batchScorers,
-        Authorizer.DISABLED,
-        null,
+        resources,
         DEFAULT_REQUEST_TIMEOUT,
         Runnable::run);
   }
@@ -165,19 +162,16 @@ public final class HttpApi extends ChannelInitializer<Channel> {
     if (tls != null) {
       channel.pipeline().addLast(new CloseNotifyDelay(), tls.get().newHandler(channel.alloc()));
     }
-    ScoreHandler scoreHandler =
-        batchScorers == null
-            ? null
-            : scoreHandlers.computeIfAbsent(batchScorers.getCurrentScorer(), ScoreHandler::new);
     HttpConnection connection =
         new HttpConnection(
-            channel,
-            flushQueues.computeIfAbsent(channel.eventLoop(), FlushQueue::new),
-            router,
-            limits,
-            workers,
-            scoreHandler);
+            channel, balancer, router, limits, workers, this::findCurrentScoreHandler);
     channel.pipeline().addLast(connection.getReader(), connection);
+  }
+
+  private @Nullable ScoreHandler findCurrentScoreHandler() {
+    return batchScorers == null
+        ? null
+        : scoreHandlers.computeIfAbsent(batchScorers.getCurrentScorer(), ScoreHandler::new);
   }
 
   private static SslContext createTlsContext(Credentials credentials) throws IOException {

@@ -17,12 +17,12 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.server.api.ChannelOutput;
-import labeljoin.server.api.FlushQueue;
 import labeljoin.server.api.OutOfMemoryGuard;
+import labeljoin.server.connection.ChannelOutput;
+import labeljoin.server.connection.ConnectionBalancer;
+import labeljoin.server.connection.LoopBinding;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * unread replies. TCP then applies the backpressure, and a connection buffers at most one socket
  * read.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements LoopBinding.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_PIPELINE_DEPTH = 1024;
   private static final int CHECKS_PER_TIMEOUT = 10;
@@ -47,14 +47,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final HttpLimits limits;
   private final Executor workers;
-  private final @Nullable ScoreHandler scoreHandler;
+  private final Supplier<@Nullable ScoreHandler> scoreHandlerOfLoop;
+  private final LoopBinding binding;
   private final RequestReader reader;
   private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
   private final ArrayDeque<Exchange> started = new ArrayDeque<>();
   private final @Nullable CloseNotifyDelay closeNotifyDelay;
   private final ChannelOutput output;
 
-  private @Nullable ScheduledFuture<?> timeoutCheck;
+  private @Nullable ScoreHandler scoreHandler;
   private boolean exclusiveCallRunning;
   private boolean inputClosed;
   private boolean closing;
@@ -67,16 +68,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   HttpConnection(
       Channel channel,
-      FlushQueue flushQueue,
+      ConnectionBalancer balancer,
       Router router,
       HttpLimits limits,
       Executor workers,
-      @Nullable ScoreHandler scoreHandler) {
+      Supplier<@Nullable ScoreHandler> scoreHandlerOfLoop) {
     this.channel = channel;
     this.limits = limits;
     this.workers = workers;
-    this.scoreHandler = scoreHandler;
-    output = new ChannelOutput(channel, flushQueue, Long.MAX_VALUE);
+    this.scoreHandlerOfLoop = scoreHandlerOfLoop;
+    scoreHandler = scoreHandlerOfLoop.get();
+    binding = new LoopBinding(channel, this, balancer, Long.MAX_VALUE);
+    output = binding.output;
     closeNotifyDelay = channel.pipeline().get(CloseNotifyDelay.class);
     reader = new RequestReader(router, limits, this);
   }
@@ -87,19 +90,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    long period = limits.requestTimeoutNanos / CHECKS_PER_TIMEOUT;
-    timeoutCheck =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(this::checkTimeouts, period, period, TimeUnit.NANOSECONDS);
+    binding.start(limits.requestTimeoutNanos / CHECKS_PER_TIMEOUT);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     stopReading();
-    if (timeoutCheck != null) {
-      timeoutCheck.cancel(false);
-    }
+    binding.stop();
   }
 
   @Override
@@ -136,7 +133,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  @Override
+  public boolean isQuiescent() {
+    return started.isEmpty()
+        && waiting.isEmpty()
+        && !closing
+        && !inputClosed
+        && !(closeNotifyDelay != null && closeNotifyDelay.hasHeldInput());
+  }
+
+  @Override
+  public void onMoved() {
+    scoreHandler = scoreHandlerOfLoop.get();
+  }
+
+  @Override
+  public void resumeReading() {
+    advance();
+  }
+
   void addRequest(Exchange exchange) {
+    binding.countInput(exchange.isExclusive() ? 0 : exchange.body.getSize());
     waiting.add(exchange);
     startRequests();
   }
@@ -145,6 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void addScore(Router.Accepted decision, ByteBuf input, int length) {
     Exchange exchange = Exchange.createPersistent(decision);
     if (waiting.isEmpty() && canStart(exchange)) {
+      binding.countInput(length);
       started.add(exchange);
       exchange.reply = Objects.requireNonNull(scoreHandler).submit(this, exchange, input, length);
       return;
@@ -178,6 +196,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // At the end of the input Netty removes the socket from epoll, and a further read closes it.
     if (waiting.isEmpty()
         && !inputClosed
+        && !binding.isPaused()
         && !channel.config().isAutoRead()
         && !(closeNotifyDelay != null && closeNotifyDelay.hasHeldShutdown())) {
       channel.config().setAutoRead(true);
@@ -306,7 +325,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return changed;
   }
 
-  private void checkTimeouts() {
+  @Override
+  public void checkTimeouts() {
     long now = System.nanoTime();
     boolean sent = checkSendProgress();
     if (sent || unsentByteCount == 0) {

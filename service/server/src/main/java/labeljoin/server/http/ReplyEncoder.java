@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.server.api.ChannelOutput;
+import labeljoin.server.connection.ChannelOutput;
 import labeljoin.server.http.json.JsonValues;
 
 /**

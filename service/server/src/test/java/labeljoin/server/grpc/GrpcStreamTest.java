@@ -6,7 +6,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.time.Duration;
 import labeljoin.scoring.MemoryPool;
-import labeljoin.server.api.FlushQueue;
+import labeljoin.server.connection.ConnectionBalancer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,7 @@ class GrpcStreamTest {
       new GrpcStream(
           new GrpcConnection(
               channel,
-              new FlushQueue(channel.eventLoop()),
+              new ConnectionBalancer(channel.eventLoop()),
               null,
               Duration.ofSeconds(90),
               memory.unreadReplies),

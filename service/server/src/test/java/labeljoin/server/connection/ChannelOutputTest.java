@@ -1,4 +1,4 @@
-package labeljoin.server.api;
+package labeljoin.server.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +37,7 @@ class ChannelOutputTest {
               .sync()
               .channel();
       ChannelOutput output =
-          new ChannelOutput(channel, new FlushQueue(channel.eventLoop()), Long.MAX_VALUE);
+          channel.eventLoop().submit(() -> new ChannelOutput(channel, Long.MAX_VALUE)).get();
       try (Socket peer = server.accept();
           InputStream input = peer.getInputStream()) {
         for (int round = 0; round < 8; round++) {

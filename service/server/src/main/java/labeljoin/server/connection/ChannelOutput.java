@@ -1,4 +1,4 @@
-package labeljoin.server.api;
+package labeljoin.server.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -22,10 +22,10 @@ public final class ChannelOutput {
   static final int MAX_BUFFERED_BYTES = 4096;
 
   private final Channel channel;
-  private final FlushQueue queue;
   private final long maxUnsentBytes;
   private final @Nullable Socket socket;
   private final ByteWriter buffer = new ByteWriter(256);
+  private FlushQueue queue;
   private boolean isScheduled;
 
   /**
@@ -33,9 +33,9 @@ public final class ChannelOutput {
    *
    * @param maxUnsentBytes a flush that leaves more than this closes the channel
    */
-  public ChannelOutput(Channel channel, FlushQueue queue, long maxUnsentBytes) {
+  ChannelOutput(Channel channel, long maxUnsentBytes) {
     this.channel = channel;
-    this.queue = queue;
+    queue = FlushQueue.getForLoop(channel.eventLoop());
     this.maxUnsentBytes = maxUnsentBytes;
     socket =
         channel instanceof UnixChannel unix
@@ -104,6 +104,16 @@ public final class ChannelOutput {
     }
   }
 
+  /** Returns whether the socket has taken all output. */
+  boolean isEmpty() {
+    return !isScheduled && !hasQueuedOutput();
+  }
+
+  /** Follows the channel to its new event loop. */
+  void bindToLoop() {
+    queue = FlushQueue.getForLoop(channel.eventLoop());
+  }
+
   void flushScheduled() {
     isScheduled = false;
     flush();
@@ -111,11 +121,7 @@ public final class ChannelOutput {
 
   /** Returns how many bytes of the buffer the socket has taken. */
   private int trySend() {
-    if (socket == null || buffer.getSize() == 0 || !socket.isOpen()) {
-      return 0;
-    }
-    ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
-    if (queued == null || queued.totalPendingWriteBytes() > 0) {
+    if (socket == null || buffer.getSize() == 0 || !socket.isOpen() || hasQueuedOutput()) {
       return 0;
     }
     ByteBuffer bytes = queue.sendBuffer;
@@ -126,6 +132,12 @@ public final class ChannelOutput {
       // The channel's write fails in the same way, and closes it.
       return 0;
     }
+  }
+
+  /** Is also true once the channel is closed. */
+  private boolean hasQueuedOutput() {
+    ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+    return queued == null || queued.totalPendingWriteBytes() > 0;
   }
 
   /** Empties the buffer, and returns its bytes from {@code offset} with room for more. */
