@@ -1,11 +1,13 @@
 package labeljoin.testkit;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +16,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
-import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,8 @@ public final class SimulatedDisk {
       }
     }
   }
+
+  private static final int MAX_FETCHED_COUNT = 32;
 
   private final Simulator simulator;
   private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
@@ -307,11 +310,6 @@ public final class SimulatedDisk {
     }
 
     @Override
-    public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
-      return new SimulatedStore(this, directory);
-    }
-
-    @Override
     public long getUsableBytes() {
       return computeUsableBytes();
     }
@@ -369,6 +367,7 @@ public final class SimulatedDisk {
   private final class Handle implements DiskFile {
     private final Mount mount;
     private final SimulatedFile file;
+    private final LinkedHashSet<Long> fetchedPositions = new LinkedHashSet<>();
     private boolean closed;
 
     private final String path;
@@ -396,6 +395,19 @@ public final class SimulatedDisk {
         throw InjectedFailure.create("Input/output error");
       }
       getOpenFile().read(position, target);
+    }
+
+    /** A quarter of the ranges miss the page cache, unless they were fetched recently. */
+    @Override
+    public boolean tryRead(long position, ByteBuffer target) {
+      if (HashCommon.mix(position + 1) % 4 == 0 && fetchedPositions.add(position)) {
+        if (fetchedPositions.size() > MAX_FETCHED_COUNT) {
+          fetchedPositions.removeFirst();
+        }
+        return false;
+      }
+      read(position, target);
+      return true;
     }
 
     @Override

@@ -47,7 +47,9 @@ public final class AggregateService extends BatchSender {
     super(context, state, context.createLoop(Loop.AGGREGATE_CALLS), tickMicros);
     view = new PlacementView(context.getCluster(), state);
     hasher = new IdHasher(context.getCluster().idHashKey());
-    lastRouting = Routing.create(view.getPlacement(), hasher);
+    lastRouting =
+        Routing.create(
+            view.getPlacement(), hasher, context.getCluster().config().dedupeWindowMillis());
     readCounts = new ReadCounts(context.getClock());
     startMillis = context.getClock().getMonotonicMillis();
     readCounter =
@@ -72,7 +74,8 @@ public final class AggregateService extends BatchSender {
     Placement placement = view.getPlacement();
     Routing routing = lastRouting;
     if (routing.placement().epoch() < placement.epoch()) {
-      routing = Routing.create(placement, hasher);
+      routing =
+          Routing.create(placement, hasher, context.getCluster().config().dedupeWindowMillis());
       lastRouting = routing;
     }
     return routing;

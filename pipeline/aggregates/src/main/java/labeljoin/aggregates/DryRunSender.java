@@ -1,19 +1,16 @@
 package labeljoin.aggregates;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.index.SeriesIndex;
-import labeljoin.core.storage.KeyValueStore;
-import org.jspecify.annotations.Nullable;
+import labeljoin.aggregates.store.HashStore;
 
 /** Answers from one private index in memory, which only the warm-up's fixed samples fill. */
 final class DryRunSender extends BatchSender {
-  /** Small enough that pages are evicted, which runs their encoding and decoding too. */
-  private static final long CACHE_BYTES = 512 << 10;
+  /** Small enough that runs are written, merged and read. */
+  private static final long MEMORY_BYTES = 512 << 10;
 
   private final SeriesIndex index;
 
@@ -24,10 +21,10 @@ final class DryRunSender extends BatchSender {
     routing = original.getRouting();
     index =
         new SeriesIndex(
-            new MemoryStore(),
+            new HashStore(new MemoryDisk(), "warm-up", Runnable::run),
             routing.targets().getFirst().allSeries(),
             SeriesIndex.Shape.DEFAULT,
-            CACHE_BYTES,
+            MEMORY_BYTES,
             context.getCluster().config().dedupeWindowMillis(),
             context.getClusterClock().toEventDuration(1000));
   }
@@ -50,45 +47,15 @@ final class DryRunSender extends BatchSender {
   @Override
   CompletableFuture<List<Answers>> callCopies(
       Routing unused, int slotIndex, List<byte[]> sections) {
-    List<byte[]> contents =
-        routing.isRead(slotIndex) ? sections.stream().map(index::answerBatch).toList() : List.of();
+    List<byte[]> contents = new ArrayList<>();
+    if (routing.isRead(slotIndex)) {
+      // No read of this disk is cold, so each call has answered when it returns.
+      sections.forEach(section -> index.answerBatch(section, loop, contents::add));
+    }
     Answers answers = new Answers(0, 0, 1, contents);
     return CompletableFuture.completedFuture(List.of(answers, answers));
   }
 
   @Override
   void countReads(int readCount, int unansweredCount) {}
-
-  private static final class MemoryStore implements KeyValueStore {
-    private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return values.get(key);
-    }
-
-    @Override
-    public List<Entry> listEntries(byte[] fromKey, int maxCount) {
-      return values.tailMap(fromKey, true).entrySet().stream()
-          .limit(maxCount)
-          .map(entry -> new Entry(entry.getKey(), entry.getValue()))
-          .toList();
-    }
-
-    @Override
-    public void write(List<Entry> entries) {
-      entries.forEach(entry -> values.compute(entry.key(), (_, _) -> entry.value()));
-    }
-
-    @Override
-    public void clear() {
-      values.clear();
-    }
-
-    @Override
-    public void startSync() {}
-
-    @Override
-    public void close() {}
-  }
 }

@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
-import labeljoin.aggregates.index.Answer;
-import labeljoin.aggregates.index.Query;
+import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.core.aggregate.Aggregates;
-import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.RequestEncoder;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
@@ -66,6 +65,7 @@ final class RequestBatch implements Aggregates.Batch {
   private final List<PredictionRecord> records = new ArrayList<>();
   private final CompletableFuture<Lease> result = new CompletableFuture<>();
   private final Lease lease;
+  private final RequestEncoder encoder = new RequestEncoder();
 
   /** For each key of each request in turn: its section, and its position. */
   private final List<Section> keySections = new ArrayList<>();
@@ -98,17 +98,15 @@ final class RequestBatch implements Aggregates.Batch {
     for (int index = 0; index < routing.targets().size(); index++) {
       Routing.Target target = routing.targets().get(index);
       for (Series series : target.allSeries()) {
-        KeyRows change = series.createChange(record);
-        if (change == null) {
+        long position = encoder.prepareRequest(series, record);
+        if (position < 0) {
           continue;
         }
-        long position = change.key().getPosition();
         int slotIndex = target.findSlotIndex(position);
         // A slot that both layouts have gets the request once.
         if (index == 0 || !routing.isRead(slotIndex)) {
           Section section = getSection(slotIndex);
-          series.addPayment(change.rows(), record, record.eventTime, record.attempt, 0);
-          change.encode(section.writer);
+          encoder.writeRequest(section.writer);
           keySections.add(section);
           keyPositions.add((int) position);
         }
@@ -202,14 +200,11 @@ final class RequestBatch implements Aggregates.Batch {
         long position = Integer.toUnsignedLong(keyPositions.getInt(key));
         ByteReader newer = selectReader(section.newerAnswers, position);
         ByteReader older = selectReader(section.olderAnswers, position);
-        KeyRows change = KeyRows.decode(section.requests);
-        Series series = routing.targets().getFirst().allSeries().get(change.seriesIndex());
-        Query query =
-            new Query(
-                series, change.rows(), sender.context.getCluster().config().dedupeWindowMillis());
-        double[] values = Answer.mergeAnswers(query, Answer.decode(newer), Answer.decode(older));
+        AnswerMerger merger = routing.mergers().get();
         if (isWritten) {
-          series.setValues(record, values);
+          merger.setNextValues(record, section.requests, newer, older);
+        } else {
+          merger.mergeNext(section.requests, newer, older);
         }
       }
     }

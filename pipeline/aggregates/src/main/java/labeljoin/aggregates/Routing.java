@@ -2,6 +2,7 @@ package labeljoin.aggregates;
 
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.Slot;
@@ -13,8 +14,13 @@ import labeljoin.core.record.IdHasher;
  *
  * @param targets the serving layout, and any other that stores requests
  * @param slots those of all targets, each once, starting with the serving ones
+ * @param mergers for the series of the serving layout
  */
-record Routing(Placement placement, List<Target> targets, List<Slot> slots) {
+record Routing(
+    Placement placement,
+    List<Target> targets,
+    List<Slot> slots,
+    ThreadLocal<AnswerMerger> mergers) {
   /** {@code slotIndexes} gives the index in {@link #slots} of each slot of {@code layout}. */
   record Target(Layout layout, List<Series> allSeries, int[] slotIndexes) {
     int findSlotIndex(long position) {
@@ -22,7 +28,7 @@ record Routing(Placement placement, List<Target> targets, List<Slot> slots) {
     }
   }
 
-  static Routing create(Placement placement, IdHasher hasher) {
+  static Routing create(Placement placement, IdHasher hasher, long dedupeWindowMillis) {
     List<Layout> layouts = placement.listWrittenLayouts();
     List<Slot> slots =
         layouts.stream().flatMap(layout -> layout.slots().stream()).distinct().toList();
@@ -34,7 +40,12 @@ record Routing(Placement placement, List<Target> targets, List<Slot> slots) {
               Series.listSeries(layout.declarations(), hasher),
               layout.slots().stream().mapToInt(slots::indexOf).toArray()));
     }
-    return new Routing(placement, List.copyOf(targets), slots);
+    return new Routing(
+        placement,
+        List.copyOf(targets),
+        slots,
+        ThreadLocal.withInitial(
+            () -> new AnswerMerger(targets.getFirst().allSeries(), dedupeWindowMillis)));
   }
 
   boolean hasSeries() {

@@ -57,7 +57,7 @@ class ArchitectureTest {
     "server, core storage control scoring join.cluster learning.trainer learning.importer learning.declaration learning.report learning.quality node api client",
     "client api,",
     "adminclient,",
-    "connectors, core client api aggregates.index join.store",
+    "connectors, core client api aggregates.index aggregates.store join.store",
     "cli, core server connectors client api adminclient"
   })
   void usesOnlyTheModulesBelowIt(String packages, String dependencies) {
@@ -78,7 +78,6 @@ class ArchitectureTest {
     "org.apache.curator.., server.zookeeper",
     "org.apache.kafka.., connectors.kafka",
     "org.apache.parquet.., connectors.parquet",
-    "org.rocksdb.., server.runtime",
     "picocli.., cli"
   })
   void keepsALibraryInOnePackage(String library, String owner) {

@@ -16,7 +16,7 @@ import labeljoin.cli.ConnectionOptions;
 import labeljoin.cli.PaymentOptions;
 import labeljoin.cli.ProgressLine;
 import labeljoin.cli.UsageException;
-import labeljoin.cli.connector.TemporaryStores;
+import labeljoin.cli.connector.TemporaryDisks;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.payment.FileAggregates;
 import labeljoin.connectors.sort.ExternalSorter;
@@ -277,12 +277,12 @@ public final class ReplayCommand extends LoadCommand {
   private AuditReport replayWithAggregates(HttpCluster cluster, ReplayFile table, Replay replay)
       throws IOException, InterruptedException {
     try (ImportClient client = new ImportClient(cluster);
-        TemporaryStores stores = new TemporaryStores();
+        TemporaryDisks disks = new TemporaryDisks();
         FileAggregates aggregates =
             new FileAggregates(
                 client.getClient(),
                 LabelSink.await(client.getClient().getDiscovery()),
-                stores::openStore)) {
+                disks::createDisk)) {
       progress.printMessage("Computing each row's aggregates");
       aggregates.addRows(
           0, table.readPayments().map(payment -> toRow(payment, replay.getTimeShift())));

@@ -4,7 +4,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
-import labeljoin.aggregates.index.Answer;
+import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.format.PackedMessage;
@@ -74,8 +74,9 @@ public final class AggregateProtocol {
    * The reply to a {@link Batch}.
    *
    * @param epoch the copy's. Unless it is the batch's, the copy has stored nothing
-   * @param contents for each section and then each shard, an {@link Answer} for each request of
-   *     that {@linkplain #getShardIndex shard}. If the copy has a later epoch, only the placement
+   * @param contents for each section and then each shard, an {@link AnswerMerger answer} for each
+   *     request of that {@linkplain #getShardIndex shard}. If the copy has a later epoch, only the
+   *     placement
    */
   public record Answers(long epoch, long appliedCut, int shardCount, List<byte[]> contents)
       implements PackedMessage {

@@ -47,6 +47,10 @@ final class BatchHistory {
     this.incarnation = incarnation;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   void setMaxBytes(long maxBytes) {
     this.maxBytes = maxBytes;
   }

@@ -3,6 +3,7 @@ package labeljoin.aggregates.copy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
+import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.cluster.ClusterState;
@@ -31,7 +33,6 @@ import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.ScopedLoop;
-import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +95,8 @@ public final class CopyHost {
   private volatile int unsyncedCount;
   private volatile int buildingCount;
   private volatile long lagCutCount;
+  private volatile long usedMemoryBytes;
+  private volatile long usedDiskBytes;
 
   /**
    * {@code onReady} is called on the host's loop whenever all copies that store requests are {@link
@@ -115,7 +118,7 @@ public final class CopyHost {
     this.onReady = onReady;
     loop = context.createLoop(Loop.AGGREGATES);
     shardLoops = new ShardLoops(context, loop);
-    stores = new CopyStores(context, state);
+    stores = new CopyStores(context);
   }
 
   public void start() {
@@ -137,6 +140,18 @@ public final class CopyHost {
             "aggregate_lag_cuts",
             "The joined cuts that one of this scorer's copies of aggregates has yet to apply.",
             () -> (double) lagCutCount);
+    context
+        .getMetrics()
+        .addGauge(
+            "aggregate_memory_bytes",
+            "The heap that this scorer's copies of aggregates use.",
+            () -> (double) usedMemoryBytes);
+    context
+        .getMetrics()
+        .addGauge(
+            "aggregate_disk_bytes",
+            "The size of the files of this scorer's copies of aggregates.",
+            () -> (double) usedDiskBytes);
     state.subscribe(Placement.STATE_KEY, loop, _ -> applyPlacement());
     loop.execute(this::applyPlacement);
     Network network = context.getNetwork();
@@ -209,10 +224,8 @@ public final class CopyHost {
 
   private void openCopy(Assignment assignment) {
     assignment.isOpened = true;
-    int slotCount = assignment.layout.listSlots(context.getSelf().id()).size();
     assignment.scope.onComplete(
-        stores.openStores(
-            assignment.storeName, shardLoops.getShardsPerCopy(), getMemoryBytes() / slotCount),
+        stores.openStores(assignment.storeName, shardLoops.getShardsPerCopy()),
         shardStores -> {
           boolean isServing = view.getPlacement().serving().slots().contains(assignment.slot);
           shardStores.forEach(_ -> assignment.shardLoops.add(shardLoops.acquireLoop(isServing)));
@@ -223,14 +236,14 @@ public final class CopyHost {
         });
   }
 
-  private void startCopy(Assignment assignment, List<KeyValueStore> shardStores) {
+  private void startCopy(Assignment assignment, List<HashStore> shardStores) {
     List<Series> allSeries =
         Series.listSeries(
             assignment.layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
     List<CopyShard> shards = new ArrayList<>();
-    for (KeyValueStore store : shardStores) {
+    for (HashStore store : shardStores) {
       shards.add(
-          new CopyShard(context, assignment.shardLoops.get(shards.size()), allSeries, store));
+          new CopyShard(copyContext, assignment.shardLoops.get(shards.size()), allSeries, store));
     }
     SlotCopy copy =
         new SlotCopy(
@@ -246,7 +259,7 @@ public final class CopyHost {
     copy.followCut(getJoinedCut());
   }
 
-  private void rebuildCopy(Assignment assignment, List<KeyValueStore> shardStores) {
+  private void rebuildCopy(Assignment assignment, List<HashStore> shardStores) {
     LOG.info(
         "rebuilding slot {} of the aggregates, whose cut is unknown", assignment.slot.formatName());
     assignment.stopCopy();
@@ -254,7 +267,7 @@ public final class CopyHost {
     assignment.scope.onComplete(
         assignment.stopped,
         _ -> {
-          shardStores.forEach(KeyValueStore::clear);
+          shardStores.forEach(HashStore::clear);
           startCopy(assignment, shardStores);
         },
         failure -> {
@@ -335,6 +348,13 @@ public final class CopyHost {
             .mapToLong(item -> Math.max(0, getJoinedCut() - item.getAppliedCut()))
             .max()
             .orElse(0);
+    List<SlotCopy> copies =
+        assignmentsBySlotId.values().stream()
+            .map(item -> item.copy)
+            .filter(Objects::nonNull)
+            .toList();
+    usedMemoryBytes = copies.stream().mapToLong(SlotCopy::getMemoryBytes).sum();
+    usedDiskBytes = copies.stream().mapToLong(SlotCopy::getDiskBytes).sum();
     Health current =
         new Health(
             serving.stream()

@@ -3,15 +3,17 @@ package labeljoin.aggregates.copy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.ScopedLoop;
-import labeljoin.core.storage.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * effect in that order, except for {@link #applyChanges}. Futures complete on any thread.
  */
 final class CopyShard {
-  /** Bounds the cuts that a restart applies again. */
-  private static final long SYNC_PERIOD_MILLIS = 30_000;
-
   /** Half of the wall time by which a large key's rows may be later than a request. */
   private static final long SLACK_WALL_MILLIS = 500;
 
   /** Expired rows are deleted this often in the shortest of the series' longest windows. */
   private static final int SWEEPS_PER_WINDOW = 16;
+
+  private static final long MIN_SWEEP_PERIOD_MILLIS = 5000;
+
+  /** A record must leave every file within an eighth of the retention after it expires. */
+  private static final int SWEEPS_PER_RETENTION = 64;
+
+  private static final long MAX_SWEEP_PERIOD_MILLIS = 86_400_000;
 
   /**
    * A request waits behind the join's changes for about this long, unless the loop is saturated.
@@ -39,10 +45,14 @@ final class CopyShard {
   private final Clock clock;
   private final EventLoop thread;
   private final ScopedLoop loop;
+  private final HashStore store;
   private final SeriesIndex index;
+  private final IndexMaintenance maintenance;
   private final byte @Nullable [] initialMetadata;
 
-  CopyShard(NodeContext context, EventLoop thread, List<Series> allSeries, KeyValueStore store) {
+  CopyShard(CopyContext copyContext, EventLoop thread, List<Series> allSeries, HashStore store) {
+    NodeContext context = copyContext.node();
+    this.store = store;
     clock = context.getClock();
     this.thread = thread;
     loop = new ScopedLoop(thread);
@@ -51,18 +61,35 @@ final class CopyShard {
             store,
             allSeries,
             SeriesIndex.Shape.DEFAULT,
-            /* cacheBytes= */ 0,
+            /* maxMemoryBytes= */ 0,
             context.getCluster().config().dedupeWindowMillis(),
             context.getClusterClock().toEventDuration(SLACK_WALL_MILLIS));
     initialMetadata = index.readMetadata();
     long windowMillis =
         allSeries.stream().mapToLong(Series::getLongestWindowMillis).min().orElseThrow();
-    long sweepPeriodMillis =
-        Math.max(
-            ExpirySweep.MIN_PERIOD_MILLIS,
-            (long) (windowMillis / context.getCluster().config().clockSpeed() / SWEEPS_PER_WINDOW));
-    new ExpirySweep(index, loop, sweepPeriodMillis).start();
-    loop.repeatMillis(SYNC_PERIOD_MILLIS, store::startSync);
+    LongSupplier maxSweepPeriodMillis =
+        () ->
+            Math.min(
+                MAX_SWEEP_PERIOD_MILLIS,
+                PipelineConfig.getCurrent(context, copyContext.state()).retentionMillis()
+                    / SWEEPS_PER_RETENTION);
+    maintenance =
+        new IndexMaintenance(
+            index,
+            store,
+            loop,
+            clock,
+            new IndexMaintenance.SweepPeriod(
+                windowMillis / SWEEPS_PER_WINDOW, maxSweepPeriodMillis, MIN_SWEEP_PERIOD_MILLIS));
+    maintenance.start();
+  }
+
+  long getMemoryBytes() {
+    return maintenance.getMemoryBytes();
+  }
+
+  long getDiskBytes() {
+    return store.getDiskBytes();
   }
 
   /** Returns what the store had when it was opened. */
@@ -75,21 +102,16 @@ final class CopyShard {
   }
 
   void setMemoryBytes(long memoryBytes) {
-    loop.execute(() -> index.setMaxCacheBytes(memoryBytes));
+    loop.execute(() -> index.setMaxMemoryBytes(memoryBytes));
   }
 
   /** Stores the requests, and calls {@code onAnswers} with their encoded answers. */
   void answerRequests(byte[] requests, Consumer<byte[]> onAnswers) {
-    loop.execute(() -> onAnswers.accept(index.answerBatch(requests)));
+    loop.execute(() -> index.answerBatch(requests, loop, onAnswers));
   }
 
   void storeRequests(byte[] requests) {
-    loop.execute(
-        () -> {
-          for (ByteReader reader = new ByteReader(requests); reader.getRemaining() > 0; ) {
-            index.countRequest(KeyRows.decode(reader));
-          }
-        });
+    loop.execute(() -> index.storeRequests(requests));
   }
 
   /** Stores the join's changes in slices, between which later calls take effect. */
@@ -120,9 +142,11 @@ final class CopyShard {
   }
 
   private void applyStep(ByteReader changes) {
+    int start = changes.getPosition();
     for (int count = 0; count < CHANGES_PER_STEP && changes.getRemaining() > 0; count++) {
-      index.applyChange(KeyRows.decode(changes));
+      KeyRows.skip(changes);
     }
+    index.storeChanges(changes.getArray(), start, changes.getPosition() - start);
   }
 
   /** See {@link SeriesIndex#raiseMinRequestTime} and {@link SeriesIndex#raiseMinEventTime}. */

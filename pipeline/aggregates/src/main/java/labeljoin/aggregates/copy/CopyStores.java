@@ -1,6 +1,6 @@
 package labeljoin.aggregates.copy;
 
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,13 +13,11 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
-import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.config.PipelineConfig;
+import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
-import labeljoin.core.storage.KeyValueStore;
 
 /**
  * Opens and deletes the stores of a scorer's copies, in call order. It has a loop of its own, since
@@ -30,18 +28,14 @@ final class CopyStores {
   private static final Pattern NAME =
       Pattern.compile("(?<copy>(?<epoch>\\d{1,18})-.*)-\\d-of-(?<shardCount>[1-9])");
 
-  private static final int FILE_AGES_PER_RETENTION = 64;
-  private static final Duration MIN_FILE_AGE = Duration.ofSeconds(30);
-
   private final NodeContext context;
-  private final ClusterState state;
   private final Disk disk;
   private final EventLoop loop;
-  private final Map<String, KeyValueStore> openStoresByName = new TreeMap<>();
+  private final List<EventLoop> compactionLoops = new ArrayList<>();
+  private final Map<String, HashStore> openStoresByName = new TreeMap<>();
 
-  CopyStores(NodeContext context, ClusterState state) {
+  CopyStores(NodeContext context) {
     this.context = context;
-    this.state = state;
     disk = context.getDisk();
     loop = context.createLoop(Loop.AGGREGATE_FILES);
   }
@@ -53,8 +47,7 @@ final class CopyStores {
   }
 
   /** Opens a store for each shard. A copy that is on the disk keeps its number of shards. */
-  CompletableFuture<List<KeyValueStore>> openStores(
-      String copyName, int newShardCount, long memoryBytes) {
+  CompletableFuture<List<HashStore>> openStores(String copyName, int newShardCount) {
     return loop.submit(
         () -> {
           int shardCount =
@@ -65,29 +58,19 @@ final class CopyStores {
                   .min()
                   .orElse(newShardCount);
           return IntStream.range(0, shardCount)
-              .mapToObj(index -> "%s-%d-of-%d".formatted(copyName, index, shardCount))
-              .map(name -> openStore(name, memoryBytes / shardCount))
+              .mapToObj(
+                  index -> openStore("%s-%d-of-%d".formatted(copyName, index, shardCount), index))
               .toList();
         });
   }
 
-  private KeyValueStore openStore(String name, long memoryBytes) {
+  private HashStore openStore(String name, int shardIndex) {
+    while (compactionLoops.size() <= shardIndex) {
+      compactionLoops.add(
+          Loop.AGGREGATE_COMPACTION.createInstance(context, "-" + compactionLoops.size()));
+    }
     return openStoresByName.computeIfAbsent(
-        name,
-        _ ->
-            disk.openStore(
-                DIRECTORY + "/" + name,
-                new KeyValueStore.Settings(memoryBytes, this::getMaxFileAge)));
-  }
-
-  /** A record must leave every file within an eighth of the retention after it expires. */
-  private Duration getMaxFileAge() {
-    PipelineConfig config = PipelineConfig.getCurrent(context, state);
-    long ageMillis =
-        (long) (config.retentionMillis() / config.clockSpeed() / FILE_AGES_PER_RETENTION);
-    return Duration.ofMillis(
-        Math.clamp(
-            ageMillis, MIN_FILE_AGE.toMillis(), KeyValueStore.Settings.MAX_FILE_AGE.toMillis()));
+        name, _ -> new HashStore(disk, DIRECTORY + "/" + name, compactionLoops.get(shardIndex)));
   }
 
   /** Keeps the stores of later epochs, which this node may have known before a restart. */
@@ -108,7 +91,7 @@ final class CopyStores {
           }
           disk.list(DIRECTORY).stream()
               .filter(isObsolete)
-              .forEach(name -> disk.deleteStore(DIRECTORY + "/" + name));
+              .forEach(name -> disk.deleteDirectory(DIRECTORY + "/" + name));
         });
   }
 }

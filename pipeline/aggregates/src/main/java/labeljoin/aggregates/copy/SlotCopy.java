@@ -70,8 +70,16 @@ final class SlotCopy {
   }
 
   void setMemoryBytes(long memoryBytes) {
-    shards.forEach(shard -> shard.setMemoryBytes(memoryBytes / 4 * 3 / shards.size()));
-    history.setMaxBytes(memoryBytes / 4);
+    shards.forEach(shard -> shard.setMemoryBytes(memoryBytes / 8 * 7 / shards.size()));
+    history.setMaxBytes(memoryBytes / 8);
+  }
+
+  long getMemoryBytes() {
+    return history.getByteCount() + shards.stream().mapToLong(CopyShard::getMemoryBytes).sum();
+  }
+
+  long getDiskBytes() {
+    return shards.stream().mapToLong(CopyShard::getDiskBytes).sum();
   }
 
   /** Keeps this copy from answering until it has applied {@code cut}. */

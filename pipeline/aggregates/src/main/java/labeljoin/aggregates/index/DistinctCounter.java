@@ -2,14 +2,15 @@ package labeljoin.aggregates.index;
 
 import com.dynatrace.hash4j.distinctcount.MartingaleEstimator;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.Objects;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Counts distinct hashes: exactly while there are few, and then with a sketch. */
+/** Counts distinct hashes of 48 bits: exactly while there are few, and then with a sketch. */
 final class DistinctCounter {
   /** Above this, a request's own value is under 0.4% of the count, and is not subtracted. */
   private static final int MAX_EXACT_COUNT = 256;
@@ -17,77 +18,132 @@ final class DistinctCounter {
   /** The standard error is 0.86%, so the promised 5% is almost six of them. */
   private static final int PRECISION = 13;
 
-  /** Whether each hash was added once or more often. Empty once there is a sketch. */
-  private final Long2IntOpenHashMap multiplicities = new Long2IntOpenHashMap(4);
+  private static final int MIN_SLOT_COUNT = 4;
+  private static final int MULTIPLICITY_BITS = 2;
+  private static final int MULTIPLICITY_MASK = 3;
+  private static final long[] NO_SLOTS = {};
 
+  /** A hash table of each hash, and 1 if it was added once or 2 if more often. */
+  private long[] slots = new long[MIN_SLOT_COUNT];
+
+  /** The used part of {@link #slots}. It is 0 while the sketch counts. */
+  private int slotCount = MIN_SLOT_COUNT;
+
+  private int exactCount;
   private @Nullable UltraLogLog sketch;
 
   /** Follows the sketch in constant time. Null until the first count after a merge. */
   private @Nullable MartingaleEstimator estimator;
 
-  void addHash(long hash) {
-    addHash(hash, 1);
+  /** Forgets all hashes, and prepares for about {@code expectedCount}. */
+  void clear(long expectedCount) {
+    int count = (int) Math.min(expectedCount, MAX_EXACT_COUNT);
+    slotCount = Math.max(MIN_SLOT_COUNT, HashCommon.nextPowerOfTwo(2 * count));
+    if (slots.length < slotCount) {
+      slots = new long[slotCount];
+    } else {
+      Arrays.fill(slots, 0, slotCount, 0);
+    }
+    exactCount = 0;
   }
 
-  private void addHash(long hash, int multiplicity) {
-    if (hash == Series.MISSING) {
-      return;
-    } else if (sketch != null) {
-      sketch.add(hash, estimator);
+  void addHash(long hash) {
+    if (hash != Series.MISSING) {
+      addHash(hash, 1);
+    }
+  }
+
+  private void addHash(long hash, long multiplicity) {
+    if (slotCount == 0) {
+      getSketch().add(HashCommon.murmurHash3(hash), estimator);
       return;
     }
-    multiplicities.put(hash, Math.min(2, multiplicities.get(hash) + multiplicity));
-    if (multiplicities.size() > MAX_EXACT_COUNT) {
+    int slot = findSlot(hash);
+    long previous = slots[slot];
+    slots[slot] = hash << MULTIPLICITY_BITS | (previous == 0 ? multiplicity : 2);
+    if (previous != 0) {
+      return;
+    } else if (++exactCount > MAX_EXACT_COUNT) {
       convertToSketch();
+    } else if (exactCount > slotCount / 4 * 3) {
+      long[] oldSlots = slots;
+      int oldSlotCount = slotCount;
+      slotCount *= 2;
+      slots = new long[slotCount];
+      exactCount = 0;
+      addSlots(oldSlots, oldSlotCount);
     }
   }
 
   void addCounter(DistinctCounter other) {
-    if (other.sketch != null) {
-      convertToSketch().add(other.sketch);
+    if (other.slotCount == 0) {
+      convertToSketch();
+      getSketch().add(other.getSketch());
       estimator = null;
     }
-    for (Long2IntMap.Entry entry : other.multiplicities.long2IntEntrySet()) {
-      addHash(entry.getLongKey(), entry.getIntValue());
-    }
+    addSlots(other.slots, other.slotCount);
   }
 
   /** Returns the count without one occurrence of {@code ownHash}, which may be missing. */
   long countOthers(long ownHash) {
-    if (sketch == null) {
-      return multiplicities.size() - (multiplicities.get(ownHash) == 1 ? 1L : 0L);
+    if (slotCount > 0) {
+      return ownHash != Series.MISSING && (slots[findSlot(ownHash)] & MULTIPLICITY_MASK) == 1
+          ? exactCount - 1
+          : exactCount;
     }
     if (estimator == null) {
       estimator =
           new MartingaleEstimator(
-              sketch.getDistinctCountEstimate(), sketch.getStateChangeProbability());
+              getSketch().getDistinctCountEstimate(), getSketch().getStateChangeProbability());
     }
     return Math.round(estimator.getDistinctCountEstimate());
   }
 
   int getByteCount() {
-    return 128 + (sketch == null ? 32 * multiplicities.size() : 1 << PRECISION);
+    return 64 + Long.BYTES * slots.length + (sketch == null ? 0 : 64 + (1 << PRECISION));
   }
 
-  private UltraLogLog convertToSketch() {
-    if (sketch == null) {
-      UltraLogLog created = UltraLogLog.create(PRECISION);
-      multiplicities.keySet().forEach(created::add);
-      multiplicities.clear();
-      multiplicities.trim();
-      sketch = created;
+  private int findSlot(long hash) {
+    int slot = (int) hash & (slotCount - 1);
+    while (slots[slot] != 0 && slots[slot] >>> MULTIPLICITY_BITS != hash) {
+      slot = (slot + 1) & (slotCount - 1);
     }
-    return sketch;
+    return slot;
+  }
+
+  private void addSlots(long[] added, int count) {
+    for (int slot = 0; slot < count; slot++) {
+      if (added[slot] != 0) {
+        addHash(added[slot] >>> MULTIPLICITY_BITS, added[slot] & MULTIPLICITY_MASK);
+      }
+    }
+  }
+
+  private UltraLogLog getSketch() {
+    return Objects.requireNonNull(sketch);
+  }
+
+  private void convertToSketch() {
+    if (slotCount == 0) {
+      return;
+    }
+    sketch = sketch == null ? UltraLogLog.create(PRECISION) : sketch.reset();
+    estimator = new MartingaleEstimator();
+    int oldSlotCount = slotCount;
+    slotCount = 0;
+    addSlots(slots, oldSlotCount);
+    slots = NO_SLOTS;
   }
 
   void encode(ByteWriter writer) {
-    writer.writeInt(sketch == null ? multiplicities.size() : -1);
-    if (sketch != null) {
-      writer.writeBytes(sketch.getState());
+    writer.writeInt(slotCount == 0 ? -1 : exactCount);
+    if (slotCount == 0) {
+      writer.writeBytes(getSketch().getState());
     }
-    for (Long2IntMap.Entry entry : multiplicities.long2IntEntrySet()) {
-      writer.writeLong(entry.getLongKey());
-      writer.writeByte(entry.getIntValue());
+    for (int slot = 0; slot < slotCount; slot++) {
+      if (slots[slot] != 0) {
+        writer.writeLong(slots[slot]);
+      }
     }
   }
 
@@ -96,9 +152,13 @@ final class DistinctCounter {
     int count = reader.readInt();
     if (count < 0) {
       counter.sketch = UltraLogLog.wrap(reader.readBytes(1 << PRECISION));
+      counter.slotCount = 0;
+      return counter;
     }
+    counter.clear(count);
     for (; count > 0; count--) {
-      counter.addHash(reader.readLong(), reader.readUnsignedByte());
+      long content = reader.readLong();
+      counter.addHash(content >>> MULTIPLICITY_BITS, content & MULTIPLICITY_MASK);
     }
     return counter;
   }

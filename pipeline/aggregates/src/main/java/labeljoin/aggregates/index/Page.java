@@ -1,63 +1,57 @@
 package labeljoin.aggregates.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
-import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node of a {@link SeriesTree}. A leaf has rows, and any other page has children.
+ * A node of a {@link SeriesTree}. A leaf has the key's rows. Any other page has a row for each
+ * child: the time and id from which its rows start, its page number as the cut, and its packed
+ * {@link Totals} as the values.
  *
  * <pre>
- * series index (u16) | level (u8) | rows, in a leaf
- *   | otherwise: last page number (i64) | child count (u8) | children | counter count (u16) | counters
- * child: page number (i64) | first time (i64) | first id (i64) | totals
+ * number (varint) | level (u8) | rows | counter count (varint) | counters
  * </pre>
  */
 final class Page {
-  static final long ROOT_NUMBER = 0;
+  /** What a page takes in memory besides its content. */
+  private static final int OVERHEAD_BYTES = 112;
 
-  /** What a cached page takes besides its content. */
-  private static final int OVERHEAD_BYTES = 320;
-
-  record Id(SeriesKey key, long number) {}
-
-  /**
-   * A subtree. Its rows are from {@code firstTime} and {@code firstId} on, but in a first child.
-   */
-  record Child(long number, long firstTime, long firstId, Totals totals) {}
-
-  final Id id;
-  final Series series;
+  private static final @Nullable Page[] NO_CHILDREN = {};
+  private static final DistinctCounter[] NO_COUNTERS = {};
 
   /** 0 in a leaf. */
-  int level;
+  final int level;
+
+  /** A root has the highest number that a page of its tree has had. */
+  long number;
 
   Rows rows;
-  final List<Child> children = new ArrayList<>(0);
+
+  /** Those that are in memory, by index. */
+  @Nullable Page[] children;
 
   /**
    * By distinct input, all values that the subtree has had. Empty in a leaf, and in the last page
    * of each level, which most insertions change.
    */
-  final List<DistinctCounter> counters = new ArrayList<>(0);
+  DistinctCounter[] counters = NO_COUNTERS;
 
-  /** In a root, the highest number that a page of its tree has had. */
-  long lastPageNumber;
+  boolean isDirty;
+  boolean isReferenced = true;
 
-  /** In a root, and in memory only. */
-  final List<DistinctView> views = new ArrayList<>(0);
-
-  /** What the {@link PageCache} has charged for this page. */
-  long chargedBytes;
-
-  Page(Id id, Series series) {
-    this.id = id;
-    this.series = series;
-    rows = series.createRows();
+  Page(long number, int level, Rows rows) {
+    this.number = number;
+    this.level = level;
+    this.rows = rows;
+    children = level == 0 ? NO_CHILDREN : new Page[rows.getCount()];
   }
 
   boolean isLeaf() {
@@ -65,108 +59,130 @@ final class Page {
   }
 
   int getSize() {
-    return isLeaf() ? rows.getCount() : children.size();
+    return rows.getCount();
   }
 
   /** Returns the index of the child that has or would have the row. */
   int findChild(long time, long rowId) {
-    int index = children.size() - 1;
-    while (index > 0
-        && Rows.comparePositions(
-                time, rowId, children.get(index).firstTime, children.get(index).firstId)
-            < 0) {
-      index--;
+    int index = rows.findRow(time, rowId);
+    return index >= 0 ? index : Math.max(0, -index - 2);
+  }
+
+  long getChildNumber(int index) {
+    return rows.getCut(index);
+  }
+
+  /** {@code column} is one of the packed {@link Totals}. */
+  long getChildTime(int index, int column) {
+    return rows.getValue(index, column);
+  }
+
+  /** The caller sets the totals of {@code child}, which must not be empty. */
+  void insertChild(int index, Page child) {
+    Rows entry = new Rows(rows.getValueCount());
+    // A first child may get earlier rows, and the children must stay sorted when it is split.
+    long firstTime = index == 0 ? Long.MIN_VALUE / 2 : child.rows.getTime(0);
+    entry.addRow(firstTime, child.rows.getId(0), 0, child.number, false);
+    rows.insertRow(index, entry, 0);
+    List<@Nullable Page> list = new ArrayList<>(Arrays.asList(children));
+    list.add(index, child);
+    children = list.toArray(Page[]::new);
+  }
+
+  void removeChild(int index) {
+    if (index == 0 && getSize() > 1) {
+      // The next child takes over the range of the first.
+      rows.setPosition(1, rows.getTime(0), rows.getId(0));
     }
-    return index;
+    rows.removeRows(index, index + 1);
+    System.arraycopy(children, index + 1, children, index, getSize() - index);
+    children = Arrays.copyOf(children, getSize());
   }
 
-  /** Describes this page, which must not be empty, for its parent. */
-  Child createChild() {
-    return isLeaf()
-        ? new Child(id.number, rows.getTime(0), rows.getId(0), computeTotals())
-        : new Child(
-            id.number, children.getFirst().firstTime, children.getFirst().firstId, computeTotals());
+  void clearCounters() {
+    counters = NO_COUNTERS;
   }
 
-  /** Computes again the totals of the child at {@code index}, which is {@code page}. */
-  void updateChild(int index, Page page) {
-    Child child = children.get(index);
-    children.set(
-        index, new Child(child.number, child.firstTime, child.firstId, page.computeTotals()));
-  }
-
-  Totals computeTotals() {
-    Totals totals = new Totals(series);
-    for (int row = 0; row < rows.getCount(); row++) {
-      totals.addRow(series, rows, row);
+  /** Sets {@code totals} to those of the subtree, and returns them. */
+  Totals computeTotals(Series series, Totals totals) {
+    totals.clear();
+    if (isLeaf()) {
+      totals.addRows(series, rows, 0, getSize());
     }
-    children.forEach(child -> totals.addTotals(child.totals));
+    for (int index = 0; index < children.length; index++) {
+      totals.addPackedTotals(rows, index);
+    }
     return totals;
   }
 
-  /** Moves the rows or children from {@code fromIndex} on to the empty page {@code target}. */
-  void moveContent(int fromIndex, Page target) {
-    target.level = level;
-    if (isLeaf()) {
-      target.rows = rows.removeRows(fromIndex, rows.getCount());
-    } else {
-      List<Child> moved = children.subList(fromIndex, children.size());
-      target.children.addAll(moved);
-      moved.clear();
+  /** Moves the rows or children from {@code fromIndex} on to a new page. */
+  Page splitOff(int fromIndex, long newNumber) {
+    Page right = new Page(newNumber, level, rows.copyRows(fromIndex, getSize()));
+    rows = rows.copyRows(0, fromIndex);
+    if (!isLeaf()) {
+      right.children = Arrays.copyOfRange(children, fromIndex, children.length);
+      children = Arrays.copyOf(children, fromIndex);
     }
+    return right;
   }
 
+  /** Returns that of the subtree's pages in memory. */
   long computeByteCount() {
-    long byteCount = OVERHEAD_BYTES + rows.getByteCount();
-    if (!children.isEmpty()) {
-      byteCount += children.size() * (64L + children.getFirst().totals.getByteCount());
-    }
+    long byteCount = OVERHEAD_BYTES + rows.getByteCount() + (long) Integer.BYTES * children.length;
     for (DistinctCounter counter : counters) {
       byteCount += counter.getByteCount();
     }
-    for (DistinctView view : views) {
-      byteCount += view.counter.getByteCount();
+    for (Page child : children) {
+      byteCount += child == null ? 0 : child.computeByteCount();
     }
     return byteCount;
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeShort(series.getIndex());
-    writer.writeByte(level);
-    if (isLeaf()) {
-      rows.encode(writer);
-      return;
+  /**
+   * Releases the written pages of the subtree that were not used since the last call.
+   *
+   * @return whether this page is such a page, and keeps no child
+   */
+  boolean trimChildren() {
+    boolean isIdle = !isDirty && !isReferenced;
+    isReferenced = false;
+    for (int index = 0; index < children.length; index++) {
+      Page child = children[index];
+      if (child != null && child.trimChildren()) {
+        children[index] = null;
+      } else if (child != null) {
+        isIdle = false;
+      }
     }
-    writer.writeLong(lastPageNumber);
-    writer.writeByte(children.size());
-    for (Child child : children) {
-      writer.writeLong(child.number);
-      writer.writeLong(child.firstTime);
-      writer.writeLong(child.firstId);
-      child.totals.encode(writer);
-    }
-    writer.writeShort(counters.size());
-    counters.forEach(counter -> counter.encode(writer));
+    return isIdle;
   }
 
-  static Page decode(Id id, List<Series> allSeries, ByteReader reader) {
-    Page page = new Page(id, allSeries.get(reader.readUnsignedShort()));
-    page.level = reader.readUnsignedByte();
-    if (page.isLeaf()) {
-      page.rows = Rows.decode(reader);
-      return page;
+  /** Writes it as one of the {@link Parts}. */
+  void writePart(int kind, Series series, ByteWriter writer) {
+    Parts.writeTag(kind, series, writer);
+    int lengthOffset = RowCodec.reserveLength(writer);
+    Varints.writeUnsigned(writer, number);
+    writer.writeByte(level);
+    RowCodec.writeRows(rows, writer);
+    Varints.writeUnsigned(writer, counters.length);
+    for (DistinctCounter counter : counters) {
+      counter.encode(writer);
     }
-    page.lastPageNumber = reader.readLong();
-    for (int count = reader.readUnsignedByte(); count > 0; count--) {
-      page.children.add(
-          new Child(
-              reader.readLong(),
-              reader.readLong(),
-              reader.readLong(),
-              Totals.decode(page.series, reader)));
-    }
-    for (int count = reader.readUnsignedShort(); count > 0; count--) {
-      page.counters.add(DistinctCounter.decode(reader));
+    RowCodec.setLength(writer, lengthOffset);
+  }
+
+  /** It overwrites {@code scratch}. */
+  static Page readPart(ByteReader reader, Rows scratch) {
+    reader.skip(1);
+    Varints.readUnsigned(reader);
+    long number = Varints.readUnsigned(reader);
+    int level = reader.readUnsignedByte();
+    RowCodec.readRows(reader, scratch);
+    Page page = new Page(number, level, scratch.copyRows(0, scratch.getCount()));
+    int counterCount = Varints.readUnsignedInt(reader);
+    if (counterCount > 0) {
+      page.counters = new DistinctCounter[counterCount];
+      Arrays.setAll(page.counters, _ -> DistinctCounter.decode(reader));
     }
     return page;
   }

@@ -1,19 +1,56 @@
 package labeljoin.aggregates.index;
 
+import java.util.List;
+import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteReader;
 
-/**
- * A request for the aggregates of one series, and their definitions in terms of rows.
- *
- * @param ownRow its only row is the request's
- */
-public record Query(Series series, Rows ownRow, long dedupeWindowMillis) {
-  /** The other predictions in a window that ends with the request. */
-  interface Window {
-    Totals computeTotals(long windowMillis);
+/** The current request for the aggregates of one series, and their definitions in terms of rows. */
+final class Query {
+  /** Counts the values of the other predictions in an output's window. Windows ascend. */
+  interface DistinctSource {
+    long countDistinct(int outputIndex, Series.Output output);
+  }
 
-    long countDistinct(Series.Output output);
+  final Series series;
+
+  /** Its only row is the request's. */
+  final Rows ownRow;
+
+  /** Those of the other predictions in each window, which the caller computes. */
+  final Totals[] totalsByWindow;
+
+  /** A value for each output of the series. One that is not finite is missing. */
+  final double[] values;
+
+  private final Series.Output[] outputs;
+  private final long dedupeWindowMillis;
+
+  private Query(Series series, long dedupeWindowMillis) {
+    this.series = series;
+    this.dedupeWindowMillis = dedupeWindowMillis;
+    ownRow = series.createRows();
+    outputs = series.getOutputs().toArray(Series.Output[]::new);
+    values = new double[outputs.length];
+    totalsByWindow = new Totals[series.getWindowCount()];
+    for (int index = 0; index < totalsByWindow.length; index++) {
+      totalsByWindow[index] = new Totals(series);
+    }
+  }
+
+  /** Returns one for each series, to be reused. */
+  static Query[] createQueries(List<Series> allSeries, long dedupeWindowMillis) {
+    return allSeries.stream()
+        .map(series -> new Query(series, dedupeWindowMillis))
+        .toArray(Query[]::new);
+  }
+
+  /** Reads a series index and a row, and returns that series' query. */
+  static Query readQuery(Query[] queries, ByteReader reader) {
+    Query query = queries[reader.readUnsignedByte()];
+    RowCodec.readRows(reader, query.ownRow);
+    return query;
   }
 
   long getTime() {
@@ -29,7 +66,7 @@ public record Query(Series series, Rows ownRow, long dedupeWindowMillis) {
     if (rows.isRemoved(row)) {
       return false;
     }
-    return !isOwnPrediction(series.getIdHash(rows, row), series.getEventTime(rows, row))
+    return !isOwnPrediction(rows, row)
         && (!series.isFraud()
             || (rows.getValue(row, Series.FRAUD_START_TIME) <= getTime()
                 && getTime() < rows.getValue(row, Series.FRAUD_END_TIME)));
@@ -45,21 +82,18 @@ public record Query(Series series, Rows ownRow, long dedupeWindowMillis) {
     }
   }
 
-  boolean isOwnPrediction(long idHash, long eventTime) {
-    return idHash == getId() && Math.abs(eventTime - getTime()) <= dedupeWindowMillis;
+  boolean isOwnPrediction(Rows rows, int row) {
+    return series.getIdHash(rows, row) == getId()
+        && Math.abs(series.getEventTime(rows, row) - getTime()) <= dedupeWindowMillis;
   }
 
-  /** Returns a value for each output of the series. One that is not finite is missing. */
-  double[] computeValues(Window window) {
-    double[] values = new double[series.getOutputs().size()];
-    Totals totals = new Totals(series);
-    long windowMillis = 0;
+  /** Sets {@link #values} from {@link #totalsByWindow}. */
+  void computeValues(DistinctSource distinctSource) {
+    int windowIndex = 0;
     for (int index = 0; index < values.length; index++) {
-      Series.Output output = series.getOutputs().get(index);
-      if (output.windowMillis() != windowMillis) {
-        windowMillis = output.windowMillis();
-        totals = window.computeTotals(windowMillis);
-      }
+      Series.Output output = outputs[index];
+      windowIndex += output.windowMillis() == series.getWindowMillis(windowIndex) ? 0 : 1;
+      Totals totals = totalsByWindow[windowIndex];
       int column = output.column();
       values[index] =
           switch (output.function()) {
@@ -69,9 +103,8 @@ public record Query(Series series, Rows ownRow, long dedupeWindowMillis) {
             case MAX -> totals.getMax(column);
             case RATIO_TO_MEAN ->
                 Double.longBitsToDouble(ownRow.getValue(0, column)) / totals.getMean(column);
-            case DISTINCT_COUNT -> (double) window.countDistinct(output);
+            case DISTINCT_COUNT -> (double) distinctSource.countDistinct(index, output);
           };
     }
-    return values;
   }
 }

@@ -1,80 +1,98 @@
 package labeljoin.aggregates.index;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import labeljoin.core.aggregate.SeriesKey;
-import labeljoin.core.storage.KeyValueStore;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import labeljoin.core.aggregate.RowCodec;
+import labeljoin.core.aggregate.Rows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 
 /**
- * Where the rows of each request id are in the trees of more than one page, which otherwise find a
- * row only by its time. Tombstones are not listed. Changes are written together with the pages.
+ * Where a tree may have the rows of a request id, since it finds a row only by its time. Positions
+ * are appended and never deleted, so a reader checks each against the tree.
+ *
+ * <p>The position of a payment that the join has confirmed is <em>settled</em>. It is dropped once
+ * no current request can be an attempt of that payment. Any other expires with its row.
  *
  * <pre>
- * key: 3 (u8) | series key (2 i64) | hash of the request id (i64)
- * value: for each row, time (i64) | id (i64)
+ * key:  0 | hash of the series key and the request id
+ * part: time * 2 + settled (zigzag varint) | in a series of frauds: row id (i64) | event time (i64)
  * </pre>
  */
 final class RowPositions {
-  private static final byte PREFIX = 3;
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  record Position(long time, long id) {}
+  long time;
+  long rowId;
+  private long eventTime;
+  private boolean isSettled;
 
-  private record Id(SeriesKey key, long idHash) {}
-
-  private final KeyValueStore store;
-  private final Map<Id, List<Position>> changes = new LinkedHashMap<>();
-
-  RowPositions(KeyValueStore store) {
-    this.store = store;
+  static long getKey(long seriesKeyLow, long idHash) {
+    return HASHER.hashLongLongToLong(seriesKeyLow, idHash);
   }
 
-  /** The result is immutable. */
-  List<Position> listPositions(SeriesKey key, long idHash) {
-    Id id = new Id(key, idHash);
-    List<Position> changed = changes.get(id);
-    if (changed != null) {
-      return changed;
+  /** Returns whether a settled position at {@code time} is still needed. */
+  static boolean isInReach(long time, IndexRules rules, ExpiryBounds bounds) {
+    return time >= bounds.minRequestTime() - rules.dedupeWindowMillis();
+  }
+
+  void setPosition(Series series, Rows rows, int row) {
+    time = rows.getTime(row);
+    rowId = rows.getId(row);
+    eventTime = series.getEventTime(rows, row);
+    isSettled = !series.isFraud() && rows.getCut(row) > 0;
+  }
+
+  void writePart(Series series, ByteWriter writer) {
+    Parts.writeTag(Parts.POSITION, series, writer);
+    int lengthOffset = RowCodec.reserveLength(writer);
+    Varints.writeSigned(writer, 2 * time + (isSettled ? 1 : 0));
+    if (series.isFraud()) {
+      writer.writeLong(rowId);
+      writer.writeLong(eventTime);
     }
-    byte[] value = store.get(encodeKey(id));
-    if (value == null) {
-      return List.of();
+    RowCodec.setLength(writer, lengthOffset);
+  }
+
+  /** Returns the part's series, which differs from the reader's if two keys collide. */
+  Series readPart(ByteReader reader, IndexRules rules, long idHash) {
+    Series series = rules.allSeries().get(Parts.getSeriesIndex(reader.readUnsignedByte()));
+    Varints.readUnsigned(reader);
+    long state = Varints.readSigned(reader);
+    time = state >> 1;
+    isSettled = (state & 1) != 0;
+    rowId = series.isFraud() ? reader.readLong() : idHash;
+    eventTime = series.isFraud() ? reader.readLong() : time;
+    return series;
+  }
+
+  /** Writes the positions that are still needed, with one part for each run of equal ones. */
+  void reduceParts(
+      ByteReader reader,
+      IndexRules rules,
+      ExpiryBounds bounds,
+      boolean isWhole,
+      ByteWriter output) {
+    int lastOffset = 0;
+    long lastTime = Long.MIN_VALUE;
+    long lastRowId = 0;
+    boolean wasSettled = false;
+    while (reader.getRemaining() > 0) {
+      Series series = readPart(reader, rules, 0);
+      if (time == lastTime && rowId == lastRowId) {
+        output.truncate(lastOffset);
+        isSettled |= wasSettled;
+      }
+      lastOffset = output.getSize();
+      lastTime = time;
+      lastRowId = rowId;
+      wasSettled = isSettled;
+      if (!bounds.isExpired(series, time, eventTime)
+          && !(isWhole && isSettled && !isInReach(time, rules, bounds))) {
+        writePart(series, output);
+      }
     }
-    List<Position> positions = new ArrayList<>(1);
-    for (ByteBuffer buffer = ByteBuffer.wrap(value); buffer.hasRemaining(); ) {
-      positions.add(new Position(buffer.getLong(), buffer.getLong()));
-    }
-    return positions;
-  }
-
-  void setPositions(SeriesKey key, long idHash, List<Position> positions) {
-    changes.put(new Id(key, idHash), positions);
-  }
-
-  int getChangeCount() {
-    return changes.size();
-  }
-
-  /** Moves the changes to {@code entries}, which the caller writes. */
-  void drainChanges(List<KeyValueStore.Entry> entries) {
-    changes.forEach(
-        (id, positions) -> {
-          ByteBuffer value = ByteBuffer.allocate(2 * Long.BYTES * positions.size());
-          positions.forEach(position -> value.putLong(position.time).putLong(position.id));
-          entries.add(
-              new KeyValueStore.Entry(encodeKey(id), positions.isEmpty() ? null : value.array()));
-        });
-    changes.clear();
-  }
-
-  private static byte[] encodeKey(Id id) {
-    return ByteBuffer.allocate(1 + 3 * Long.BYTES)
-        .put(PREFIX)
-        .putLong(id.key.high())
-        .putLong(id.key.low())
-        .putLong(id.idHash)
-        .array();
   }
 }

@@ -1,248 +1,349 @@
 package labeljoin.aggregates.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import labeljoin.aggregates.index.RowPositions.Position;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import labeljoin.aggregates.store.ColdReadException;
+import labeljoin.aggregates.store.HashStore;
+import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.KeyRows;
-import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of many keys, in a store and a bounded cache. Not thread-safe. */
+/**
+ * The rows of many keys, in a store and a bounded cache. Not thread-safe.
+ *
+ * <p>A change is appended to its key's value without a read. A small key's changes are applied when
+ * it is read or compacted, and a large key's to its tree in the cache. A batch is a sequence of
+ * encoded {@link KeyRows}.
+ */
 public final class SeriesIndex {
   /** The sizes at which a key changes its form. Tests use small ones. */
   public record Shape(int maxSmallKeyRowCount, int maxRowCount, int maxChildCount) {
-    public static final Shape DEFAULT = new Shape(256, 64, 32);
+    public static final Shape DEFAULT = new Shape(256, 96, 48);
   }
 
-  /** Its prefix is neither that of a page nor of {@link RowPositions}. */
-  private static final byte[] METADATA_KEY = {2};
+  private static final int PREFETCHED_KEY_COUNT = 32;
 
-  public static final SeriesKey FIRST_KEY = new SeriesKey(0, 0);
+  /** A read writes a list in place of more parts than this, and one for each 8 of its rows. */
+  private static final int MAX_PART_COUNT = 16;
 
-  private final KeyValueStore store;
-  private final List<Series> allSeries;
-  private final Shape shape;
-  private final PageCache cache;
-  private final long dedupeWindowMillis;
-  private final long slackMillis;
+  private static final int EXPIRED_LEAVES_PER_VISIT = 32;
+  private static final int MAX_RETAINED_ANSWER_BYTES = 1 << 20;
 
-  /** Requests before this time have no values, since rows of their windows may be deleted. */
-  private long minRequestTime = Long.MIN_VALUE / 2;
+  private final IndexRules rules;
+  private final HashStore store;
+  private final TreeStorage storage;
+  private final TreeCache trees;
+  private final RowList[] lists;
+  private final Query[] queries;
+  private final AnswerWriter[] answerWriters;
+  private final AnswerMerger merger;
+  private final ByteWriter answers = new ByteWriter(1 << 10);
+  private final long[] prefetchedLows = new long[PREFETCHED_KEY_COUNT];
 
-  /** Predictions before this time have expired, and count in no value. */
-  private long minEventTime = Long.MIN_VALUE;
+  /** The large keys that compactions have found to need {@link #visitReportedKey}. */
+  private final Queue<SeriesKey> reportedKeys = new ConcurrentLinkedQueue<>();
 
-  private long createdKeyCount;
+  private long maxMemoryBytes;
+
+  /** It keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   /** A large key's distinct count may include rows up to {@code slackMillis} after a request. */
   public SeriesIndex(
-      KeyValueStore store,
+      HashStore store,
       List<Series> allSeries,
       Shape shape,
-      long cacheBytes,
+      long maxMemoryBytes,
       long dedupeWindowMillis,
       long slackMillis) {
     this.store = store;
-    this.allSeries = allSeries;
-    this.shape = shape;
-    this.dedupeWindowMillis = dedupeWindowMillis;
-    this.slackMillis = slackMillis;
-    cache = new PageCache(store, allSeries, cacheBytes);
+    rules = new IndexRules(allSeries, shape, dedupeWindowMillis, slackMillis);
+    storage = new TreeStorage(rules, store);
+    trees = new TreeCache(storage);
+    lists = RowList.createLists(rules);
+    queries = Query.createQueries(allSeries, dedupeWindowMillis);
+    answerWriters =
+        Arrays.stream(queries)
+            .map(query -> new AnswerWriter(query, storage))
+            .toArray(AnswerWriter[]::new);
+    merger = new AnswerMerger(allSeries, dedupeWindowMillis);
+    store.setReducerFactory(() -> new ValueReducer(rules, storage.bounds, reportedKeys));
+    setMaxMemoryBytes(maxMemoryBytes);
   }
 
-  /** Does {@link #answerAndCount} for each encoded request, and returns the encoded answers. */
-  public byte[] answerBatch(byte[] requests) {
-    ByteWriter answers = new ByteWriter(2 * requests.length);
-    for (ByteReader reader = new ByteReader(requests); reader.getRemaining() > 0; ) {
-      answerAndCount(KeyRows.decode(reader)).encode(answers);
+  /**
+   * Stores the rows of the requests before it returns, and answers each as {@link AnswerMerger}
+   * reads it. It calls {@code onAnswers} at once, unless a read has missed the page cache. Those
+   * requests are then tried again on {@code loop}, which is this index's.
+   */
+  public void answerBatch(byte[] requests, EventLoop loop, Consumer<byte[]> onAnswers) {
+    store.adoptCompactions();
+    answers.clear(MAX_RETAINED_ANSWER_BYTES);
+    IntArrayList coldOffsets = null;
+    ByteReader reader = new ByteReader(requests);
+    for (int count = 0; reader.getRemaining() > 0; count++) {
+      int start = reader.getPosition();
+      if (count % PREFETCHED_KEY_COUNT == 0) {
+        prefetchKeys(requests, start, reader.getRemaining(), true);
+      }
+      KeyRows.skip(reader);
+      if (!tryWriteAnswer(requests, start, answers)) {
+        coldOffsets = coldOffsets == null ? new IntArrayList() : coldOffsets;
+        coldOffsets.add(start);
+        coldOffsets.add(answers.getSize());
+      }
+      storeChange(requests, start, reader.getPosition(), false);
     }
-    return answers.toByteArray();
+    if (coldOffsets == null) {
+      onAnswers.accept(answers.toByteArray());
+    } else {
+      new ColdBatch(this, loop, requests, answers.toByteArray(), coldOffsets, onAnswers)
+          .scheduleAttempt();
+    }
   }
 
-  /** Answers the request whose row {@code request} has, and stores that row. */
-  public Answer answerAndCount(KeyRows request) {
-    SeriesTree tree = openTree(request.seriesIndex(), request.key());
-    Answer answer = computeAnswer(tree, new Query(tree.series, request.rows(), dedupeWindowMillis));
-    countRequest(tree, request);
-    return answer;
+  /** Stores requests that need no answer. */
+  public void storeRequests(byte[] requests) {
+    storeBatch(requests, 0, requests.length, false);
+  }
+
+  /** Stores rows from the join. Repeating them changes nothing. */
+  public void storeChanges(byte[] changes, int offset, int length) {
+    storeBatch(changes, offset, length, true);
+  }
+
+  private void storeBatch(byte[] batch, int offset, int length, boolean isFromJoin) {
+    store.adoptCompactions();
+    ByteReader reader = new ByteReader(batch, offset, length);
+    for (int count = 0; reader.getRemaining() > 0; count++) {
+      int start = reader.getPosition();
+      if (count % PREFETCHED_KEY_COUNT == 0) {
+        prefetchKeys(batch, start, reader.getRemaining(), false);
+      }
+      KeyRows.skip(reader);
+      storeChange(batch, start, reader.getPosition(), isFromJoin);
+    }
+  }
+
+  /** Like {@link #storeChanges}, for one change. */
+  public void applyChange(KeyRows change) {
+    byte[] encoded = encodeRows(change);
+    storeChanges(encoded, 0, encoded.length);
   }
 
   /** Returns the values of the request whose row {@code request} has, by this index alone. */
   public double[] computeValues(KeyRows request) {
-    SeriesTree tree = openTree(request.seriesIndex(), request.key());
-    Query query = new Query(tree.series, request.rows(), dedupeWindowMillis);
-    Answer answer = computeAnswer(tree, query);
-    cache.enforceLimits();
-    return Answer.mergeAnswers(query, answer, answer);
+    byte[] encoded = encodeRows(request);
+    answers.clear(MAX_RETAINED_ANSWER_BYTES);
+    writeAnswer(encoded, 0, answers);
+    return merger
+        .mergeNext(
+            new ByteReader(encoded),
+            new ByteReader(answers.getArray()),
+            new ByteReader(answers.getArray()))
+        .clone();
   }
 
-  /** Stores the row of a request that needs no answer. */
-  public void countRequest(KeyRows request) {
-    countRequest(openTree(request.seriesIndex(), request.key()), request);
+  private static byte[] encodeRows(KeyRows rows) {
+    ByteWriter writer = new ByteWriter(64);
+    rows.encode(writer);
+    return writer.toByteArray();
   }
 
-  private void countRequest(SeriesTree tree, KeyRows request) {
-    if (!tree.series.isFraud()) {
-      putRows(tree, request.rows());
+  private void prefetchKeys(byte[] batch, int offset, int length, boolean isRead) {
+    ByteReader reader = new ByteReader(batch, offset, length);
+    int count = 0;
+    for (; count < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0; count++) {
+      prefetchedLows[count] = ByteReader.getLong(batch, reader.getPosition() + Long.BYTES);
+      KeyRows.skip(reader);
     }
-    cache.enforceLimits();
+    prefetchSum += store.prefetchKeys(prefetchedLows, count, isRead);
   }
 
-  /** Stores rows from the join. Repeating it changes nothing. */
-  public void applyChange(KeyRows change) {
-    putRows(openTree(change.seriesIndex(), change.key()), change.rows());
-    cache.enforceLimits();
+  /** Answers the request at {@code start}, and waits for the disk if it must. */
+  void writeAnswer(byte[] requests, int start, ByteWriter output) {
+    storage.mayBlock = true;
+    tryWriteAnswer(requests, start, output);
+    storage.mayBlock = false;
+    finishOperation();
   }
 
-  private void putRows(SeriesTree tree, Rows rows) {
-    ExpiryBounds bounds = getExpiryBounds(tree.series);
-    createdKeyCount += tree.root.getSize() == 0 ? 1 : 0;
-    for (int row = 0; row < rows.getCount(); row++) {
-      if (bounds.isExpired(tree.series, rows, row)) {
-        continue;
-      }
-      if (tree.series.isFraud() || rows.isRemoved(row)) {
-        tree.putRow(rows, row);
+  /** Answers the request at {@code start}, or returns false if it needs a cold read. */
+  boolean tryWriteAnswer(byte[] requests, int start, ByteWriter output) {
+    ByteReader reader = new ByteReader(requests, start, requests.length - start);
+    long high = reader.readLong();
+    long low = reader.readLong();
+    Query query = Query.readQuery(queries, reader);
+    AnswerWriter writer = answerWriters[query.series.getIndex()];
+    if (query.getTime() < storage.bounds.minRequestTime()) {
+      writer.writeMissingValues(output);
+      return true;
+    }
+    CachedTree cached = trees.findTree(high, low);
+    try {
+      cached = cached == null ? readKey(query.series, high, low) : cached;
+      if (cached == null) {
+        writer.writeAnswer(lists[query.series.getIndex()], output);
       } else {
-        putPayment(tree, rows, row);
+        cached.applyPendingParts();
+        writer.writeAnswer(cached.tree, output);
+      }
+      return true;
+    } catch (ColdReadException cold) {
+      return false;
+    } finally {
+      if (cached != null) {
+        trees.finishOperation(cached);
       }
     }
   }
 
   /**
-   * Keeps one row for a prediction whose attempts have different times: at the time of the join's
-   * row, or else at that of the first attempt to arrive.
+   * Returns the tree of a key that is not cached, or else null and leaves it in its series' list.
    */
-  private void putPayment(SeriesTree tree, Rows rows, int row) {
-    long time = rows.getTime(row);
-    for (Position other : tree.listPositions(rows.getId(row))) {
-      if (other.time() == time || Math.abs(other.time() - time) > dedupeWindowMillis) {
-        continue;
-      } else if (rows.getCut(row) == 0) {
-        tree.putRow(rows.copyRow(row, other.time()), 0);
-        return;
-      }
-      Rows stored = Objects.requireNonNull(tree.findLiveRow(other));
-      if (stored.getCut(0) == 0) {
-        Rows tombstone = tree.series.createRows();
-        tombstone.addRow(other.time(), other.id(), stored.getAttempt(0), rows.getCut(row), true);
-        tree.putRow(tombstone, 0);
-        tree.putRow(stored.copyRow(0, time), 0);
-      }
+  private @Nullable CachedTree readKey(Series series, long high, long low) {
+    ValueBuffer value = store.readValue(high, low, storage.mayBlock);
+    RowList list = lists[series.getIndex()];
+    if ((value.getLength() > 0 && Parts.getKind(value.getArray()[value.getOffset()]) == Parts.ROOT)
+        || !list.readValue(value, storage.bounds)) {
+      return trees.addTree(series, new SeriesKey(high, low), value);
     }
-    tree.putRow(rows, row);
+    if (list.getPartCount() > MAX_PART_COUNT + list.rows.getCount() / 8) {
+      storage.writeList(high, low, list);
+    }
+    return null;
   }
 
-  private ExpiryBounds getExpiryBounds(Series series) {
-    return new ExpiryBounds(series.getExpiryTime(minRequestTime), minEventTime);
+  private void storeChange(byte[] batch, int start, int end, boolean isFromJoin) {
+    int offset = start + KeyRows.KEY_BYTES;
+    Series series = queries[batch[offset]].series;
+    // A request is no row of a series of frauds.
+    if (isFromJoin || !series.isFraud()) {
+      long high = ByteReader.getLong(batch, start);
+      long low = ByteReader.getLong(batch, start + Long.BYTES);
+      int partCount = store.appendBytes(high, low, batch, offset, end - offset);
+      CachedTree cached = trees.findTree(high, low);
+      if (cached != null) {
+        cached.applyPart(batch, offset, end - offset);
+        trees.finishOperation(cached);
+      } else if (partCount % rules.shape().maxSmallKeyRowCount() == 0) {
+        shortenValue(series, high, low);
+      }
+    }
+    finishOperation();
   }
 
-  private Answer computeAnswer(SeriesTree tree, Query query) {
-    long time = query.getTime();
-    if (time < minRequestTime
-        || (tree.series.isFraud() && time < tree.root.computeTotals().unresolvedTime)) {
-      double[] missing = new double[tree.series.getOutputs().size()];
-      Arrays.fill(missing, Double.NaN);
-      return new Answer.Values(missing);
+  /** Keeps the changes of a key that nobody reads from accumulating. */
+  private void shortenValue(Series series, long high, long low) {
+    try {
+      CachedTree cached = readKey(series, high, low);
+      if (cached != null) {
+        cached.applyPendingParts();
+        trees.finishOperation(cached);
+      }
+    } catch (ColdReadException cold) {
+      // A later change or a compaction finds the key again.
     }
-    TreeWindow window = new TreeWindow(tree, query, slackMillis, minEventTime);
-    long longestMillis = tree.series.getLongestWindowMillis();
-    if (tree.series.isFraud()
-        || (!tree.root.isLeaf()
-            && window.computeTotals(longestMillis).rowCount > shape.maxSmallKeyRowCount)) {
-      Answer answer = new Answer.Values(query.computeValues(window));
-      cache.chargePage(tree.root);
-      return answer;
-    }
-    Rows listed = tree.series.createRows();
-    tree.visitRange(
-        time - longestMillis,
-        time,
-        new SeriesTree.Visitor() {
-          @Override
-          public boolean takeChild(Page parent, int index) {
-            return false;
-          }
+  }
 
-          @Override
-          public void visitRow(Rows rows, int row) {
-            if (rows.getTime(row) >= minEventTime) {
-              listed.insertRow(listed.getCount(), rows, row);
-            }
-          }
-        });
-    return new Answer.RowList(listed);
+  void finishOperation() {
+    trees.enforceLimit(Math.max(maxMemoryBytes - store.getMemoryBytes(), maxMemoryBytes / 4));
+    store.endWriteGroup();
+  }
+
+  /**
+   * Deletes some expired rows of a large key that a compaction has reported, and writes its tree.
+   *
+   * @return false if no key was waiting
+   */
+  public boolean visitReportedKey() {
+    SeriesKey key = reportedKeys.poll();
+    if (key == null) {
+      return false;
+    }
+    try {
+      CachedTree cached = trees.findTree(key.high(), key.low());
+      cached = cached == null ? readReportedKey(key) : cached;
+      if (cached != null) {
+        rewriteTree(cached);
+      }
+    } catch (ColdReadException cold) {
+      reportedKeys.add(key);
+    }
+    finishOperation();
+    return true;
+  }
+
+  private @Nullable CachedTree readReportedKey(SeriesKey key) {
+    ValueBuffer value = store.readValue(key.high(), key.low(), storage.mayBlock);
+    if (value.getLength() == 0) {
+      return null;
+    }
+    int seriesIndex = Parts.getSeriesIndex(value.getArray()[value.getOffset()]);
+    return readKey(queries[seriesIndex].series, key.high(), key.low());
+  }
+
+  private void rewriteTree(CachedTree cached) {
+    cached.applyPendingParts();
+    int leafCount = 0;
+    while (leafCount < EXPIRED_LEAVES_PER_VISIT && cached.tree.deleteExpiredRows()) {
+      leafCount++;
+    }
+    if (leafCount == EXPIRED_LEAVES_PER_VISIT) {
+      reportedKeys.add(cached.tree.key);
+    }
+    if (cached.unwrittenRowCount > 0 || cached.tree.getDirtyPageCount() > 0) {
+      cached.writePages();
+    }
+    trees.finishOperation(cached);
   }
 
   /** Lets the rows go that no request from {@code time} on needs. It never goes back. */
   public void raiseMinRequestTime(long time) {
-    minRequestTime = Math.max(minRequestTime, time);
+    ExpiryBounds bounds = storage.bounds;
+    storage.bounds =
+        new ExpiryBounds(Math.max(bounds.minRequestTime(), time), bounds.minEventTime());
   }
 
   /** Lets the predictions before {@code time} go, as the join does. It never goes back. */
   public void raiseMinEventTime(long time) {
-    minEventTime = Math.max(minEventTime, time);
+    ExpiryBounds bounds = storage.bounds;
+    storage.bounds =
+        new ExpiryBounds(bounds.minRequestTime(), Math.max(bounds.minEventTime(), time));
   }
 
+  /** Requests before this time have no values, since rows of their windows may be deleted. */
   public long getMinRequestTime() {
-    return minRequestTime;
+    return storage.bounds.minRequestTime();
   }
 
-  /**
-   * Deletes expired rows of the keys from {@code fromKey} on, in at most {@code maxPageCount} keys
-   * and as many further leaves.
-   *
-   * @return the key to go on from, or null after the last
-   */
-  public @Nullable SeriesKey deleteExpiredRows(SeriesKey fromKey, int maxPageCount) {
-    List<Page> roots = cache.listRoots(fromKey, maxPageCount + 1);
-    int leafCount = 0;
-    for (Page root : roots.subList(0, Math.min(roots.size(), maxPageCount))) {
-      ExpiryBounds bounds = getExpiryBounds(root.series);
-      if (bounds.hasExpiredRows(root.computeTotals())) {
-        SeriesTree tree = openTree(root.series.getIndex(), root.id.key());
-        while (leafCount < maxPageCount && tree.deleteExpiredRows(bounds)) {
-          leafCount++;
-        }
-        cache.enforceLimits();
-        if (leafCount == maxPageCount) {
-          return root.id.key();
-        }
-      }
-    }
-    return roots.size() > maxPageCount ? roots.getLast().id.key() : null;
-  }
-
-  /** Writes {@code metadata} together with every earlier change. */
+  /** {@code metadata} becomes durable together with every earlier change. */
   public void writeMetadata(byte[] metadata) {
-    cache.writePages(List.of(new KeyValueStore.Entry(METADATA_KEY, metadata)));
+    store.writeMetadata(metadata);
   }
 
   public byte @Nullable [] readMetadata() {
-    return store.get(METADATA_KEY);
+    return store.readMetadata().length == 0 ? null : store.readMetadata();
   }
 
-  public void setMaxCacheBytes(long maxBytes) {
-    cache.setMaxBytes(maxBytes);
-    cache.enforceLimits();
+  /** The store may take up to 3/5, and the trees get the rest. */
+  public void setMaxMemoryBytes(long byteCount) {
+    maxMemoryBytes = byteCount;
+    store.setMaxMemoryBytes(byteCount / 5 * 3);
+    finishOperation();
   }
 
-  /** Returns how often a key without rows has been written. */
-  public long getCreatedKeyCount() {
-    return createdKeyCount;
-  }
-
-  public long getCacheBytes() {
-    return cache.getByteCount();
-  }
-
-  private SeriesTree openTree(int seriesIndex, SeriesKey key) {
-    return new SeriesTree(cache, shape, allSeries.get(seriesIndex), key);
+  public long getMemoryBytes() {
+    return trees.getByteCount() + store.getMemoryBytes();
   }
 }

@@ -1,283 +1,354 @@
 package labeljoin.aggregates.index;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import labeljoin.aggregates.index.RowPositions.Position;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
-import org.jspecify.annotations.Nullable;
+import labeljoin.core.format.ByteReader;
 
 /**
- * The rows of one key, in a B-tree by time and id. It exists for one operation.
+ * The rows of a large key, in a B-tree by time and id.
  *
- * <p>Most keys are a single leaf. Each page of a larger one has the totals of its children, so a
- * window costs the two paths to its ends, however many rows lie between. Every row is kept, which
- * makes an insertion idempotent at any age, and lets the join replace a row that a scorer sent.
- * Pages are never merged: most rows leave from the oldest end.
+ * <p>Each inner page has the totals of its children, so a range costs the two paths to its ends,
+ * however many rows lie between. Every row is kept, which makes an insertion idempotent at any age,
+ * and lets the join replace a row that a scorer sent. Pages are never merged: most rows leave from
+ * the oldest end. An operation throws {@link ColdReadException} only before it changes a page.
  */
-final class SeriesTree {
-  /** Selects the subtrees and receives the rows of a range. */
-  interface Visitor {
-    /** Returns whether it has taken the whole child, all of whose rows are in the range. */
-    boolean takeChild(Page parent, int index);
+final class SeriesTree extends RowTable {
+  final SeriesKey key;
+  final TotalsViews totalsViews;
+  final DistinctViews distinctViews;
 
-    void visitRow(Rows rows, int row);
+  /** Whether pages or views may have been added since it was last cleared. */
+  boolean hasGrown = true;
+
+  private final TreeStorage storage;
+  private final LongArrayList deletedNumbers = new LongArrayList(0);
+  private Page root;
+  private int dirtyPageCount;
+
+  SeriesTree(TreeStorage storage, Series series, SeriesKey key, Page root) {
+    super(series, storage.rules);
+    this.storage = storage;
+    this.key = key;
+    this.root = root;
+    totalsViews = new TotalsViews(series);
+    distinctViews = new DistinctViews(series, rules.slackMillis());
   }
 
-  private final PageCache cache;
-  private final SeriesIndex.Shape shape;
-  final Series series;
-  final Page root;
-
-  SeriesTree(PageCache cache, SeriesIndex.Shape shape, Series series, SeriesKey key) {
-    this.cache = cache;
-    this.shape = shape;
-    this.series = series;
-    Page.Id id = new Page.Id(key, Page.ROOT_NUMBER);
-    root = Objects.requireNonNullElseGet(cache.findPage(id), () -> new Page(id, series));
+  Page getRoot() {
+    return root;
   }
 
-  /** Visits the rows in {@code (fromTime, toTime]}, tombstones included, in order. */
+  int getDirtyPageCount() {
+    return dirtyPageCount;
+  }
+
+  Page getChild(Page parent, int index) {
+    Page child = parent.children[index];
+    if (child == null) {
+      child = storage.readChild(key, parent.getChildNumber(index));
+      parent.children[index] = child;
+      hasGrown = true;
+    }
+    child.isReferenced = true;
+    return child;
+  }
+
+  /** Returns the time of the last row, tombstones included. */
+  long getMaxTime() {
+    int last = root.getSize() - 1;
+    if (last < 0) {
+      return Long.MIN_VALUE;
+    }
+    return root.isLeaf() ? root.rows.getTime(last) : root.getChildTime(last, Totals.MAX_TIME);
+  }
+
+  @Override
   void visitRange(long fromTime, long toTime, Visitor visitor) {
     visitRange(root, fromTime, toTime, visitor);
   }
 
-  private void visitRange(Page page, long fromTime, long toTime, Visitor visitor) {
-    Rows rows = page.rows;
-    for (int row = rows.findFirstRowAfter(fromTime);
-        row < rows.getCount() && rows.getTime(row) <= toTime;
-        row++) {
-      visitor.visitRow(rows, row);
+  void visitRange(Page page, long fromTime, long toTime, Visitor visitor) {
+    if (page.isLeaf()) {
+      visitRows(page.rows, fromTime, toTime, visitor);
+      return;
     }
-    for (int index = 0; index < page.children.size(); index++) {
-      Totals totals = page.children.get(index).totals();
-      boolean overlaps = totals.maxTime > fromTime && totals.minTime <= toTime;
-      boolean isInside = totals.minTime > fromTime && totals.maxTime <= toTime;
-      if (overlaps && !(isInside && visitor.takeChild(page, index))) {
-        visitRange(cache.getChild(page, index), fromTime, toTime, visitor);
+    for (int index = page.findChild(fromTime, Long.MAX_VALUE); index < page.getSize(); index++) {
+      long minTime = page.getChildTime(index, Totals.MIN_TIME);
+      long maxTime = page.getChildTime(index, Totals.MAX_TIME);
+      if (minTime > toTime || visitor.isDone()) {
+        return;
+      } else if (maxTime > fromTime
+          && !(minTime > fromTime && maxTime <= toTime && visitor.takeChild(page, index))) {
+        visitRange(getChild(page, index), fromTime, toTime, visitor);
       }
     }
   }
 
-  /** Adds the values of a column in {@code (fromTime, toTime]} to {@code counter}. */
-  void addDistinctValues(int column, long fromTime, long toTime, DistinctCounter counter) {
-    addDistinctValues(root, column, fromTime, toTime, counter);
-  }
-
-  private void addDistinctValues(
-      Page page, int column, long fromTime, long toTime, DistinctCounter counter) {
+  /** Sets {@code output} to the first rows in {@code (fromTime, toTime]}, tombstones included. */
+  void collectRows(long fromTime, long toTime, int maxCount, Rows output) {
+    output.clear(series.getValueCount());
     visitRange(
-        page,
         fromTime,
         toTime,
         new Visitor() {
           @Override
           public boolean takeChild(Page parent, int index) {
-            Page child = cache.getChild(parent, index);
-            if (!child.counters.isEmpty()) {
-              counter.addCounter(child.counters.get(column - series.getNumberCount()));
-            }
-            return !child.counters.isEmpty();
+            return false;
           }
 
           @Override
-          public void visitRow(Rows rows, int row) {
-            if (!rows.isRemoved(row)) {
-              counter.addHash(rows.getValue(row, column));
-            }
+          public void visitRows(Rows rows, int fromRow, int toRow) {
+            int count = Math.min(toRow - fromRow, maxCount - output.getCount());
+            output.addRows(rows, fromRow, fromRow + count);
+          }
+
+          @Override
+          public boolean isDone() {
+            return output.getCount() == maxCount;
           }
         });
   }
 
-  /** Returns a list with only that row, or null if it is absent or removed. */
-  @Nullable Rows findLiveRow(Position position) {
+  @Override
+  boolean hasLiveRow(long time, long id) {
+    Rows rows = findLeaf(time, id).rows;
+    int row = rows.findRow(time, id);
+    return row >= 0 && !rows.isRemoved(row);
+  }
+
+  @Override
+  Rows findLiveRows(long idHash) {
+    Rows found = storage.foundRows;
+    found.clear(series.getValueCount());
+    RowPositions position = storage.position;
+    ByteReader reader = new ByteReader(storage.readPositions(key, idHash));
+    while (reader.getRemaining() > 0) {
+      position.readPart(reader, rules, idHash);
+      Rows rows = findLeaf(position.time, position.rowId).rows;
+      int row = rows.findRow(position.time, position.rowId);
+      int index = found.findRow(position.time, position.rowId);
+      if (row >= 0 && !rows.isRemoved(row) && index < 0) {
+        found.insertRow(-index - 1, rows, row);
+      }
+    }
+    return found;
+  }
+
+  /** Leaves the path in the storage, by level. */
+  private Page findLeaf(long time, long id) {
     Page page = root;
     while (!page.isLeaf()) {
-      page = cache.getChild(page, page.findChild(position.time(), position.id()));
+      int index = page.findChild(time, id);
+      storage.pathIndexes[page.level] = index;
+      page = getChild(page, index);
     }
-    int row = page.rows.findRow(position.time(), position.id());
-    return row < 0 || page.rows.isRemoved(row) ? null : page.rows.copyRow(row, position.time());
+    return page;
   }
 
-  /** Returns where the rows of a request id are, without tombstones. The result is immutable. */
-  List<Position> listPositions(long idHash) {
-    if (!root.isLeaf()) {
-      return cache.positions.listPositions(root.id.key(), idHash);
-    }
-    List<Position> positions = new ArrayList<>(0);
-    for (int row = 0; row < root.rows.getCount(); row++) {
-      if (series.getIdHash(root.rows, row) == idHash && !root.rows.isRemoved(row)) {
-        positions.add(new Position(root.rows.getTime(row), root.rows.getId(row)));
-      }
-    }
-    return positions;
-  }
-
-  private void updatePositions(Rows rows, int row, boolean isLive) {
-    long idHash = series.getIdHash(rows, row);
-    List<Position> positions =
-        new ArrayList<>(cache.positions.listPositions(root.id.key(), idHash));
-    Position position = new Position(rows.getTime(row), rows.getId(row));
-    positions.remove(position);
-    if (isLive) {
-      positions.add(position);
-    }
-    cache.positions.setPositions(root.id.key(), idHash, positions);
-  }
-
-  /** Stores the row, unless the tree has the same or a later version of it. */
+  @Override
   void putRow(Rows source, int sourceRow) {
     long time = source.getTime(sourceRow);
-    Rows previous = root.isLeaf() ? null : findLiveRow(new Position(time, source.getId(sourceRow)));
-    long[] addedHashes = new long[series.getDistinctCount()];
-    for (int input = 0; input < addedHashes.length; input++) {
-      int column = series.getNumberCount() + input;
-      long hash = source.getValue(sourceRow, column);
-      boolean isNew =
-          !source.isRemoved(sourceRow)
-              && (previous == null || hash != previous.getValue(0, column));
-      addedHashes[input] = isNew ? hash : Series.MISSING;
-    }
-    if (!putRow(root, source, sourceRow, addedHashes)) {
+    Page leaf = findLeaf(time, source.getId(sourceRow));
+    Rows rows = leaf.rows;
+    int row = rows.findRow(time, source.getId(sourceRow));
+    if (row >= 0 && !source.supersedes(sourceRow, rows, row)) {
       return;
     }
-    if (!root.isLeaf() && source.isRemoved(sourceRow) == (previous != null)) {
-      updatePositions(source, sourceRow, previous == null);
+    boolean wasLive = row >= 0 && !rows.isRemoved(row);
+    if (!source.isRemoved(sourceRow)
+        && (wasLive ? rows.getCut(row) == 0 : needsPosition(source, sourceRow))) {
+      storage.addPosition(key, series, source, sourceRow);
     }
-    for (DistinctView view : root.views) {
-      if (view.containsTime(time)) {
-        view.counter.addHash(addedHashes[view.output.column() - series.getNumberCount()]);
+    markDirty(leaf);
+    if (row >= 0 && rows.hasSameContent(row, source, sourceRow)) {
+      rows.setRow(row, source, sourceRow);
+      return;
+    }
+    for (int input = 0;
+        input < series.getDistinctCount() && !source.isRemoved(sourceRow);
+        input++) {
+      long hash = source.getValue(sourceRow, series.getNumberCount() + input);
+      if (!wasLive || hash != rows.getValue(row, series.getNumberCount() + input)) {
+        addDistinctValue(input, time, hash);
       }
     }
-    if (isOverfull(root)) {
-      for (int row = 0; row < root.rows.getCount(); row++) {
-        if (!root.rows.isRemoved(row)) {
-          updatePositions(root.rows, row, true);
-        }
-      }
-      Page child = createPage();
-      root.moveContent(0, child);
-      root.level++;
-      root.rows = series.createRows();
-      root.children.add(child.createChild());
-      splitChild(root, 0, child);
-    }
-    cache.markDirty(root);
-  }
-
-  /** Returns whether the subtree has changed. The caller splits {@code page} if it must. */
-  private boolean putRow(Page page, Rows source, int sourceRow, long[] addedHashes) {
-    long time = source.getTime(sourceRow);
-    long id = source.getId(sourceRow);
-    if (page.isLeaf()) {
-      int row = page.rows.findRow(time, id);
-      if (row < 0) {
-        page.rows.insertRow(-row - 1, source, sourceRow);
-      } else if (source.supersedes(sourceRow, page.rows, row)) {
-        page.rows.setRow(row, source, sourceRow);
-      } else {
-        return false;
-      }
-      return true;
-    }
-    int index = page.findChild(time, id);
-    Page child = cache.getChild(page, index);
-    if (!putRow(child, source, sourceRow, addedHashes)) {
-      return false;
-    }
-    for (int input = 0; input < page.counters.size(); input++) {
-      page.counters.get(input).addHash(addedHashes[input]);
-    }
-    if (isOverfull(child)) {
-      splitChild(page, index, child);
+    if (row < 0) {
+      rows.insertRow(-row - 1, source, sourceRow);
+      totalsViews.addRow(source, sourceRow);
     } else {
-      page.updateChild(index, child);
-      cache.markDirty(child);
+      rows.setRow(row, source, sourceRow);
+      totalsViews.invalidateViews(time);
     }
-    return true;
+    updatePath(root, row < 0, source, sourceRow, true);
+    if (isOverfull(root)) {
+      Page child = root;
+      root = new Page(child.number + 1, child.level + 1, new Rows(Totals.getColumnCount(series)));
+      child.number = root.number;
+      root.insertChild(0, child);
+      markDirty(child);
+      splitChild(root, 0, child, true);
+    }
   }
 
-  private boolean isOverfull(Page page) {
-    return page.getSize() > (page.isLeaf() ? shape.maxRowCount() : shape.maxChildCount());
+  private boolean needsPosition(Rows rows, int row) {
+    return series.isFraud()
+        || rows.getCut(row) == 0
+        || RowPositions.isInReach(rows.getTime(row), rules, storage.bounds);
   }
 
-  private void splitChild(Page parent, int index, Page left) {
-    Page right = createPage();
-    left.moveContent(left.getSize() / 2, right);
-    if (!left.isLeaf()) {
-      if (!left.counters.isEmpty()) {
-        computeCounters(right);
+  private void addDistinctValue(int input, long time, long hash) {
+    distinctViews.addValue(series.getNumberCount() + input, time, hash);
+    for (Page page = root; !page.isLeaf(); page = getChild(page, storage.pathIndexes[page.level])) {
+      if (page.counters.length > 0) {
+        page.counters[input].addHash(hash);
       }
-      computeCounters(left);
     }
-    parent.updateChild(index, left);
-    parent.children.add(index + 1, right.createChild());
-    cache.markDirty(left);
-    cache.markDirty(right);
-  }
-
-  private void computeCounters(Page page) {
-    page.counters.clear();
-    for (int input = 0; input < series.getDistinctCount(); input++) {
-      DistinctCounter counter = new DistinctCounter();
-      addDistinctValues(
-          page, series.getNumberCount() + input, Long.MIN_VALUE, Long.MAX_VALUE, counter);
-      page.counters.add(counter);
-    }
-  }
-
-  private Page createPage() {
-    return new Page(new Page.Id(root.id.key(), ++root.lastPageNumber), series);
   }
 
   /**
-   * Deletes the expired rows of the first leaf that has any.
-   *
-   * @return whether further leaves may have such rows
+   * Updates the totals on the way to the changed leaf. The caller splits {@code page} if it must.
    */
-  boolean deleteExpiredRows(ExpiryBounds bounds) {
-    if (!bounds.hasExpiredRows(root.computeTotals())) {
+  private void updatePath(Page page, boolean isInsertion, Rows source, int row, boolean isLast) {
+    if (page.isLeaf()) {
+      return;
+    }
+    int index = storage.pathIndexes[page.level];
+    Page child = getChild(page, index);
+    boolean isLastChild = isLast && index == page.getSize() - 1;
+    updatePath(child, isInsertion, source, row, isLastChild);
+    markDirty(page);
+    if (isOverfull(child)) {
+      splitChild(page, index, child, isLastChild);
+    } else if (isInsertion) {
+      Totals totals = storage.getScratchTotals(series);
+      totals.clear();
+      totals.addPackedTotals(page.rows, index);
+      totals.addRow(series, source, row);
+      totals.pack(page.rows, index);
+    } else {
+      updateChild(page, index, child);
+    }
+  }
+
+  private void updateChild(Page parent, int index, Page child) {
+    child.computeTotals(series, storage.getScratchTotals(series)).pack(parent.rows, index);
+    markDirty(parent);
+  }
+
+  private boolean isOverfull(Page page) {
+    SeriesIndex.Shape shape = rules.shape();
+    return page.getSize() > (page.isLeaf() ? shape.maxRowCount() : shape.maxChildCount());
+  }
+
+  /** Few rows are added to the left part of a level's last page, so that part stays fuller. */
+  private void splitChild(Page parent, int index, Page left, boolean isLast) {
+    Page right = left.splitOff(isLast ? left.getSize() * 3 / 4 : left.getSize() / 2, ++root.number);
+    if (!left.isLeaf()) {
+      boolean mayBlock = storage.mayBlock;
+      storage.mayBlock = true;
+      if (left.counters.length > 0) {
+        computeCounters(right);
+      }
+      computeCounters(left);
+      storage.mayBlock = mayBlock;
+    }
+    parent.insertChild(index + 1, right);
+    updateChild(parent, index, left);
+    updateChild(parent, index + 1, right);
+    markDirty(right);
+    hasGrown = true;
+  }
+
+  private void computeCounters(Page page) {
+    page.counters = new DistinctCounter[series.getDistinctCount()];
+    for (int input = 0; input < page.counters.length; input++) {
+      page.counters[input] = new DistinctCounter();
+      DistinctViews.addValues(
+          this,
+          page,
+          series.getNumberCount() + input,
+          Long.MIN_VALUE,
+          Long.MAX_VALUE,
+          page.counters[input]);
+    }
+  }
+
+  private void markDirty(Page page) {
+    if (!page.isDirty) {
+      page.isDirty = true;
+      dirtyPageCount++;
+    }
+  }
+
+  /** Deletes the expired rows of the first leaf that has any, and returns whether there was one. */
+  boolean deleteExpiredRows() {
+    Totals totals = root.computeTotals(series, storage.getScratchTotals(series));
+    if (root.getSize() == 0
+        || !storage.bounds.isExpired(series, totals.minTime, totals.minEventTime)) {
       return false;
     }
-    deleteExpiredRows(root, bounds);
-    root.views.removeIf(view -> view.fromTime < Math.max(bounds.maxTime(), bounds.minEventTime()));
+    deleteExpiredRows(root, storage.bounds);
+    distinctViews.dropExpiredViews(storage.bounds);
     if (root.getSize() == 0) {
-      cache.deletePage(root.id);
-      return false;
+      root = new Page(root.number, 0, series.createRows());
+      markDirty(root);
     }
-    cache.markDirty(root);
     return true;
   }
 
   private void deleteExpiredRows(Page page, ExpiryBounds bounds) {
     if (page.isLeaf()) {
-      for (int row = page.rows.getCount() - 1; row >= 0; row--) {
-        if (bounds.isExpired(series, page.rows, row)) {
-          if (!root.isLeaf() && !page.rows.isRemoved(row)) {
-            updatePositions(page.rows, row, false);
-          }
-          page.rows.removeRows(row, row + 1);
-        }
-      }
+      bounds.removeExpiredRows(series, page.rows);
+      markDirty(page);
       return;
     }
     int index = 0;
-    while (!bounds.hasExpiredRows(page.children.get(index).totals())) {
+    while (!bounds.isExpired(
+        series,
+        page.getChildTime(index, Totals.MIN_TIME),
+        page.getChildTime(index, Totals.MIN_EVENT_TIME))) {
       index++;
     }
-    Page child = cache.getChild(page, index);
-    deleteExpiredRows(child, bounds);
-    if (child.getSize() == 0) {
-      page.children.remove(index);
-      cache.deletePage(child.id);
-    } else {
-      // They hold values of deleted rows, and a window that covers this page is no longer asked
-      // for.
-      child.counters.clear();
-      page.updateChild(index, child);
-      cache.markDirty(child);
+    // A leaf whose payments have all expired is deleted without being read.
+    long maxTime = page.getChildTime(index, Totals.MAX_TIME);
+    if (page.level > 1 || series.isFraud() || !bounds.isExpired(series, maxTime, maxTime)) {
+      Page child = getChild(page, index);
+      deleteExpiredRows(child, bounds);
+      if (child.getSize() > 0) {
+        // They hold values of deleted rows, and no window covers this page any more.
+        child.clearCounters();
+        updateChild(page, index, child);
+        return;
+      }
+    }
+    deletedNumbers.add(page.getChildNumber(index));
+    page.removeChild(index);
+    markDirty(page);
+  }
+
+  /** Writes the changed pages. The store keeps them together. */
+  void writePages() {
+    deletedNumbers.forEach(number -> storage.deleteChild(key, number));
+    deletedNumbers.clear();
+    deletedNumbers.trim();
+    writeChildren(root);
+    storage.writeRoot(key, series, root);
+    root.isDirty = false;
+    dirtyPageCount = 0;
+  }
+
+  private void writeChildren(Page parent) {
+    for (Page child : parent.children) {
+      if (child != null) {
+        writeChildren(child);
+        if (child.isDirty) {
+          storage.writeChild(key, series, child);
+          child.isDirty = false;
+        }
+      }
     }
   }
 }

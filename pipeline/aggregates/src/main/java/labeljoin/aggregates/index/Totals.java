@@ -1,10 +1,7 @@
 package labeljoin.aggregates.index;
 
-import java.util.Arrays;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
-import labeljoin.core.format.ByteReader;
-import labeljoin.core.format.ByteWriter;
 
 /** The count and the arithmetic of some rows of a series. Tombstones add only their times. */
 final class Totals {
@@ -13,27 +10,83 @@ final class Totals {
   private static final int MAX = 2;
   private static final int FIELD_COUNT = 3;
 
-  long minTime = Long.MAX_VALUE;
-  long maxTime = Long.MIN_VALUE;
+  /** The columns of packed totals. */
+  static final int MIN_TIME = 0;
+
+  static final int MAX_TIME = 1;
+  static final int LAST_CHANGE_TIME = 2;
+  static final int MIN_EVENT_TIME = 3;
+  private static final int UNRESOLVED_TIME = 4;
+  private static final int ROW_COUNT = 5;
+  private static final int FIRST_FIELD = 6;
+
+  long minTime;
+  long maxTime;
 
   /** In a series of frauds, the count of the spans that have not ended. */
   long rowCount;
 
   /** In a series of frauds, {@link #rowCount} is right for any request after this time. */
-  long lastChangeTime = Long.MIN_VALUE;
+  long lastChangeTime;
 
   /** In a series of frauds, the counts for requests before this time are unknown. */
-  long unresolvedTime = Long.MIN_VALUE;
+  long unresolvedTime;
 
   /** The earliest event time of a row's prediction. */
-  long minEventTime = Long.MAX_VALUE;
+  long minEventTime;
 
   private final double[] fields;
 
   Totals(Series series) {
     fields = new double[FIELD_COUNT * series.getNumberCount()];
+    clear();
+  }
+
+  static int getColumnCount(Series series) {
+    return FIRST_FIELD + FIELD_COUNT * series.getNumberCount();
+  }
+
+  void clear() {
+    minTime = Long.MAX_VALUE;
+    maxTime = Long.MIN_VALUE;
+    rowCount = 0;
+    lastChangeTime = Long.MIN_VALUE;
+    unresolvedTime = Long.MIN_VALUE;
+    minEventTime = Long.MAX_VALUE;
     for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
+      fields[offset + COUNT] = 0;
+      fields[offset + SUM] = 0;
       fields[offset + MAX] = Double.NEGATIVE_INFINITY;
+    }
+  }
+
+  /** Adds the rows in {@code [fromRow, toRow)}, which are sorted by time. */
+  void addRows(Series series, Rows rows, int fromRow, int toRow) {
+    if (series.isFraud() || toRow - fromRow <= 1) {
+      for (int row = fromRow; row < toRow; row++) {
+        addRow(series, rows, row);
+      }
+      return;
+    }
+    minTime = Math.min(minTime, rows.getTime(fromRow));
+    maxTime = Math.max(maxTime, rows.getTime(toRow - 1));
+    minEventTime = Math.min(minEventTime, rows.getTime(fromRow));
+    for (int row = fromRow; row < toRow; row++) {
+      rowCount += rows.isRemoved(row) ? 0 : 1;
+    }
+    for (int column = 0; column * FIELD_COUNT < fields.length; column++) {
+      int count = 0;
+      double sum = 0;
+      double max = Double.NEGATIVE_INFINITY;
+      for (int row = fromRow; row < toRow; row++) {
+        double value = Double.longBitsToDouble(rows.getValue(row, column));
+        if (!rows.isRemoved(row) && !Double.isNaN(value)) {
+          count++;
+          sum += value;
+          max = Math.max(max, value);
+        }
+      }
+      addFields(column * FIELD_COUNT, count, sum, max);
     }
   }
 
@@ -100,27 +153,32 @@ final class Totals {
     return Long.BYTES * (10 + fields.length);
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeLong(minTime);
-    writer.writeLong(maxTime);
-    writer.writeLong(rowCount);
-    writer.writeLong(lastChangeTime);
-    writer.writeLong(unresolvedTime);
-    writer.writeLong(minEventTime);
-    for (double field : fields) {
-      writer.writeLong(Double.doubleToRawLongBits(field));
+  /** Sets the values of a row of {@link #getColumnCount} columns. */
+  void pack(Rows packed, int row) {
+    packed.setValue(row, MIN_TIME, minTime);
+    packed.setValue(row, MAX_TIME, maxTime);
+    packed.setValue(row, LAST_CHANGE_TIME, lastChangeTime);
+    packed.setValue(row, MIN_EVENT_TIME, minEventTime);
+    packed.setValue(row, UNRESOLVED_TIME, unresolvedTime);
+    packed.setValue(row, ROW_COUNT, rowCount);
+    for (int offset = 0; offset < fields.length; offset++) {
+      packed.setValue(row, FIRST_FIELD + offset, Double.doubleToRawLongBits(fields[offset]));
     }
   }
 
-  static Totals decode(Series series, ByteReader reader) {
-    Totals totals = new Totals(series);
-    totals.minTime = reader.readLong();
-    totals.maxTime = reader.readLong();
-    totals.rowCount = reader.readLong();
-    totals.lastChangeTime = reader.readLong();
-    totals.unresolvedTime = reader.readLong();
-    totals.minEventTime = reader.readLong();
-    Arrays.setAll(totals.fields, _ -> Double.longBitsToDouble(reader.readLong()));
-    return totals;
+  void addPackedTotals(Rows packed, int row) {
+    minTime = Math.min(minTime, packed.getValue(row, MIN_TIME));
+    maxTime = Math.max(maxTime, packed.getValue(row, MAX_TIME));
+    lastChangeTime = Math.max(lastChangeTime, packed.getValue(row, LAST_CHANGE_TIME));
+    minEventTime = Math.min(minEventTime, packed.getValue(row, MIN_EVENT_TIME));
+    unresolvedTime = Math.max(unresolvedTime, packed.getValue(row, UNRESOLVED_TIME));
+    rowCount += packed.getValue(row, ROW_COUNT);
+    for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
+      addFields(
+          offset,
+          Double.longBitsToDouble(packed.getValue(row, FIRST_FIELD + offset + COUNT)),
+          Double.longBitsToDouble(packed.getValue(row, FIRST_FIELD + offset + SUM)),
+          Double.longBitsToDouble(packed.getValue(row, FIRST_FIELD + offset + MAX)));
+    }
   }
 }

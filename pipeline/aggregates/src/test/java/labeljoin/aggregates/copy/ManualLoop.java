@@ -6,7 +6,7 @@ import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
 
 /** A loop and its clock, which run only when a test advances them. */
-final class ManualLoop implements EventLoop, Clock {
+public final class ManualLoop implements EventLoop, Clock {
   private final TreeMap<Long, ArrayDeque<Runnable>> tasksByMicros = new TreeMap<>();
   private long nowMicros;
 
@@ -15,7 +15,7 @@ final class ManualLoop implements EventLoop, Clock {
     nowMicros += 1000 * millis;
   }
 
-  void runForMillis(long millis) {
+  public void runForMillis(long millis) {
     long endMicros = nowMicros + 1000 * millis;
     while (!tasksByMicros.isEmpty() && tasksByMicros.firstKey() <= endMicros) {
       nowMicros = Math.max(nowMicros, tasksByMicros.firstKey());

@@ -3,18 +3,17 @@ package labeljoin.aggregates.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Objects;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.aggregate.Declaration;
-import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.RequestEncoder;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.KeyValueStore;
 import labeljoin.testkit.SimulatedDisk;
-import labeljoin.testkit.SimulatedStore;
 import org.junit.jupiter.api.Test;
 
 /** A copy's queue, cache and store stay bounded, whatever arrives. */
@@ -39,7 +38,7 @@ class OverloadTest {
   @Test
   void aFloodOfNewKeysLeavesTheStoreAsFastAsItArrives() {
     int keysPerMillisecond = 10;
-    int cacheBytes = 64 << 10;
+    int memoryBytes = 1 << 20;
     Schema schema =
         ConfigParser.parse(
                 """
@@ -50,25 +49,31 @@ class OverloadTest {
             .initialSchema();
     List<Series> allSeries =
         Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(1));
-    KeyValueStore store = new SimulatedStore(SimulatedDisk.createStandalone(), "a");
+    HashStore store = new HashStore(SimulatedDisk.createStandalone(), "a", loop);
     SeriesIndex index =
-        new SeriesIndex(store, allSeries, SeriesIndex.Shape.DEFAULT, cacheBytes, 0, 0);
-    new ExpirySweep(index, loop, 125).start();
+        new SeriesIndex(store, allSeries, SeriesIndex.Shape.DEFAULT, memoryBytes, 0, 0);
+    new IndexMaintenance(
+            index, store, loop, loop, new IndexMaintenance.SweepPeriod(125, () -> 1 << 20, 125))
+        .start();
+    RequestEncoder encoder = new RequestEncoder();
+    ByteWriter requests = new ByteWriter(1 << 10);
     PredictionRecord record = new PredictionRecord(schema);
 
     for (int time = 0; time < 10_000; time++) {
       for (int count = 0; count < keysPerMillisecond; count++) {
         record.setMerchantId(time + "-" + count);
-        KeyRows request = Objects.requireNonNull(allSeries.getFirst().createChange(record));
-        allSeries.getFirst().addPayment(request.rows(), record, time, 0, 0);
-        index.countRequest(request);
+        record.eventTime = time;
+        encoder.prepareRequest(allSeries.getFirst(), record);
+        encoder.writeRequest(requests);
       }
+      index.storeRequests(requests.toByteArray());
+      requests.truncate(0);
       index.raiseMinRequestTime(time);
       loop.runForMillis(1);
+      assertThat(index.getMemoryBytes()).isLessThanOrEqualTo(memoryBytes);
     }
 
-    assertThat(index.getCacheBytes()).isLessThanOrEqualTo(cacheBytes);
-    assertThat(store.listEntries(new byte[0], Integer.MAX_VALUE).size())
-        .isBetween(1900 * keysPerMillisecond, 2700 * keysPerMillisecond);
+    assertThat(store.getEntryCount())
+        .isBetween(1900L * keysPerMillisecond, 2700L * keysPerMillisecond);
   }
 }

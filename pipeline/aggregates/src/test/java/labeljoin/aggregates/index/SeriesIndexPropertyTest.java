@@ -4,36 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
-import labeljoin.core.aggregate.Declaration;
+import java.util.stream.IntStream;
 import labeljoin.core.aggregate.KeyRows;
-import labeljoin.core.aggregate.Series;
-import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.config.ConfigParser;
-import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.KeyValueStore;
-import labeljoin.testkit.SimulatedDisk;
-import labeljoin.testkit.SimulatedStore;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
-/** Compares the trees with a list of payments, at sizes that give many levels. */
+/** Compares an index with a list of payments, at sizes that give many levels. */
 class SeriesIndexPropertyTest {
-  private static final long WINDOW_MILLIS = 3000;
+  private static final long[] WINDOWS_MILLIS = {1000, 3000};
   private static final long SLACK_MILLIS = 20;
-  private static final long DEDUPE_WINDOW_MILLIS = 100;
   private static final int MAX_SMALL_KEY_ROW_COUNT = 8;
+  private static final int MAX_MEMORY_BYTES = 1 << 20;
   private static final Schema SCHEMA =
       ConfigParser.parse(
               """
               features: [{name: amount, type: float64}, {name: card, type: int64}]
               aggregates:
+                - {name: count_1, key: merchant_id, function: count, window: 1s}
+                - {name: sum_1, key: merchant_id, function: sum, feature: amount, window: 1s}
+                - {name: max_1, key: merchant_id, function: max, feature: amount, window: 1s}
+                - {name: cards_1, key: merchant_id, function: distinct_count, feature: card, window: 1s}
                 - {name: count, key: merchant_id, function: count, window: 3s}
                 - {name: sum, key: merchant_id, function: sum, feature: amount, window: 3s}
                 - {name: max, key: merchant_id, function: max, feature: amount, window: 3s}
@@ -41,16 +41,24 @@ class SeriesIndexPropertyTest {
               label_sources: [{name: issuer}]
               """)
           .initialSchema();
-  private static final Series SERIES =
-      Series.listSeries(Declaration.listDeclarations(SCHEMA), new IdHasher(1)).getFirst();
 
-  private record Payment(String id, String merchantId, long time, double amount, long card) {
+  private record Payment(
+      String id, String merchantId, long time, double amount, long card, int attempt) {
     Payment withTime(long otherTime) {
-      return new Payment(id, merchantId, otherTime, amount, card);
+      return new Payment(id, merchantId, otherTime, amount, card, attempt);
+    }
+
+    Payment withNextAttempt(double otherAmount) {
+      return new Payment(id, merchantId, time, otherAmount, card, attempt + 1);
     }
   }
 
-  private final KeyValueStore store = new SimulatedStore(SimulatedDisk.createStandalone(), "a");
+  private final List<Payment> payments = new ArrayList<>();
+
+  /** A large key's distinct count may keep their values. */
+  private final List<Payment> erasedPayments = new ArrayList<>();
+
+  private IndexFixture fixture = createFixture(SeriesIndex.Shape.DEFAULT, 64 << 20);
 
   @Property(seed = "1", tries = 30)
   void answersAsAListOfPaymentsDoes(
@@ -58,85 +66,148 @@ class SeriesIndexPropertyTest {
       @ForAll @IntRange(min = 1, max = 2000) int cardCount,
       @ForAll @IntRange(min = 1, max = 1000) int maxDelayMillis) {
     SplittableRandom random = new SplittableRandom(seed);
-    SeriesIndex index = openIndex(random);
-    List<Payment> payments = new ArrayList<>();
+    fixture =
+        createFixture(
+            new SeriesIndex.Shape(MAX_SMALL_KEY_ROW_COUNT, 4, 3), random.nextInt(MAX_MEMORY_BYTES));
+    payments.clear();
+    erasedPayments.clear();
+    // Half of the tries only repeat payments, so that every distinct count has narrow bounds.
+    boolean changesPayments = random.nextBoolean();
     for (long now = 0; payments.size() < 1500; now += random.nextInt(10)) {
       boolean isRetry = random.nextInt(10) == 0 && !payments.isEmpty();
+      int index = payments.size() - 1 - random.nextInt(Math.clamp(payments.size(), 1, 20));
       Payment payment =
           isRetry
-              ? payments.get(payments.size() - 1 - random.nextInt(Math.min(20, payments.size())))
+              ? payments.get(index)
               : new Payment(
-                  "r" + payments.size(),
+                  "r" + (payments.size() + erasedPayments.size()),
                   "m" + Integer.numberOfTrailingZeros(random.nextInt()) / 3,
                   (now - random.nextInt(maxDelayMillis)) / 5 * 5,
                   random.nextInt(-100, 1000),
-                  random.nextInt(cardCount));
+                  random.nextInt(cardCount),
+                  0);
+      if (isRetry && changesPayments && random.nextBoolean()) {
+        payment = payment.withNextAttempt(random.nextInt(-100, 1000));
+        payments.set(index, payment);
+      }
       // A retry may have another time, while its prediction keeps the first.
       Payment sent = isRetry ? payment.withTime(payment.time + random.nextInt(-50, 50)) : payment;
-      KeyRows request = createRows(sent, 0);
-      Answer answer = index.answerAndCount(request);
-      checkValues(
-          sent,
-          payments,
-          Answer.mergeAnswers(
-              new Query(SERIES, request.rows(), DEDUPE_WINDOW_MILLIS), answer, answer));
+      checkValues(sent, fixture.answerRequest(createRows(sent, 0)), MAX_SMALL_KEY_ROW_COUNT);
       if (!isRetry) {
         payments.add(payment);
       }
-      index.applyChange(createRows(payments.get(random.nextInt(payments.size())), now + 1));
-      if (random.nextInt(100) == 0) {
-        index.writeMetadata(new byte[0]);
-        index = openIndex(random);
-        index.raiseMinRequestTime(now - 1500);
-        deleteExpiredRows(index);
+      fixture.index.applyChange(createRows(payments.get(random.nextInt(payments.size())), now + 1));
+      if (changesPayments && random.nextInt(30) == 0) {
+        erasePayment(payments.remove(random.nextInt(payments.size())), now + 1);
+      }
+      if (random.nextInt(30) == 0) {
+        fixture.flushStore(false);
+      } else if (random.nextInt(100) == 0) {
+        fixture.reopenIndex(random.nextInt(MAX_MEMORY_BYTES));
+        fixture.index.raiseMinRequestTime(now - 1500);
+        fixture.sweepStore();
       }
     }
 
-    index.raiseMinRequestTime(Integer.MAX_VALUE);
-    deleteExpiredRows(index);
-    assertThat(store.listEntries(new byte[0], 10)).as("only the metadata is left").hasSize(1);
+    fixture.index.raiseMinRequestTime(Integer.MAX_VALUE);
+    fixture.sweepStore();
+    fixture.sweepStore();
+    assertThat(fixture.store.getEntryCount()).isZero();
+    assertThat(fixture.store.getDiskBytes()).isZero();
   }
 
-  private SeriesIndex openIndex(SplittableRandom random) {
-    var shape = new SeriesIndex.Shape(MAX_SMALL_KEY_ROW_COUNT, 4, 3);
-    return new SeriesIndex(
-        store, List.of(SERIES), shape, random.nextInt(1 << 20), DEDUPE_WINDOW_MILLIS, SLACK_MILLIS);
-  }
-
-  private static void deleteExpiredRows(SeriesIndex index) {
-    index.writeMetadata(new byte[0]);
-    for (SeriesKey key = SeriesIndex.FIRST_KEY; key != null; ) {
-      key = index.deleteExpiredRows(key, 3);
+  /** The counts are high enough for snapshots, and late rows make some of those unusable. */
+  @Example
+  void answersRetriesOfAHotKeyAsOfTheirTime() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int time = 0; time < 5000; time++) {
+      for (int count = 0; count < (time == 4500 ? 2000 : 3 + time / 1000); count++) {
+        Payment payment =
+            new Payment(
+                "r" + payments.size(), "m", time == 4500 ? 3000 : time, 1, random.nextLong(), 0);
+        fixture.answerRequest(createRows(payment, 0));
+        payments.add(payment);
+      }
+      if (time % 50 == 49) {
+        Payment retry = payments.get(random.nextInt(payments.size()));
+        checkValues(retry, fixture.answerRequest(createRows(retry, 0)), 256);
+      }
     }
-    index.writeMetadata(new byte[0]);
   }
 
-  private static KeyRows createRows(Payment payment, long cut) {
+  @Example
+  void answersOtherBatchesWhileOneWaitsForTheDisk() {
+    IntStream.range(0, 200)
+        .forEach(key -> payments.add(new Payment("r" + key, "m" + key, 0, key, 0, 0)));
+    payments.forEach(payment -> fixture.index.applyChange(createRows(payment, 1)));
+    fixture.flushStore(false);
+    List<Payment> probes =
+        payments.stream().map(item -> new Payment("p", item.merchantId, 1, 0, 0, 0)).toList();
+    List<KeyRows> requests = probes.stream().map(probe -> createRows(probe, 0)).toList();
+    List<String> answeredBatches = new ArrayList<>();
+
+    fixture.index.answerBatch(
+        IndexFixture.encodeBatch(requests), fixture.loop, _ -> answeredBatches.add("cold"));
+    fixture.index.answerBatch(
+        IndexFixture.encodeBatch(List.of(createRows(new Payment("q", "new", 1, 0, 0, 0), 0))),
+        fixture.loop,
+        _ -> answeredBatches.add("new key"));
+    fixture.loop.runForMillis(1000);
+
+    assertThat(answeredBatches).containsExactly("new key", "cold");
+    fixture.reopenIndex(MAX_MEMORY_BYTES);
+    List<double[]> values = fixture.answerRequests(requests);
+    IntStream.range(0, 200).forEach(key -> checkValues(probes.get(key), values.get(key), 256));
+  }
+
+  private static IndexFixture createFixture(SeriesIndex.Shape shape, long memoryBytes) {
+    return new IndexFixture(SCHEMA, shape, SLACK_MILLIS, memoryBytes);
+  }
+
+  private void erasePayment(Payment payment, long cut) {
+    KeyRows change = createRows(payment, cut);
+    long id = change.rows().getId(0);
+    change.rows().removeRows(0, 1);
+    change.rows().addRow(payment.time, id, Integer.MAX_VALUE, cut, true);
+    fixture.index.applyChange(change);
+    erasedPayments.add(payment);
+  }
+
+  private KeyRows createRows(Payment payment, long cut) {
     PredictionRecord record = new PredictionRecord(SCHEMA);
     record.setRequestId(payment.id);
     record.setMerchantId(payment.merchantId);
     record.setFloat64(0, payment.amount);
     record.setBits(1, payment.card);
-    KeyRows change = Objects.requireNonNull(SERIES.createChange(record));
-    SERIES.addPayment(change.rows(), record, payment.time, 0, cut);
+    KeyRows change = Objects.requireNonNull(fixture.series.createChange(record));
+    fixture.series.addPayment(change.rows(), record, payment.time, payment.attempt, cut);
     return change;
   }
 
-  private static void checkValues(Payment payment, List<Payment> payments, double[] values) {
-    List<Payment> exact = selectOthers(payment, payments, 0, 0);
-    double[] amounts = exact.stream().mapToDouble(Payment::amount).toArray();
-    assertThat(values[0]).isEqualTo(exact.size());
-    assertThat(values[1]).isEqualTo(DoubleStream.of(amounts).sum());
-    assertThat(values[2])
-        .isEqualTo(DoubleStream.of(amounts).max().orElse(Double.NEGATIVE_INFINITY));
-    double minCount = countCards(exact);
-    double maxCount =
-        exact.size() <= MAX_SMALL_KEY_ROW_COUNT
-            ? minCount
-            : countCards(selectOthers(payment, payments, WINDOW_MILLIS / 30, SLACK_MILLIS));
-    assertThat(values[3])
-        .isCloseTo(
-            Math.clamp(values[3], minCount, maxCount), withinPercentage(minCount > 64 ? 5 : 0));
+  private void checkValues(Payment payment, double[] allValues, int maxSmallKeyRowCount) {
+    boolean isSmall =
+        selectOthers(payment, payments, WINDOWS_MILLIS[1], 0).size() <= maxSmallKeyRowCount;
+    for (int window = 0; window < WINDOWS_MILLIS.length; window++) {
+      double[] values = Arrays.copyOfRange(allValues, 4 * window, 4 * window + 4);
+      long windowMillis = WINDOWS_MILLIS[window];
+      List<Payment> exact = selectOthers(payment, payments, windowMillis, 0);
+      double[] amounts = exact.stream().mapToDouble(Payment::amount).toArray();
+      assertThat(values[0]).isEqualTo(exact.size());
+      assertThat(values[1]).isEqualTo(DoubleStream.of(amounts).sum());
+      assertThat(values[2])
+          .isEqualTo(DoubleStream.of(amounts).max().orElse(Double.NEGATIVE_INFINITY));
+      List<Payment> tolerated = new ArrayList<>(exact);
+      for (List<Payment> list :
+          isSmall ? List.<List<Payment>>of() : List.of(payments, erasedPayments)) {
+        tolerated.addAll(
+            selectOthers(payment, list, windowMillis + windowMillis / 30, SLACK_MILLIS));
+      }
+      double minCount = countCards(exact);
+      assertThat(values[3])
+          .isCloseTo(
+              Math.clamp(values[3], minCount, countCards(tolerated)),
+              withinPercentage(minCount > 64 ? 5 : 0));
+    }
   }
 
   private static double countCards(List<Payment> payments) {
@@ -144,12 +215,12 @@ class SeriesIndexPropertyTest {
   }
 
   private static List<Payment> selectOthers(
-      Payment payment, List<Payment> payments, long earlierMillis, long laterMillis) {
+      Payment payment, List<Payment> payments, long windowMillis, long laterMillis) {
     return payments.stream()
+        .filter(other -> other.time > payment.time - windowMillis)
+        .filter(other -> other.time <= payment.time + laterMillis)
         .filter(
             other -> other.merchantId.equals(payment.merchantId) && !other.id.equals(payment.id))
-        .filter(other -> other.time > payment.time - WINDOW_MILLIS - earlierMillis)
-        .filter(other -> other.time <= payment.time + laterMillis)
         .toList();
   }
 }

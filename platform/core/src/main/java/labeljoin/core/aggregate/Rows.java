@@ -1,9 +1,6 @@
 package labeljoin.core.aggregate;
 
 import java.util.Arrays;
-import labeljoin.core.format.ByteReader;
-import labeljoin.core.format.ByteWriter;
-import labeljoin.core.format.CorruptDataException;
 
 /**
  * Rows of one {@link Series}, packed in an array of 64-bit words. Not thread-safe.
@@ -23,7 +20,7 @@ public final class Rows {
   private static final int STATE = 2;
   private static final int CUT = 3;
 
-  private final int width;
+  private int width;
   private long[] words;
   private int count;
 
@@ -39,6 +36,16 @@ public final class Rows {
 
   public int getCount() {
     return count;
+  }
+
+  public int getValueCount() {
+    return width - FIRST_VALUE;
+  }
+
+  /** Removes all rows, and keeps the array for rows of {@code valueCount} values. */
+  public void clear(int valueCount) {
+    width = FIRST_VALUE + valueCount;
+    count = 0;
   }
 
   public long getByteCount() {
@@ -65,15 +72,30 @@ public final class Rows {
     words[row * width + FIRST_VALUE + column] = value;
   }
 
+  public void setPosition(int row, long time, long id) {
+    words[row * width + TIME] = time;
+    words[row * width + ID] = id;
+  }
+
   /** Appends a row whose values are 0, and returns its index. */
   public int addRow(long time, long id, int attempt, long cut, boolean removed) {
     int offset = openRow(count);
-    Arrays.fill(words, offset, offset + width, 0);
+    for (int index = FIRST_VALUE; index < width; index++) {
+      words[offset + index] = 0;
+    }
     words[offset + TIME] = time;
     words[offset + ID] = id;
     words[offset + STATE] = 2L * attempt + (removed ? 1 : 0);
     words[offset + CUT] = cut;
     return count - 1;
+  }
+
+  /** Appends the rows in {@code [fromRow, toRow)} of {@code source}. */
+  public void addRows(Rows source, int fromRow, int toRow) {
+    reserveRows(count + toRow - fromRow);
+    System.arraycopy(
+        source.words, fromRow * width, words, count * width, (toRow - fromRow) * width);
+    count += toRow - fromRow;
   }
 
   public void insertRow(int row, Rows source, int sourceRow) {
@@ -92,12 +114,25 @@ public final class Rows {
     return new Rows(width, copied, 1);
   }
 
-  /** Removes the rows in {@code [fromRow, toRow)}, and returns them. */
-  public Rows removeRows(int fromRow, int toRow) {
-    long[] removed = Arrays.copyOfRange(words, fromRow * width, toRow * width);
+  /** Returns a list with only the rows in {@code [fromRow, toRow)}, and no spare capacity. */
+  public Rows copyRows(int fromRow, int toRow) {
+    return new Rows(
+        width, Arrays.copyOfRange(words, fromRow * width, toRow * width), toRow - fromRow);
+  }
+
+  /** Removes the rows in {@code [fromRow, toRow)}. */
+  public void removeRows(int fromRow, int toRow) {
     System.arraycopy(words, toRow * width, words, fromRow * width, (count - toRow) * width);
     count -= toRow - fromRow;
-    return new Rows(width, removed, toRow - fromRow);
+  }
+
+  /** Returns whether the rows are both live or both removed, and have equal values. */
+  public boolean hasSameContent(int row, Rows other, int otherRow) {
+    long difference = (words[row * width + STATE] ^ other.words[otherRow * width + STATE]) & 1;
+    for (int index = FIRST_VALUE; index < width; index++) {
+      difference |= words[row * width + index] ^ other.words[otherRow * width + index];
+    }
+    return difference == 0;
   }
 
   /** Returns whether {@code row} is a later version than {@code otherRow} of {@code other}. */
@@ -111,10 +146,18 @@ public final class Rows {
     return words[row * width + CUT];
   }
 
-  /** Searches rows that are sorted by time and id, and returns as {@link Arrays#binarySearch}. */
+  /**
+   * Searches rows that are sorted by time and id, and returns as {@link Arrays#binarySearch}. It
+   * starts at the end, where most searches end.
+   */
   public int findRow(long time, long id) {
-    int low = 0;
-    for (int high = count - 1; low <= high; ) {
+    int low = count - 1;
+    int high = count - 1;
+    for (int step = 1; low >= 0 && getTime(low) >= time; step *= 2) {
+      high = getTime(low) > time ? low - 1 : high;
+      low -= step;
+    }
+    for (low = Math.max(low + 1, 0); low <= high; ) {
       int middle = (low + high) >>> 1;
       int order = comparePositions(getTime(middle), getId(middle), time, id);
       if (order == 0) {
@@ -138,36 +181,23 @@ public final class Rows {
     return time == otherTime ? Long.compare(id, otherId) : Long.compare(time, otherTime);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeShort(width);
-    writer.writeInt(count);
-    for (int index = 0; index < count * width; index++) {
-      writer.writeLong(words[index]);
-    }
-  }
-
-  public static Rows decode(ByteReader reader) {
-    int width = reader.readUnsignedShort();
-    int count = reader.readInt();
-    if (width < FIRST_VALUE || count < 0 || count > reader.getRemaining() / Long.BYTES / width) {
-      throw new CorruptDataException("cannot read " + count + " rows of " + width + " words");
-    }
-    long[] words = new long[count * width];
-    Arrays.setAll(words, _ -> reader.readLong());
-    return new Rows(width, words, count);
-  }
-
   public int getAttempt(int row) {
     return (int) (words[row * width + STATE] >> 1);
   }
 
   /** Makes room for a row at index {@code row}, and returns its offset. */
   private int openRow(int row) {
-    if ((count + 1) * width > words.length) {
-      words = Arrays.copyOf(words, (count + 1 + count / 2) * width);
+    reserveRows(count + 1);
+    if (row < count) {
+      System.arraycopy(words, row * width, words, (row + 1) * width, (count - row) * width);
     }
-    System.arraycopy(words, row * width, words, (row + 1) * width, (count - row) * width);
     count++;
     return row * width;
+  }
+
+  private void reserveRows(int rowCount) {
+    if (rowCount * width > words.length) {
+      words = Arrays.copyOf(words, (rowCount + count / 2) * width);
+    }
   }
 }

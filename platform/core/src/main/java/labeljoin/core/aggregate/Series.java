@@ -1,9 +1,8 @@
 package labeljoin.core.aggregate;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,6 +29,12 @@ public final class Series {
   /** The value of a missing input. As a double, it is NaN. */
   public static final long MISSING = Double.doubleToLongBits(Double.NaN);
 
+  /**
+   * A payment's id and its inputs of distinct counts are hashed to 48 bits. They are only compared
+   * within one key: two of 256 collide with a chance of 1e-10.
+   */
+  static final long SHORT_HASH_MASK = (1L << 48) - 1;
+
   /** A large key's window may be longer by this part, at its older end. */
   public static final int WINDOW_SLACK_DIVISOR = 30;
 
@@ -55,17 +60,22 @@ public final class Series {
 
   private final int index;
   private final Group group;
-  private final Hasher128 valueHasher;
+  private final Hasher64 highHasher;
+  private final Hasher64 lowHasher;
+  private final Hasher64 valueHasher;
   private final IdHasher hasher;
-  private final List<Integer> numberInputs;
-  private final List<Integer> distinctInputs;
+  private final int[] numberInputs;
+  private final int[] distinctInputs;
+  private final long[] windows;
   private final List<Output> outputs = new ArrayList<>();
 
   private Series(int index, Group group, Map<Integer, Aggregate> aggregates, IdHasher hasher) {
     this.index = index;
     this.group = group;
     this.hasher = hasher;
-    valueHasher = Hashing.xxh3_128(hasher.hash("aggregates"));
+    highHasher = Hashing.komihash5_0(hasher.hash("high half of series " + index));
+    lowHasher = Hashing.komihash5_0(hasher.hash("low half of series " + index));
+    valueHasher = Hashing.komihash5_0(hasher.hash("aggregates"));
     numberInputs = listInputs(aggregates, true);
     distinctInputs = listInputs(aggregates, false);
     aggregates.forEach(
@@ -77,6 +87,7 @@ public final class Series {
                     aggregate.windowMillis(),
                     findColumn(aggregate))));
     outputs.sort(Comparator.comparingLong(Output::windowMillis));
+    windows = outputs.stream().mapToLong(Output::windowMillis).distinct().toArray();
   }
 
   public static List<Series> listSeries(List<Declaration> declarations, IdHasher hasher) {
@@ -94,18 +105,18 @@ public final class Series {
     return List.copyOf(series);
   }
 
-  private static List<Integer> listInputs(Map<Integer, Aggregate> aggregates, boolean arithmetic) {
+  private static int[] listInputs(Map<Integer, Aggregate> aggregates, boolean arithmetic) {
     return aggregates.values().stream()
         .filter(item -> item.function().hasInput() && item.function().isArithmetic() == arithmetic)
-        .map(Aggregate::inputIndex)
+        .mapToInt(Aggregate::inputIndex)
         .distinct()
-        .toList();
+        .toArray();
   }
 
   private int findColumn(Aggregate aggregate) {
     return aggregate.function() == Aggregate.Function.DISTINCT_COUNT
-        ? numberInputs.size() + distinctInputs.indexOf(aggregate.inputIndex())
-        : numberInputs.indexOf(aggregate.inputIndex());
+        ? numberInputs.length + IntList.of(distinctInputs).indexOf(aggregate.inputIndex())
+        : IntList.of(numberInputs).indexOf(aggregate.inputIndex());
   }
 
   public int getIndex() {
@@ -121,8 +132,18 @@ public final class Series {
     return outputs;
   }
 
+  /** Returns the number of different windows. */
+  public int getWindowCount() {
+    return windows.length;
+  }
+
+  /** The windows ascend. */
+  public long getWindowMillis(int windowIndex) {
+    return windows[windowIndex];
+  }
+
   public long getLongestWindowMillis() {
-    return outputs.getLast().windowMillis;
+    return windows[windows.length - 1];
   }
 
   /** Returns the latest time of a row that no request from {@code minRequestTime} on reads. */
@@ -132,32 +153,43 @@ public final class Series {
   }
 
   public int getNumberCount() {
-    return numberInputs.size();
+    return numberInputs.length;
   }
 
   public int getDistinctCount() {
-    return distinctInputs.size();
+    return distinctInputs.length;
+  }
+
+  public int getValueCount() {
+    return isFraud() ? FRAUD_VALUE_COUNT : getNumberCount() + getDistinctCount();
   }
 
   public Rows createRows() {
-    return new Rows(isFraud() ? FRAUD_VALUE_COUNT : getNumberCount() + getDistinctCount());
+    return new Rows(getValueCount());
   }
 
   /** Returns an empty change of the record's key, or null if the record lacks that key. */
   public @Nullable KeyRows createChange(PredictionRecord record) {
-    if (!hasValue(record, group.keyIndex)) {
-      return null;
-    }
-    HashStream128 stream = valueHasher.hashStream().putInt(index);
-    HashValue128 hash = putValue(stream, record, group.keyIndex).get();
-    return new KeyRows(
-        index,
-        new SeriesKey(hash.getMostSignificantBits(), hash.getLeastSignificantBits()),
-        createRows());
+    return hasKey(record)
+        ? new KeyRows(index, new SeriesKey(hashKeyHigh(record), hashKeyLow(record)), createRows())
+        : null;
+  }
+
+  boolean hasKey(PredictionRecord record) {
+    return hasValue(record, group.keyIndex);
+  }
+
+  long hashKeyHigh(PredictionRecord record) {
+    return hashValue(highHasher, record, group.keyIndex);
+  }
+
+  long hashKeyLow(PredictionRecord record) {
+    return hashValue(lowHasher, record, group.keyIndex);
   }
 
   public long hashId(PredictionRecord record) {
-    return hasher.hash(record.requestId, 0, record.requestIdLength);
+    long hash = hasher.hash(record.requestId, 0, record.requestIdLength);
+    return isFraud() ? hash : hash & SHORT_HASH_MASK;
   }
 
   /** Adds a row with the record's inputs. In a series of frauds, it only describes a request. */
@@ -175,7 +207,7 @@ public final class Series {
           row,
           column++,
           hasValue(record, input)
-              ? putValue(valueHasher.hashStream(), record, input).getAsLong()
+              ? hashValue(valueHasher, record, input) & SHORT_HASH_MASK
               : MISSING);
     }
   }
@@ -228,20 +260,20 @@ public final class Series {
         || (featureIndex < record.getFeatureCount() && record.isPresent(featureIndex));
   }
 
-  private static HashStream128 putValue(
-      HashStream128 stream, PredictionRecord record, int featureIndex) {
+  private static long hashValue(Hasher64 hasher, PredictionRecord record, int featureIndex) {
     if (featureIndex == Aggregate.MERCHANT_ID) {
-      return stream.putBytes(record.merchantId, 0, record.merchantIdLength);
+      return hasher.hashBytesToLong(record.merchantId, 0, record.merchantIdLength);
     }
     return switch (record.getType(featureIndex)) {
       case STRING ->
-          stream.putBytes(
+          hasher.hashBytesToLong(
               record.getStringArray(),
               record.getStringOffset(featureIndex),
               record.getStringLength(featureIndex));
-      case INT64, BOOL -> stream.putLong(record.getBits(featureIndex));
+      case INT64, BOOL -> hasher.hashLongToLong(record.getBits(featureIndex));
       // The addition turns -0.0 into 0.0.
-      case FLOAT32, FLOAT64 -> stream.putDouble(record.getNumber(featureIndex) + 0.0);
+      case FLOAT32, FLOAT64 ->
+          hasher.hashLongToLong(Double.doubleToLongBits(record.getNumber(featureIndex) + 0.0));
     };
   }
 }

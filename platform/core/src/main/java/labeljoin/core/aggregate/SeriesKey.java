@@ -7,6 +7,10 @@ public record SeriesKey(long high, long low) {
 
   /** Returns the number by which the key is placed on scorers. */
   public long getPosition() {
+    return getPosition(high);
+  }
+
+  static long getPosition(long high) {
     return high >>> 32;
   }
 }

@@ -19,8 +19,14 @@ public enum MemoryBudget {
   /** The artifacts of the old versions that a scorer keeps loaded. */
   OLD_MODELS(64, 0, Long.MAX_VALUE),
 
-  /** A scorer's copies of aggregates: cached pages and recent batches. As much is off the heap. */
-  AGGREGATES(16, 0, Long.MAX_VALUE),
+  /** A scorer's copies of aggregates: memtables, filters, large keys and recent batches. */
+  AGGREGATES(8, 0, Long.MAX_VALUE) {
+    /** Up to a heap of 1 GiB, the buffers with a maximum leave only half of that share. */
+    @Override
+    public long getBytes(long heapBytes) {
+      return Math.clamp(heapBytes / 4 - (256 << 20), heapBytes / 16, super.getBytes(heapBytes));
+    }
+  },
 
   /** Each queue of the log's writer and of the write-ahead log. */
   LOG_QUEUE(32, 4 << 20, 32 << 20),

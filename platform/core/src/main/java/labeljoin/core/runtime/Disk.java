@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import labeljoin.core.ServiceException;
-import labeljoin.core.storage.KeyValueStore;
 
 /**
  * A node's data directory. Paths are relative and use {@code /}. Calls block, are thread-safe, and
@@ -39,6 +38,11 @@ public interface Disk {
   /** Opens an existing file for reading and writing. It stays readable after it is deleted. */
   DiskFile open(String path);
 
+  /** Like {@link #open}, for a file that does not change and gets {@link DiskFile#tryRead}. */
+  default DiskFile openForRandomReads(String path) {
+    return open(path);
+  }
+
   /** Returns false only if the path is known to be absent; an I/O error is thrown. */
   boolean exists(String path);
 
@@ -68,11 +72,8 @@ public interface Disk {
 
   long getUsableBytes();
 
-  /** Opens or creates the store that owns {@code directory}. */
-  KeyValueStore openStore(String directory, KeyValueStore.Settings settings);
-
-  /** Deletes the closed store that owns {@code directory}. */
-  default void deleteStore(String directory) {
+  /** Deletes a directory that has only files, none of which is open. */
+  default void deleteDirectory(String directory) {
     list(directory).forEach(name -> delete(directory + "/" + name));
   }
 

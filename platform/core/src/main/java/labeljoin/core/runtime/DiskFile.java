@@ -10,6 +10,16 @@ public interface DiskFile extends AutoCloseable {
   /** Fills {@code target}; throws {@link UncheckedIOException} if the file ends first. */
   void read(long position, ByteBuffer target);
 
+  /**
+   * Like {@link #read} into an array's buffer, unless that would wait for the device: it then
+   * starts to fetch the range, and returns false. It must not overlap {@link #close}. It may also
+   * block.
+   */
+  default boolean tryRead(long position, ByteBuffer target) {
+    read(position, target);
+    return true;
+  }
+
   /** Writes all of {@code source}. */
   void write(long position, ByteBuffer source);
 

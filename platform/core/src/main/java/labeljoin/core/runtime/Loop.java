@@ -27,6 +27,7 @@ public enum Loop {
   AGGREGATE_CALLS(Priority.SCORING),
   AGGREGATES(Priority.INTERACTIVE),
   AGGREGATE_FILES(Priority.BACKGROUND),
+  AGGREGATE_COMPACTION(Priority.BACKGROUND),
   MODEL_GOSSIP(Priority.INTERACTIVE),
   /** Requests wait for a version that is effective and still loading. */
   MODEL_LOADER(Priority.INTERACTIVE),

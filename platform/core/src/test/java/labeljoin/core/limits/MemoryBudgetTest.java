@@ -18,7 +18,7 @@ class MemoryBudgetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {512, 1024, 8192, 65_536})
+  @ValueSource(longs = {512, 1024, 1536, 2048, 8192, 65_536})
   void fitsAllBuffersIntoTheHeap(long heapMebibytes) {
     long heapBytes = heapMebibytes << 20;
     assertThat(sumBytes(heapBytes, false) + sumBytes(heapBytes, true)).isLessThan(heapBytes);

@@ -13,13 +13,14 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
-import labeljoin.core.storage.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a directory of the file system. */
 public final class FileDisk implements Disk {
@@ -71,6 +72,15 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile open(String path) {
     return openFile(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public DiskFile openForRandomReads(String path) {
+    OpenFile file = openFile(path, StandardOpenOption.READ);
+    file.cacheReader =
+        runUnchecked(() -> Optional.ofNullable(PageCacheReader.tryOpen(resolve(path))))
+            .orElse(null);
+    return file;
   }
 
   @Override
@@ -143,13 +153,16 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
-    return new RocksStore(resolve(directory), settings);
-  }
-
-  @Override
-  public void deleteStore(String directory) {
-    RocksStore.deleteFiles(resolve(directory));
+  public void deleteDirectory(String directory) {
+    runUnchecked(
+        () -> {
+          try (Stream<Path> listing = Files.list(resolve(directory))) {
+            for (Path path : listing.toList()) {
+              Files.deleteIfExists(path);
+            }
+          }
+          return Files.deleteIfExists(resolve(directory));
+        });
   }
 
   @Override
@@ -185,7 +198,7 @@ public final class FileDisk implements Disk {
     return root.resolve(path);
   }
 
-  private DiskFile openFile(String path, OpenOption... options) {
+  private OpenFile openFile(String path, OpenOption... options) {
     Runnable unpin = runUnchecked(() -> reclaimer.pinFile(resolve(path)));
     try {
       return new OpenFile(
@@ -209,6 +222,7 @@ public final class FileDisk implements Disk {
     private final FileChannel channel;
     private final Runnable unpin;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile @Nullable PageCacheReader cacheReader;
 
     OpenFile(String path, FileChannel channel, Runnable unpin) {
       this.unpin = unpin;
@@ -224,6 +238,17 @@ public final class FileDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer target) {
       transfer(position, target, false);
+    }
+
+    @Override
+    public boolean tryRead(long position, ByteBuffer target) {
+      PageCacheReader reader = cacheReader;
+      PageCacheReader.Result result =
+          reader == null ? PageCacheReader.Result.FAILED : reader.readCached(position, target);
+      if (result == PageCacheReader.Result.FAILED) {
+        read(position, target);
+      }
+      return result != PageCacheReader.Result.NOT_CACHED;
     }
 
     @Override
@@ -278,6 +303,11 @@ public final class FileDisk implements Disk {
     public void close() {
       if (!closed.getAndSet(true)) {
         unpin.run();
+        PageCacheReader reader = cacheReader;
+        cacheReader = null;
+        if (reader != null) {
+          reader.close();
+        }
       }
       try {
         channel.close();

@@ -19,7 +19,7 @@ public final class Posix {
   /** As a thread id, it means the caller. */
   static final int CURRENT_THREAD = 0;
 
-  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int PRIO_PROCESS = 0;
   private static final int MADV_POPULATE_WRITE = 23;
   private static final int O_RDONLY = 0;
@@ -42,23 +42,27 @@ public final class Posix {
 
   /** Drops the file's clean pages from the page cache. */
   public static void evictFile(Path path) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      int descriptor = call("open", arena.allocateFrom(path.toString()).address(), O_RDONLY);
-      if (descriptor < 0) {
-        throw new IOException("cannot open " + path);
-      }
-      int errorNumber =
-          call(
-              "posix_fadvise",
-              descriptor, /* offset */
-              0, /* length: all */
-              0,
-              POSIX_FADV_DONTNEED);
-      call("close", descriptor);
-      if (errorNumber != 0) {
-        throw new IOException("posix_fadvise of " + path + " failed with errno " + errorNumber);
-      }
+    int descriptor = openForReading(path);
+    if (descriptor < 0) {
+      throw new IOException("cannot open " + path);
     }
+    int errorNumber =
+        call("posix_fadvise", descriptor, /* offset */ 0, /* length: all */ 0, POSIX_FADV_DONTNEED);
+    closeDescriptor(descriptor);
+    if (errorNumber != 0) {
+      throw new IOException("posix_fadvise of " + path + " failed with errno " + errorNumber);
+    }
+  }
+
+  /** Returns a negative number on a failure. */
+  static int openForReading(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      return call("open", arena.allocateFrom(path.toString()).address(), O_RDONLY);
+    }
+  }
+
+  static void closeDescriptor(int descriptor) {
+    call("close", descriptor);
   }
 
   /** Does nothing if that would raise the priority without the privilege to do so. */

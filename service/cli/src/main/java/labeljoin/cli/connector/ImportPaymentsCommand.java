@@ -104,11 +104,11 @@ final class ImportPaymentsCommand extends ConnectorCommand {
   private static void sendPayments(PaymentImport paymentImport) throws IOException {
     long rowCount = paymentImport.getPayments().getRowCount();
     PaymentImport.Counts counts;
-    try (TemporaryStores stores = new TemporaryStores();
+    try (TemporaryDisks disks = new TemporaryDisks();
         ProgressLine progress = new ProgressLine()) {
       counts =
           paymentImport.run(
-              stores::openStore,
+              disks::createDisk,
               sent -> progress.updateCount(sent.paymentCount() + sent.expiredCount(), rowCount));
     }
     System.out.println(

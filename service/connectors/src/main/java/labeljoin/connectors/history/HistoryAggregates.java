@@ -30,7 +30,7 @@ import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.runtime.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,7 @@ public final class HistoryAggregates implements AutoCloseable {
   private final Schema schema;
   private final List<Series> allSeries;
   private final long dedupeWindowMillis;
-  private final Function<String, KeyValueStore> openStore;
+  private final Function<String, Disk> createDisk;
   private final int threadCount;
   private final int bufferBytes;
   private final ExternalSorter rowsById;
@@ -77,15 +77,12 @@ public final class HistoryAggregates implements AutoCloseable {
   private @Nullable Entry nextValue;
   private long nextRowIndex;
 
-  /** {@code openStore} returns an empty temporary store for a name, which the caller closes. */
+  /** {@code createDisk} returns an empty temporary disk for a name, which the caller deletes. */
   public HistoryAggregates(
-      Schema schema,
-      long dedupeWindowMillis,
-      Function<String, KeyValueStore> openStore,
-      long memoryBytes) {
+      Schema schema, long dedupeWindowMillis, Function<String, Disk> createDisk, long memoryBytes) {
     this.schema = schema;
     this.dedupeWindowMillis = dedupeWindowMillis;
-    this.openStore = openStore;
+    this.createDisk = createDisk;
     allSeries = Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(0));
     threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, memoryBytes / threadCount / BUFFERS_PER_THREAD);
@@ -128,7 +125,7 @@ public final class HistoryAggregates implements AutoCloseable {
                   allSeries,
                   dedupeWindowMillis,
                   otherPredictions,
-                  openStore.apply("index-" + thread),
+                  createDisk.apply("index-" + thread),
                   bufferBytes));
       processPartitions(
           rowsByKey,

@@ -4,13 +4,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.store.HashStore;
 import labeljoin.connectors.sort.ExternalSorter;
 import labeljoin.connectors.sort.ExternalSorter.Entry;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.runtime.Disk;
 
 /**
  * Computes the values of each key's payments, with the index of the live copies. Not thread-safe.
@@ -56,34 +57,42 @@ final class KeyEvaluator {
 
   private final List<Series> allSeries;
   private final OtherPredictions otherPredictions;
-  private final SeriesIndex index;
+  private final long dedupeWindowMillis;
+  private final Disk disk;
+  private final long memoryBytes;
 
   KeyEvaluator(
       List<Series> allSeries,
       long dedupeWindowMillis,
       OtherPredictions otherPredictions,
-      KeyValueStore store,
-      long cacheBytes) {
+      Disk disk,
+      long memoryBytes) {
     this.allSeries = allSeries;
     this.otherPredictions = otherPredictions;
-    index =
-        new SeriesIndex(
-            store, allSeries, SeriesIndex.Shape.DEFAULT, cacheBytes, dedupeWindowMillis, 0);
+    this.dedupeWindowMillis = dedupeWindowMillis;
+    this.disk = disk;
+    this.memoryBytes = memoryBytes;
   }
 
   /** Takes the sorted entries of one partition, which it reads twice. */
   void evaluateKeys(Supplier<Stream<Entry>> entries, ExternalSorter.Writer valuesByRow) {
     RowValues.Encoder values = new RowValues.Encoder(valuesByRow);
-    entries
-        .get()
-        .map(Row::decode)
-        .filter(row -> row.rowIndex == NO_ROW || !getSeries(row).isFraud())
-        .forEach(row -> index.applyChange(row.change));
-    entries
-        .get()
-        .map(Row::decode)
-        .filter(row -> row.rowIndex != NO_ROW)
-        .forEach(row -> addValues(row, index.computeValues(row.change), values));
+    try (HashStore store = new HashStore(disk, "index", Runnable::run)) {
+      SeriesIndex index =
+          new SeriesIndex(
+              store, allSeries, SeriesIndex.Shape.DEFAULT, memoryBytes, dedupeWindowMillis, 0);
+      entries
+          .get()
+          .map(Row::decode)
+          .filter(row -> row.rowIndex == NO_ROW || !getSeries(row).isFraud())
+          .forEach(row -> index.applyChange(row.change));
+      entries
+          .get()
+          .map(Row::decode)
+          .filter(row -> row.rowIndex != NO_ROW)
+          .forEach(row -> addValues(row, index.computeValues(row.change), values));
+      store.clear();
+    }
   }
 
   private void addValues(Row request, double[] results, RowValues.Encoder values) {

@@ -30,7 +30,7 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.runtime.Disk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -59,15 +59,15 @@ public final class FileAggregates implements AutoCloseable {
 
   private final HistoryAggregates history;
 
-  /** {@code openStore} returns an empty temporary store for a name, which the caller closes. */
+  /** {@code createDisk} returns an empty temporary disk for a name, which the caller deletes. */
   public FileAggregates(
-      LabeljoinClient client, Discovery cluster, Function<String, KeyValueStore> openStore) {
+      LabeljoinClient client, Discovery cluster, Function<String, Disk> createDisk) {
     this.client = client;
     schema = createSchema(cluster);
     inputCount = schema.features().size() - schema.listAggregates().size();
     history =
         new HistoryAggregates(
-            schema, cluster.getDedupeWindowMs(), openStore, Runtime.getRuntime().maxMemory() / 3);
+            schema, cluster.getDedupeWindowMs(), createDisk, Runtime.getRuntime().maxMemory() / 3);
   }
 
   public static LabelEvent createLabelEvent(

@@ -32,7 +32,7 @@ import labeljoin.connectors.table.TimeColumns;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.runtime.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,9 +134,9 @@ public final class PaymentImport implements Closeable {
   /**
    * Returns once every row is durable, and counts in the aggregates of later payments.
    *
-   * @param openStore see {@link FileAggregates}; not called for a cluster without aggregates
+   * @param createDisk see {@link FileAggregates}; not called for a cluster without aggregates
    */
-  public Counts run(Function<String, KeyValueStore> openStore, Consumer<Counts> onProgress)
+  public Counts run(Function<String, Disk> createDisk, Consumer<Counts> onProgress)
       throws IOException {
     Discovery cluster = LabelSink.await(client.getDiscovery());
     PaymentSender sender = new PaymentSender(client, labels, sourceNames, mapping.times(), range);
@@ -144,7 +144,7 @@ public final class PaymentImport implements Closeable {
       sendChunks(_ -> chunk -> sendChunk(sender, chunk, _ -> true, (_, _) -> {}), onProgress);
       return counts;
     }
-    try (FileAggregates aggregates = new FileAggregates(client, cluster, openStore)) {
+    try (FileAggregates aggregates = new FileAggregates(client, cluster, createDisk)) {
       computeAggregates(aggregates, sender);
       sendChunks(
           rowCount -> {

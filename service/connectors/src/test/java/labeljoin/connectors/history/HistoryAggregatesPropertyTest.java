@@ -20,7 +20,6 @@ import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.testkit.SimulatedDisk;
-import labeljoin.testkit.SimulatedStore;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,10 +121,7 @@ class HistoryAggregatesPropertyTest {
     Collections.shuffle(rows, random);
     try (HistoryAggregates history =
         new HistoryAggregates(
-            SCHEMA,
-            DEDUPE_WINDOW_MILLIS,
-            name -> new SimulatedStore(SimulatedDisk.createStandalone(), name),
-            1 << 20)) {
+            SCHEMA, DEDUPE_WINDOW_MILLIS, _ -> SimulatedDisk.createStandalone(), 1 << 20)) {
       history.addRows(writer -> addRows(rows, otherTime, writer));
       history.computeValues();
       Map<Payment, Map<String, Double>> valuesByPayment = new HashMap<>();

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
-import labeljoin.core.storage.KeyValueStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +16,6 @@ final class RoleDisk implements Disk {
 
   private final Disk disk;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
-  private final Set<KeyValueStore> openStores = ConcurrentHashMap.newKeySet();
 
   RoleDisk(Disk disk) {
     this.disk = disk;
@@ -32,8 +30,6 @@ final class RoleDisk implements Disk {
       }
     }
     openFiles.clear();
-    openStores.forEach(KeyValueStore::close);
-    openStores.clear();
   }
 
   @Override
@@ -49,6 +45,11 @@ final class RoleDisk implements Disk {
   @Override
   public DiskFile open(String path) {
     return new TrackedFile(disk.open(path));
+  }
+
+  @Override
+  public DiskFile openForRandomReads(String path) {
+    return new TrackedFile(disk.openForRandomReads(path));
   }
 
   @Override
@@ -87,15 +88,8 @@ final class RoleDisk implements Disk {
   }
 
   @Override
-  public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
-    KeyValueStore store = disk.openStore(directory, settings);
-    openStores.add(store);
-    return store;
-  }
-
-  @Override
-  public void deleteStore(String directory) {
-    disk.deleteStore(directory);
+  public void deleteDirectory(String directory) {
+    disk.deleteDirectory(directory);
   }
 
   @Override
@@ -119,6 +113,11 @@ final class RoleDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer target) {
       file.read(position, target);
+    }
+
+    @Override
+    public boolean tryRead(long position, ByteBuffer target) {
+      return file.tryRead(position, target);
     }
 
     @Override

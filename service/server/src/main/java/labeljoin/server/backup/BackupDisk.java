@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
-import labeljoin.core.storage.KeyValueStore;
 import labeljoin.server.runtime.FileDisk;
 import labeljoin.server.runtime.ProcessContext;
 
@@ -84,11 +83,6 @@ final class BackupDisk implements Disk {
   @Override
   public void syncDirectory(String directory) {
     writableDisk.syncDirectory(directory);
-  }
-
-  @Override
-  public KeyValueStore openStore(String directory, KeyValueStore.Settings settings) {
-    throw new UnsupportedOperationException("a backup has no derived state");
   }
 
   @Override

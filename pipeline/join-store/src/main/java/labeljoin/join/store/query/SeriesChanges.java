@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.RequestEncoder;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
@@ -46,6 +47,7 @@ final class SeriesChanges {
   private final AggregateQuery query;
   private final List<Series> allSeries;
   private final PredictionRecord record;
+  private final RequestEncoder encoder = new RequestEncoder();
 
   /** The features that are keys or inputs of aggregates. */
   private final BitSet usedFeatures = new BitSet();
@@ -87,10 +89,10 @@ final class SeriesChanges {
   private void writeOnlyRecord(ScannedRow row, ByteWriter output) {
     decodeRecord(row.block.readRecord(row.getRowIndex(), usedFeatures));
     for (Series series : allSeries) {
-      KeyRows change = series.createChange(record);
-      if (change != null && query.containsPosition(change.key().getPosition())) {
-        series.addPayment(change.rows(), record, row.eventTime, record.attempt, query.cut());
-        change.encode(output);
+      long position =
+          encoder.prepareRow(series, record, row.eventTime, record.attempt, query.cut());
+      if (position >= 0 && query.containsPosition(position)) {
+        encoder.writeRequest(output);
       }
     }
   }

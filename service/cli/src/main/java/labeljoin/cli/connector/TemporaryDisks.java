@@ -7,31 +7,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import labeljoin.cli.cluster.LocalCluster;
-import labeljoin.core.storage.KeyValueStore;
+import labeljoin.core.runtime.Disk;
 import labeljoin.server.runtime.FileDisk;
 
-/** Stores in temporary directories, which closing deletes. */
-public final class TemporaryStores implements AutoCloseable {
-  private static final long MEMORY_BYTES = 32 << 20;
-
+/** Disks in temporary directories, which closing deletes. */
+public final class TemporaryDisks implements AutoCloseable {
   private final List<Path> directories = new ArrayList<>();
-  private final List<KeyValueStore> stores = new ArrayList<>();
 
-  public synchronized KeyValueStore openStore(String name) {
+  public synchronized Disk createDisk(String name) {
     try {
       directories.add(Files.createTempDirectory("labeljoin-" + name + "-"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    stores.add(
-        new FileDisk(directories.getLast(), _ -> {})
-            .openStore(name, new KeyValueStore.Settings(MEMORY_BYTES)));
-    return stores.getLast();
+    return new FileDisk(directories.getLast(), _ -> {});
   }
 
   @Override
   public void close() throws IOException {
-    stores.forEach(KeyValueStore::close);
     for (Path directory : directories) {
       LocalCluster.deleteRecursively(directory);
     }

@@ -1,0 +1,251 @@
+package labeljoin.benchmarks;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import labeljoin.aggregates.index.AnswerMerger;
+import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.store.HashStore;
+import labeljoin.benchmarks.IndexTraffic.KeyClass;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.server.runtime.FileDisk;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures one copy of the aggregates on real files, with the keys of the network workload. It
+ * loads 4 payments a card over 30 days. It then answers payments whose event times advance at
+ * 80,000 a second, as fast as it can, and stores the join's row of each 2 s of event time later.
+ *
+ * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}.
+ */
+public final class IndexBenchmark {
+  private static final long DAY = 86_400_000;
+  private static final long START_TIME = 1_767_225_600_000L;
+  private static final int PAST_PAYMENTS_PER_CARD = 4;
+  private static final int PAYMENTS_PER_MILLISECOND = 80;
+  private static final int JOIN_DELAY_MILLIS = 2000;
+  private static final int CUT_PERIOD_MILLIS = 500;
+  private static final int REPORT_COUNT = 4;
+  private static final int CLASS_COUNT = KeyClass.values().length;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final long pastPaymentCount;
+  private final IndexTraffic traffic;
+  private final HashStore store;
+  private final SeriesIndex index;
+  private final AnswerMerger merger;
+  private final WaitingLoop loop = new WaitingLoop();
+  private final ArrayDeque<byte[]> joinBatches = new ArrayDeque<>();
+  private final ByteWriter joinRows = new ByteWriter(1 << 16);
+  private final ByteWriter[] requests = new ByteWriter[CLASS_COUNT];
+  private long time = START_TIME;
+
+  private IndexBenchmark(Path directory, long cardCount, long memoryBytes) {
+    pastPaymentCount = PAST_PAYMENTS_PER_CARD * cardCount;
+    traffic = new IndexTraffic(cardCount, pastPaymentCount);
+    store =
+        new HashStore(
+            new FileDisk(directory, _ -> {}), "index", Executors.newSingleThreadExecutor());
+    index =
+        new SeriesIndex(store, traffic.allSeries, SeriesIndex.Shape.DEFAULT, memoryBytes, DAY, 500);
+    merger = new AnswerMerger(traffic.allSeries, DAY);
+    index.raiseMinRequestTime(START_TIME - DAY / 12);
+    Arrays.setAll(requests, _ -> new ByteWriter(1 << 16));
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 4) {
+      System.err.println(
+          "usage: benchmark index DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES");
+      System.exit(2);
+    }
+    IndexBenchmark benchmark =
+        new IndexBenchmark(
+            Files.createDirectory(Path.of(arguments[0])),
+            Long.parseLong(arguments[1]),
+            Long.parseLong(arguments[3]) << 20);
+    benchmark.loadHistory();
+    for (int report = 0; report < REPORT_COUNT; report++) {
+      benchmark.answerPayments(Long.parseLong(arguments[2]) / REPORT_COUNT);
+    }
+    System.exit(0);
+  }
+
+  private void storeBatch(byte[] rows) {
+    index.storeChanges(rows, 0, rows.length);
+    index.visitReportedKey();
+  }
+
+  /** It waits for cold reads, where a copy would go on with other batches. */
+  private byte[] answerBatch(byte[] batch) {
+    CompletableFuture<byte[]> answers = new CompletableFuture<>();
+    index.answerBatch(batch, loop, answers::complete);
+    while (!answers.isDone()) {
+      loop.runNextTask();
+    }
+    return answers.join();
+  }
+
+  private void loadHistory() {
+    long startOtherNanos = readOtherThreadsNanos();
+    long storeNanos = 0;
+    for (long count = 1; count <= pastPaymentCount; count++) {
+      traffic.drawPayment(START_TIME - 30 * DAY + 30 * DAY * count / pastPaymentCount);
+      for (Series series : traffic.allSeries) {
+        traffic.writeRow(series, 1 + count / 500_000, joinRows);
+      }
+      if (count % 128 == 0 || count == pastPaymentCount) {
+        long startNanos = System.nanoTime();
+        storeBatch(drainBytes(joinRows));
+        storeNanos += System.nanoTime() - startNanos;
+      }
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "history: %.2f us a payment, and %.2f in other threads; %.1f B on disk a row%n",
+        storeNanos / 1e3 / pastPaymentCount,
+        (readOtherThreadsNanos() - startOtherNanos) / 1e3 / pastPaymentCount,
+        (double) store.getDiskBytes() / pastPaymentCount / traffic.allSeries.size());
+  }
+
+  private void answerPayments(long paymentCount) throws IOException {
+    long startOtherNanos = readOtherThreadsNanos();
+    long[] answerNanos = new long[CLASS_COUNT];
+    long[] keyCounts = new long[CLASS_COUNT];
+    long joinNanos = 0;
+    long mergeNanos = 0;
+    long answerBytes = 0;
+    long allocatedBytes = 0;
+    Histogram tickMicros = new Histogram(2);
+    for (long count = 0; count < paymentCount; count += PAYMENTS_PER_MILLISECOND) {
+      drawTick(keyCounts);
+      allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+      long tickNanos = 0;
+      for (int keyClass = 0; keyClass < CLASS_COUNT; keyClass++) {
+        byte[] batch = drainBytes(requests[keyClass]);
+        long startNanos = System.nanoTime();
+        byte[] answers = answerBatch(batch);
+        long endNanos = System.nanoTime();
+        answerNanos[keyClass] += endNanos - startNanos;
+        tickNanos += endNanos - startNanos;
+        answerBytes += answers.length;
+        mergeAnswers(batch, answers);
+        mergeNanos += System.nanoTime() - endNanos;
+      }
+      long startNanos = System.nanoTime();
+      if (joinBatches.size() > JOIN_DELAY_MILLIS) {
+        storeBatch(joinBatches.removeFirst());
+      }
+      long storeNanos = System.nanoTime() - startNanos;
+      joinNanos += storeNanos;
+      tickMicros.recordValue((tickNanos + storeNanos) / 1000);
+      allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
+    }
+    long otherNanos = readOtherThreadsNanos() - startOtherNanos;
+    long answerSum = Arrays.stream(answerNanos).sum();
+    double divisor = 1e3 * paymentCount;
+    System.out.printf(
+        Locale.ROOT,
+        "us a payment: %.2f = answers %.2f + join's rows %.2f + other threads %.2f;"
+            + " scorer's merge %.2f%n  us a key:",
+        (answerSum + joinNanos + otherNanos) / divisor,
+        answerSum / divisor,
+        joinNanos / divisor,
+        otherNanos / divisor,
+        mergeNanos / divisor);
+    for (KeyClass keyClass : KeyClass.values()) {
+      System.out.printf(
+          Locale.ROOT,
+          " %s %.2f;",
+          keyClass.name().toLowerCase(Locale.ROOT),
+          answerNanos[keyClass.ordinal()] / 1e3 / keyCounts[keyClass.ordinal()]);
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "%n  B a payment: answers %d, allocated %d; us a tick: p50 %d, p99.9 %d, max %d;"
+            + " MB: memory %d, disk %d, written %d%n",
+        answerBytes / paymentCount,
+        allocatedBytes / paymentCount,
+        tickMicros.getValueAtPercentile(50),
+        tickMicros.getValueAtPercentile(99.9),
+        tickMicros.getMaxValue(),
+        index.getMemoryBytes() / 1_000_000,
+        store.getDiskBytes() / 1_000_000,
+        readWrittenBytes() / 1_000_000);
+  }
+
+  /** Three scorers' batches interleave, so event times arrive up to 4 ms out of order. */
+  private void drawTick(long[] keyCounts) {
+    time++;
+    for (int payment = 0; payment < PAYMENTS_PER_MILLISECOND; payment++) {
+      traffic.drawPayment(time - payment % 3 * 2L);
+      for (Series series : traffic.allSeries) {
+        int keyClass = traffic.getKeyClass(series).ordinal();
+        keyCounts[keyClass]++;
+        traffic.writeRow(series, 0, requests[keyClass]);
+        traffic.writeRow(series, 1000 + (time - START_TIME) / CUT_PERIOD_MILLIS, joinRows);
+      }
+    }
+    joinBatches.addLast(drainBytes(joinRows));
+  }
+
+  private void mergeAnswers(byte[] batch, byte[] answers) {
+    ByteReader newer = new ByteReader(answers);
+    ByteReader older = new ByteReader(answers);
+    for (ByteReader reader = new ByteReader(batch); reader.getRemaining() > 0; ) {
+      merger.setNextValues(traffic.getRecord(), reader, newer, older);
+    }
+  }
+
+  private static byte[] drainBytes(ByteWriter writer) {
+    byte[] bytes = writer.toByteArray();
+    writer.truncate(0);
+    return bytes;
+  }
+
+  /** Returns the CPU time of compaction, garbage collection and compilation. */
+  private static long readOtherThreadsNanos() {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return system.getProcessCpuTime() - THREADS.getCurrentThreadCpuTime();
+  }
+
+  private static long readWrittenBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("wchar: "))
+        .mapToLong(line -> Long.parseLong(line.substring("wchar: ".length())))
+        .sum();
+  }
+
+  /** Runs the timers of one cold batch on the calling thread. */
+  private static final class WaitingLoop implements EventLoop {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+    void runNextTask() {
+      tasks.removeFirst().run();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.addLast(task);
+    }
+
+    @Override
+    public Timer scheduleMicros(long delayMicros, Runnable task) {
+      execute(() -> LockSupport.parkNanos(1000 * delayMicros));
+      execute(task);
+      return () -> tasks.remove(task);
+    }
+  }
+}

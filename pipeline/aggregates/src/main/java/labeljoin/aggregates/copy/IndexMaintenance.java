@@ -1,0 +1,89 @@
+package labeljoin.aggregates.copy;
+
+import java.util.function.LongSupplier;
+import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.store.HashStore;
+import labeljoin.core.runtime.Clock;
+import labeljoin.core.runtime.EventLoop;
+
+/**
+ * Flushes an index's store, and has it merge all runs in time for expired rows to leave the disk.
+ * Under heavy traffic, the store does both more often by itself.
+ */
+final class IndexMaintenance {
+  /**
+   * When all runs are merged.
+   *
+   * @param eventMillis after this much event time, unless the store is large
+   * @param maxEventMillis after this much at any size
+   * @param minWallMillis but never more often
+   */
+  record SweepPeriod(long eventMillis, LongSupplier maxEventMillis, long minWallMillis) {}
+
+  /** Bounds the cuts that a restart applies again. */
+  private static final long FLUSH_PERIOD_MILLIS = 30_000;
+
+  /** The mean rate at which optional sweeps rewrite a store. */
+  private static final long SWEPT_BYTES_PER_MILLISECOND = 4000;
+
+  private static final long TICK_MILLIS = 100;
+
+  /** Requests wait behind this many trees, once in each millisecond. */
+  private static final int TREES_PER_STEP = 2;
+
+  private final SeriesIndex index;
+  private final HashStore store;
+  private final EventLoop loop;
+  private final Clock clock;
+  private final SweepPeriod period;
+  private long lastFlushMillis;
+  private long lastSweepMillis;
+  private volatile long memoryBytes;
+
+  IndexMaintenance(
+      SeriesIndex index, HashStore store, EventLoop loop, Clock clock, SweepPeriod period) {
+    this.index = index;
+    this.store = store;
+    this.loop = loop;
+    this.clock = clock;
+    this.period = period;
+    lastFlushMillis = clock.getMonotonicMillis();
+    lastSweepMillis = lastFlushMillis;
+  }
+
+  void start() {
+    loop.scheduleMillis(TICK_MILLIS, this::runStep);
+  }
+
+  /** Returns that of the index at the last step. Any thread may call it. */
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  private void runStep() {
+    store.adoptCompactions();
+    long nowMillis = clock.getMonotonicMillis();
+    boolean isSweepDue = isSweepDue(nowMillis - lastSweepMillis);
+    if ((isSweepDue || nowMillis - lastFlushMillis >= FLUSH_PERIOD_MILLIS)
+        && store.startFlush(isSweepDue)) {
+      lastFlushMillis = nowMillis;
+      lastSweepMillis = isSweepDue ? nowMillis : lastSweepMillis;
+    }
+    int treeCount = 0;
+    while (treeCount < TREES_PER_STEP && index.visitReportedKey()) {
+      treeCount++;
+    }
+    memoryBytes = index.getMemoryBytes();
+    loop.scheduleMillis(treeCount == TREES_PER_STEP ? 1 : TICK_MILLIS, this::runStep);
+  }
+
+  private boolean isSweepDue(long wallMillis) {
+    if (wallMillis < period.minWallMillis) {
+      return false;
+    }
+    long eventMillis = index.getMinRequestTime() - store.getFullMergeTime();
+    return (eventMillis >= period.eventMillis
+            && wallMillis >= store.getDiskBytes() / SWEPT_BYTES_PER_MILLISECOND)
+        || (wallMillis >= FLUSH_PERIOD_MILLIS && eventMillis >= period.maxEventMillis.getAsLong());
+  }
+}

@@ -1,0 +1,197 @@
+package labeljoin.aggregates.index;
+
+import java.util.Arrays;
+import java.util.List;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.RowCodec;
+import labeljoin.core.aggregate.Rows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.record.PredictionRecord;
+
+/**
+ * Computes requests' values from the answers of two copies. Not thread-safe.
+ *
+ * <pre>
+ * answer: 0 (u8) | the sorted rows of a small key's longest window; another copy may have further ones
+ *       | 1 (u8) | the values of a large key or of a series of frauds, by that copy alone (f64)
+ * </pre>
+ */
+public final class AnswerMerger {
+  static final int ROWS = 0;
+  static final int VALUES = 1;
+
+  private static final int ID_FILTER_WORD_COUNT = 64;
+
+  private final Query[] queries;
+  private final long dedupeWindowMillis;
+  private final Rows newerRows = new Rows(0);
+  private final Rows olderRows = new Rows(0);
+  private final Rows merged = new Rows(0);
+  private final long[] idFilter = new long[ID_FILTER_WORD_COUNT];
+  private final Query.DistinctSource distinctSource = this::countDistinct;
+
+  /** By distinct input: the values of the merged rows from {@link #firstCountedRows} on. */
+  private final DistinctCounter[] counters;
+
+  private final int[] firstCountedRows;
+  private Query query;
+
+  public AnswerMerger(List<Series> allSeries, long dedupeWindowMillis) {
+    this.dedupeWindowMillis = dedupeWindowMillis;
+    queries = Query.createQueries(allSeries, dedupeWindowMillis);
+    query = queries[0];
+    firstCountedRows =
+        new int[allSeries.stream().mapToInt(Series::getDistinctCount).max().orElseThrow()];
+    counters = new DistinctCounter[firstCountedRows.length];
+    Arrays.setAll(counters, _ -> new DistinctCounter());
+  }
+
+  /** Sets the aggregates of the next request's series in {@code record}. */
+  public void setNextValues(
+      PredictionRecord record, ByteReader requests, ByteReader newer, ByteReader older) {
+    double[] values = mergeNext(requests, newer, older);
+    query.series.setValues(record, values);
+  }
+
+  /**
+   * Reads the next request and its answers, and returns a value for each output of its series. The
+   * array is reused.
+   *
+   * @param newer the answers of the copy that has applied no fewer cuts
+   */
+  public double[] mergeNext(ByteReader requests, ByteReader newer, ByteReader older) {
+    requests.skip(KeyRows.KEY_BYTES);
+    query = Query.readQuery(queries, requests);
+    int newerStart = skipAnswer(newer);
+    int olderStart = skipAnswer(older);
+    if (newer.getArray()[newerStart] == VALUES) {
+      readValues(newer.getArray(), newerStart);
+    } else if (older.getArray()[olderStart] == VALUES) {
+      readValues(older.getArray(), olderStart);
+    } else {
+      readRows(newer, newerStart, newerRows);
+      olderRows.clear(newerRows.getValueCount());
+      if (!Arrays.equals(
+          newer.getArray(),
+          newerStart,
+          newer.getPosition(),
+          older.getArray(),
+          olderStart,
+          older.getPosition())) {
+        readRows(older, olderStart, olderRows);
+      }
+      mergeRows();
+      computeValues();
+    }
+    return query.values;
+  }
+
+  /** Returns the offset at which the answer starts. */
+  private int skipAnswer(ByteReader answers) {
+    int start = answers.getPosition();
+    if (answers.readUnsignedByte() == ROWS) {
+      RowCodec.skipRows(answers);
+    } else {
+      answers.skip(Double.BYTES * query.values.length);
+    }
+    return start;
+  }
+
+  private void readValues(byte[] answers, int start) {
+    for (int index = 0; index < query.values.length; index++) {
+      query.values[index] =
+          Double.longBitsToDouble(ByteReader.getLong(answers, start + 1 + Double.BYTES * index));
+    }
+  }
+
+  private static void readRows(ByteReader answers, int start, Rows rows) {
+    RowCodec.readRows(
+        new ByteReader(answers.getArray(), start + 1, answers.getPosition() - start - 1), rows);
+  }
+
+  /** Collects the latest version of each row that counts, with one row for each prediction. */
+  private void mergeRows() {
+    Rows first = newerRows;
+    Rows second = olderRows;
+    merged.clear(first.getValueCount());
+    Arrays.fill(idFilter, 0);
+    for (int left = 0, right = 0; left < first.getCount() || right < second.getCount(); ) {
+      int order =
+          left == first.getCount() || right == second.getCount()
+              ? (left == first.getCount() ? 1 : -1)
+              : Rows.comparePositions(
+                  first.getTime(left),
+                  first.getId(left),
+                  second.getTime(right),
+                  second.getId(right));
+      if (order > 0 || (order == 0 && second.supersedes(right, first, left))) {
+        addRow(second, right);
+      } else {
+        addRow(first, left);
+      }
+      left += order <= 0 ? 1 : 0;
+      right += order >= 0 ? 1 : 0;
+    }
+  }
+
+  private void addRow(Rows rows, int row) {
+    if (!query.countsRow(rows, row)) {
+      return;
+    }
+    // Until its cut is applied, an attempt with another event time has a row of its own.
+    int earlier = findEarlierRow(rows.getId(row));
+    if (earlier < 0 || rows.getTime(row) - merged.getTime(earlier) > dedupeWindowMillis) {
+      merged.insertRow(merged.getCount(), rows, row);
+    } else if (merged.getCut(earlier) == 0 && rows.getCut(row) > 0) {
+      merged.removeRows(earlier, earlier + 1);
+      merged.insertRow(merged.getCount(), rows, row);
+    }
+  }
+
+  /** Returns the last merged row with this id, or -1. */
+  private int findEarlierRow(long id) {
+    int word = (int) (id >>> 6) & (ID_FILTER_WORD_COUNT - 1);
+    if ((idFilter[word] & 1L << id) == 0) {
+      idFilter[word] |= 1L << id;
+      return -1;
+    }
+    int row = merged.getCount() - 1;
+    while (row >= 0 && merged.getId(row) != id) {
+      row--;
+    }
+    return row;
+  }
+
+  /** Each window extends the one before it. */
+  private void computeValues() {
+    Series series = query.series;
+    int toRow = merged.getCount();
+    for (int index = 0; index < series.getWindowCount(); index++) {
+      Totals totals = query.totalsByWindow[index];
+      totals.clear();
+      if (index > 0) {
+        totals.addTotals(query.totalsByWindow[index - 1]);
+      }
+      int fromRow = merged.findFirstRowAfter(query.getTime() - series.getWindowMillis(index));
+      totals.addRows(series, merged, fromRow, toRow);
+      toRow = fromRow;
+    }
+    for (int input = 0; input < series.getDistinctCount(); input++) {
+      counters[input].clear(merged.getCount());
+      firstCountedRows[input] = merged.getCount();
+    }
+    query.computeValues(distinctSource);
+  }
+
+  private long countDistinct(int unusedOutputIndex, Series.Output output) {
+    int input = output.column() - query.series.getNumberCount();
+    long fromTime = query.getTime() - output.windowMillis();
+    int row = firstCountedRows[input];
+    for (; row > 0 && merged.getTime(row - 1) > fromTime; row--) {
+      counters[input].addHash(merged.getValue(row - 1, output.column()));
+    }
+    firstCountedRows[input] = row;
+    return counters[input].countOthers(Series.MISSING);
+  }
+}

@@ -1,0 +1,99 @@
+package labeljoin.aggregates.index;
+
+import java.util.Arrays;
+import java.util.Objects;
+import labeljoin.core.aggregate.RowCodec;
+import labeljoin.core.aggregate.Rows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Writes what one copy knows of a request's key, as {@link AnswerMerger} reads it. */
+final class AnswerWriter implements Query.DistinctSource {
+  final Query query;
+  private final Series series;
+  private final TreeStorage storage;
+  private final RangeSum sum;
+  private final Rows listedRows;
+  private @Nullable SeriesTree currentTree;
+
+  AnswerWriter(Query query, TreeStorage storage) {
+    this.query = query;
+    this.storage = storage;
+    series = query.series;
+    sum = new RangeSum(query);
+    listedRows = series.createRows();
+  }
+
+  void writeMissingValues(ByteWriter answers) {
+    Arrays.fill(query.values, Double.NaN);
+    writeValues(answers);
+  }
+
+  void writeAnswer(RowList list, ByteWriter answers) {
+    if (series.isFraud()) {
+      Totals totals = storage.getScratchTotals(series);
+      totals.clear();
+      totals.addRows(series, list.rows, 0, list.rows.getCount());
+      writeFraudCounts(list, totals, answers);
+      return;
+    }
+    int toRow = list.rows.findFirstRowAfter(query.getTime());
+    int fromRow = 0;
+    for (long fromTime = getFromTime();
+        fromRow < toRow && list.rows.getTime(fromRow) <= fromTime; ) {
+      fromRow++;
+    }
+    answers.writeByte(AnswerMerger.ROWS);
+    RowCodec.writeRows(list.rows, fromRow, toRow, answers);
+  }
+
+  /** It has written nothing if a page is cold. */
+  void writeAnswer(SeriesTree tree, ByteWriter answers) {
+    Totals scratch = storage.getScratchTotals(series);
+    if (series.isFraud()) {
+      writeFraudCounts(tree, tree.getRoot().computeTotals(series, scratch), answers);
+      return;
+    }
+    sum.startRequest(tree.findLiveRows(query.getId()), storage.bounds);
+    tree.totalsViews.computeWindows(tree, sum, scratch);
+    long rowCount = query.totalsByWindow[series.getWindowCount() - 1].rowCount;
+    if (rowCount > storage.rules.shape().maxSmallKeyRowCount()) {
+      currentTree = tree;
+      query.computeValues(this);
+      writeValues(answers);
+      return;
+    }
+    tree.collectRows(getFromTime(), query.getTime(), Integer.MAX_VALUE, listedRows);
+    answers.writeByte(AnswerMerger.ROWS);
+    RowCodec.writeRows(listedRows, answers);
+  }
+
+  @Override
+  public long countDistinct(int outputIndex, Series.Output output) {
+    SeriesTree tree = Objects.requireNonNull(currentTree);
+    return tree.distinctViews.countDistinct(tree, query, sum.getOwnRows(), outputIndex, output);
+  }
+
+  private long getFromTime() {
+    return storage.bounds.getFromTime(query.getTime(), series.getLongestWindowMillis());
+  }
+
+  private void writeFraudCounts(RowTable table, Totals tableTotals, ByteWriter answers) {
+    if (query.getTime() < tableTotals.unresolvedTime) {
+      writeMissingValues(answers);
+      return;
+    }
+    sum.startRequest(table.findLiveRows(query.getId()), storage.bounds);
+    sum.computeWindows(table);
+    query.computeValues(this);
+    writeValues(answers);
+  }
+
+  private void writeValues(ByteWriter answers) {
+    answers.writeByte(AnswerMerger.VALUES);
+    for (double value : query.values) {
+      answers.writeLong(Double.doubleToRawLongBits(value));
+    }
+  }
+}

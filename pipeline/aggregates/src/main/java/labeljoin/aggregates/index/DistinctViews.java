@@ -1,0 +1,178 @@
+package labeljoin.aggregates.index;
+
+import java.util.function.Predicate;
+import labeljoin.core.aggregate.Rows;
+import labeljoin.core.aggregate.Series;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the distinct counts of a large key. Only these use a large key's tolerances. */
+final class DistinctViews {
+  /** Callers whose event times differ by more than the slack need a view each. */
+  private static final int MAX_VIEW_COUNT_PER_OUTPUT = 4;
+
+  private static final int MAX_IDLE_COUNT = 1024;
+
+  private final Series series;
+  private final long slackMillis;
+
+  /** By output, the first of a list. */
+  private final @Nullable DistinctView[] firstViews;
+
+  DistinctViews(Series series, long slackMillis) {
+    this.series = series;
+    this.slackMillis = slackMillis;
+    firstViews = new DistinctView[series.getOutputs().size()];
+  }
+
+  /** Adds the values of a column in {@code (fromTime, toTime]} of a subtree to {@code counter}. */
+  static void addValues(
+      SeriesTree tree, Page page, int column, long fromTime, long toTime, DistinctCounter counter) {
+    tree.visitRange(
+        page,
+        fromTime,
+        toTime,
+        new RowTable.Visitor() {
+          @Override
+          public boolean takeChild(Page parent, int index) {
+            DistinctCounter[] counters = tree.getChild(parent, index).counters;
+            if (counters.length > 0) {
+              counter.addCounter(counters[column - tree.series.getNumberCount()]);
+            }
+            return counters.length > 0;
+          }
+
+          @Override
+          public void visitRows(Rows rows, int fromRow, int toRow) {
+            for (int row = fromRow; row < toRow; row++) {
+              if (!rows.isRemoved(row)) {
+                counter.addHash(rows.getValue(row, column));
+              }
+            }
+          }
+        });
+  }
+
+  /** Follows a value that a row at {@code time} has got. */
+  void addValue(int column, long time, long hash) {
+    for (DistinctView first : firstViews) {
+      for (DistinctView view = first; view != null; view = view.next) {
+        if (view.output.column() == column) {
+          view.addValue(time, hash);
+        }
+      }
+    }
+  }
+
+  /** {@code ownRows} are those of the request's id. */
+  long countDistinct(
+      SeriesTree tree, Query query, Rows ownRows, int outputIndex, Series.Output output) {
+    long time = query.getTime();
+    DistinctView view = findView(outputIndex, time);
+    if (view == null) {
+      for (DistinctView other = firstViews[outputIndex]; other != null; other = other.next) {
+        long count = other.findRecordedCount(time, slackMillis);
+        if (count >= 0) {
+          return count;
+        }
+      }
+      view = resetView(outputIndex, output, time);
+      tree.hasGrown = true;
+    }
+    view.idleCount = 0;
+    if (time > view.toTime && tree.getMaxTime() > view.toTime) {
+      // If a read fails, the view suits no request.
+      long fromTime = view.fromTime;
+      view.fromTime = Long.MIN_VALUE;
+      addValues(tree, tree.getRoot(), output.column(), view.toTime, time, view.counter);
+      view.fromTime = fromTime;
+    }
+    view.toTime = Math.max(view.toTime, time);
+    long ownHash = Series.MISSING;
+    for (int own = 0; own < ownRows.getCount(); own++) {
+      if (query.isOwnPrediction(ownRows, own) && view.containsTime(ownRows.getTime(own))) {
+        ownHash = ownRows.getValue(own, output.column());
+      }
+    }
+    long count = view.counter.countOthers(ownHash);
+    view.recordCount(count, slackMillis);
+    return count;
+  }
+
+  /** Returns the latest view that suits the request. */
+  private @Nullable DistinctView findView(int outputIndex, long time) {
+    DistinctView best = null;
+    boolean hasIdleView = false;
+    for (DistinctView view = firstViews[outputIndex]; view != null; view = view.next) {
+      if (view.suitsRequest(time, slackMillis) && (best == null || view.toTime > best.toTime)) {
+        best = view;
+      }
+      hasIdleView |= ++view.idleCount > MAX_IDLE_COUNT;
+    }
+    if (hasIdleView && best != null) {
+      best.idleCount = 0;
+      dropViews(view -> view.idleCount > MAX_IDLE_COUNT);
+    }
+    return best;
+  }
+
+  /** Reuses the view of the requests just before this one, or else adds or replaces one. */
+  private DistinctView resetView(int outputIndex, Series.Output output, long time) {
+    DistinctView latest = null;
+    DistinctView idlest = null;
+    int viewCount = 0;
+    for (DistinctView view = firstViews[outputIndex]; view != null; view = view.next) {
+      viewCount++;
+      idlest = idlest == null || view.idleCount > idlest.idleCount ? view : idlest;
+      if (view.toTime <= time + slackMillis && (latest == null || view.toTime > latest.toTime)) {
+        latest = view;
+      }
+    }
+    DistinctView view = latest == null && viewCount == MAX_VIEW_COUNT_PER_OUTPUT ? idlest : latest;
+    if (view == null) {
+      view = new DistinctView(output);
+      view.next = firstViews[outputIndex];
+      firstViews[outputIndex] = view;
+    }
+    // Part of the window's tolerance is left for requests that are a little earlier.
+    long marginMillis =
+        Math.min(slackMillis, output.windowMillis() / Series.WINDOW_SLACK_DIVISOR / 2);
+    view.fromTime = time - output.windowMillis() - marginMillis;
+    view.toTime = view.fromTime;
+    view.counter.clear(view.counter.countOthers(Series.MISSING));
+    return view;
+  }
+
+  void dropExpiredViews(ExpiryBounds bounds) {
+    dropViews(view -> bounds.isExpired(series, view.fromTime + 1, view.fromTime + 1));
+  }
+
+  /** Keeps the views that the last requests have used. */
+  void dropIdleViews() {
+    dropViews(view -> view.idleCount > MAX_VIEW_COUNT_PER_OUTPUT);
+  }
+
+  private void dropViews(Predicate<DistinctView> isDropped) {
+    for (int index = 0; index < firstViews.length; index++) {
+      DistinctView view = firstViews[index];
+      firstViews[index] = null;
+      while (view != null) {
+        DistinctView next = view.next;
+        if (!isDropped.test(view)) {
+          view.next = firstViews[index];
+          firstViews[index] = view;
+        }
+        view = next;
+      }
+    }
+  }
+
+  long computeByteCount() {
+    long byteCount = 48 + (long) Integer.BYTES * firstViews.length;
+    for (DistinctView first : firstViews) {
+      for (DistinctView view = first; view != null; view = view.next) {
+        byteCount += view.getByteCount();
+      }
+    }
+    return byteCount;
+  }
+}

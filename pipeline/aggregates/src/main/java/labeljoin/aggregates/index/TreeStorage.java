@@ -1,0 +1,117 @@
+package labeljoin.aggregates.index;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import labeljoin.aggregates.store.ColdReadException;
+import labeljoin.aggregates.store.HashStore;
+import labeljoin.aggregates.store.ValueBuffer;
+import labeljoin.core.aggregate.Rows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.CorruptDataException;
+
+/** Reads and writes the pages and positions of an index's trees, and has their shared buffers. */
+final class TreeStorage {
+  private static final int MAX_TREE_HEIGHT = 64;
+  private static final byte[] NO_PARTS = {};
+
+  final IndexRules rules;
+  final HashStore store;
+  ExpiryBounds bounds = ExpiryBounds.NONE;
+
+  /** Unless it is set, a read may throw {@link ColdReadException}. */
+  boolean mayBlock;
+
+  /** By level, the index of the child on the way to the leaf that a tree has last looked for. */
+  final int[] pathIndexes = new int[MAX_TREE_HEIGHT];
+
+  final Rows changeRows = new Rows(0);
+  final Rows foundRows = new Rows(0);
+  final RowPositions position = new RowPositions();
+
+  private final Totals[] totalsBySeries;
+  private final Rows pageRows = new Rows(0);
+  private final ByteWriter buffer = new ByteWriter(1 << 10);
+
+  /** A request looks for its positions twice: for its answer, and to store its row. */
+  private long absentPositionKey;
+
+  TreeStorage(IndexRules rules, HashStore store) {
+    this.rules = rules;
+    this.store = store;
+    totalsBySeries = rules.allSeries().stream().map(Totals::new).toArray(Totals[]::new);
+  }
+
+  Totals getScratchTotals(Series series) {
+    return totalsBySeries[series.getIndex()];
+  }
+
+  Page readRoot(ByteReader value) {
+    return Page.readPart(value, pageRows);
+  }
+
+  Page readChild(SeriesKey key, long number) {
+    ValueBuffer value = store.readValue(key.high(), getChildLow(key, number), mayBlock);
+    if (value.getLength() == 0) {
+      throw store.markDamaged(
+          new CorruptDataException("page " + number + " of " + key + " is missing"));
+    }
+    return Page.readPart(Parts.openValue(value), pageRows);
+  }
+
+  /** It replaces the changes that were appended to the key. */
+  void writeRoot(SeriesKey key, Series series, Page root) {
+    buffer.truncate(0);
+    if (root.getSize() > 0) {
+      root.writePart(Parts.ROOT, series, buffer);
+    }
+    store.replaceValue(key.high(), key.low(), buffer.getArray(), 0, buffer.getSize());
+  }
+
+  void writeList(long high, long low, RowList list) {
+    buffer.truncate(0);
+    list.writeValue(buffer);
+    store.replaceValue(high, low, buffer.getArray(), 0, buffer.getSize());
+  }
+
+  void writeChild(SeriesKey key, Series series, Page page) {
+    buffer.truncate(0);
+    page.writePart(Parts.CHILD, series, buffer);
+    store.replaceValue(
+        key.high(), getChildLow(key, page.number), buffer.getArray(), 0, buffer.getSize());
+  }
+
+  void deleteChild(SeriesKey key, long number) {
+    store.replaceValue(key.high(), getChildLow(key, number), buffer.getArray(), 0, 0);
+  }
+
+  void addPosition(SeriesKey key, Series series, Rows rows, int row) {
+    buffer.truncate(0);
+    position.setPosition(series, rows, row);
+    position.writePart(series, buffer);
+    long positionKey = RowPositions.getKey(key.low(), series.getIdHash(rows, row));
+    store.appendBytes(0, positionKey, buffer.getArray(), 0, buffer.getSize());
+    absentPositionKey = 0;
+  }
+
+  /** Returns the parts of the id's positions. */
+  byte[] readPositions(SeriesKey key, long idHash) {
+    long positionKey = RowPositions.getKey(key.low(), idHash);
+    if (positionKey == absentPositionKey && positionKey != 0) {
+      return NO_PARTS;
+    }
+    ValueBuffer value = store.readValue(0, positionKey, mayBlock);
+    if (value.getLength() == 0) {
+      absentPositionKey = positionKey;
+      return NO_PARTS;
+    }
+    return Arrays.copyOfRange(value.getArray(), value.getOffset(), value.getArray().length);
+  }
+
+  /** The hash is a bijection, and 0 only for 0, which is no child's number. */
+  private static long getChildLow(SeriesKey key, long number) {
+    return key.low() ^ HashCommon.murmurHash3(number);
+  }
+}

@@ -1,0 +1,253 @@
+package labeljoin.aggregates.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import labeljoin.aggregates.store.StoreFiles.Content;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a store's memtables to runs, and merges the runs. Thread-safe. The work is done in the
+ * background, and by the store's owner when the background has fallen behind.
+ */
+final class Compactor {
+  /** A read costs about as much CPU time as merging this many bytes. */
+  private static final int MERGED_BYTES_PER_READ = 256;
+
+  /** A run is merged once the newer ones have this many times its size; the oldest, once. */
+  private static final int SIZE_RATIO = 3;
+
+  private static final int MAX_RUN_COUNT = 32;
+  private static final int MIN_KEYS_PER_BUCKET = 4;
+  private static final int MAX_KEYS_PER_BUCKET = 128;
+  private static final long STEP_BYTES = 1 << 20;
+
+  /** A frozen memtable, with the metadata and the reducer as of its last write. */
+  record Flush(Memtable memtable, byte[] metadata, Reducer reducer, boolean mergesAllRuns) {}
+
+  /** {@code content} includes the first {@code flushCount} memtables. */
+  record State(Content content, long flushCount) {}
+
+  private final StoreFiles files;
+  private final Executor background;
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+  /** Runs that have left the state, which the owner may still be reading. */
+  private final Queue<Run> obsoleteRuns = new ConcurrentLinkedQueue<>();
+
+  private volatile State state;
+  private volatile @Nullable Flush pendingFlush;
+  private volatile long maxDirectoryBytes = Long.MAX_VALUE;
+  private @Nullable Reducer reducer;
+  private @Nullable Merge merge;
+  private List<Run> mergedRuns = List.of();
+  private boolean isFullMergeDue;
+  private long lastFileNumber;
+
+  /** Of the background executor alone. They turn the recursion of a direct one into a loop. */
+  private boolean isInStep;
+
+  private boolean hasNextStep;
+
+  Compactor(StoreFiles files, Executor background) {
+    this.files = files;
+    this.background = background;
+    state = new State(files.openContent(), 0);
+    lastFileNumber = getRuns().stream().mapToLong(run -> run.summary.number()).max().orElse(0);
+  }
+
+  State getState() {
+    return state;
+  }
+
+  boolean hasTooManyRuns() {
+    return getRuns().size() > MAX_RUN_COUNT;
+  }
+
+  boolean hasObsoleteRuns() {
+    return !obsoleteRuns.isEmpty();
+  }
+
+  /** A state that is read after this call does not have the returned run. */
+  @Nullable Run pollObsoleteRun() {
+    return obsoleteRuns.poll();
+  }
+
+  void setMaxDirectoryBytes(long byteCount) {
+    maxDirectoryBytes = byteCount;
+  }
+
+  /** The previous flush must have finished. */
+  void startFlush(Flush flush) {
+    pendingFlush = flush;
+    scheduleStep();
+  }
+
+  /** Finishes the pending flush on the calling thread, and the merges that are overdue. */
+  synchronized void catchUp() {
+    flushMemtable();
+    while (hasTooManyRuns() && runMergeStep()) {}
+  }
+
+  /** Ends all work, and closes the runs. The state is then empty. */
+  synchronized void closeRuns() {
+    if (merge != null) {
+      merge.writer.close();
+    }
+    merge = null;
+    reducer = null;
+    pendingFlush = null;
+    getRuns().forEach(Run::close);
+    obsoleteRuns.forEach(Run::close);
+    obsoleteRuns.clear();
+    state = new State(Content.EMPTY, 0);
+  }
+
+  private void scheduleStep() {
+    if (!isScheduled.getAndSet(true)) {
+      background.execute(this::runBackgroundSteps);
+    }
+  }
+
+  private void runBackgroundSteps() {
+    hasNextStep = true;
+    if (isInStep) {
+      return;
+    }
+    isInStep = true;
+    while (hasNextStep) {
+      hasNextStep = false;
+      isScheduled.set(false);
+      if (runStep()) {
+        scheduleStep();
+      }
+    }
+    isInStep = false;
+  }
+
+  private synchronized boolean runStep() {
+    flushMemtable();
+    return runMergeStep();
+  }
+
+  private void flushMemtable() {
+    Flush flush = pendingFlush;
+    if (flush == null) {
+      return;
+    }
+    Content content = state.content;
+    List<Run> runs = new ArrayList<>(content.runs());
+    boolean isFull = runs.isEmpty();
+    if (!flush.memtable.isEmpty()) {
+      try (RunWriter writer =
+          createWriter(flush.memtable.getKeyCount(), flush.memtable.getUsedBytes() / 2, runs)) {
+        new Merge(List.of(flush.memtable.openCursor()), writer, flush.reducer, isFull)
+            .mergeEntries(Long.MAX_VALUE);
+        addRun(runs, 0, writer);
+      }
+    }
+    reducer = flush.reducer;
+    isFullMergeDue |= flush.mergesAllRuns && !isFull && !(merge != null && merge.isFull);
+    long fullMergeTime = isFull ? flush.reducer.getTime() : content.fullMergeTime();
+    Content flushed = new Content(List.copyOf(runs), flush.metadata, fullMergeTime);
+    files.writeManifest(flushed);
+    pendingFlush = null;
+    state = new State(flushed, state.flushCount + 1);
+  }
+
+  /** Returns false if there was nothing to merge. */
+  private boolean runMergeStep() {
+    if (merge == null) {
+      merge = startMerge();
+    }
+    if (merge == null) {
+      return false;
+    } else if (!merge.mergeEntries(STEP_BYTES)) {
+      finishMerge(merge);
+    }
+    return true;
+  }
+
+  private @Nullable Merge startMerge() {
+    List<Run> runs = getRuns();
+    int count = isFullMergeDue ? runs.size() : selectRunCount(runs);
+    isFullMergeDue = false;
+    if (count == 0 || reducer == null) {
+      return null;
+    }
+    mergedRuns = runs.subList(0, count);
+    long maxKeyCount = mergedRuns.stream().mapToLong(run -> run.summary.entryCount()).sum();
+    long maxBytes = mergedRuns.stream().mapToLong(run -> run.summary.byteCount()).sum();
+    return new Merge(
+        mergedRuns.stream().map(run -> run.openCursor(files)).toList(),
+        createWriter(maxKeyCount, maxBytes, runs.subList(count, runs.size())),
+        reducer,
+        count == runs.size());
+  }
+
+  /**
+   * Returns how many of the newest runs are worth merging: by their sizes, or because their extra
+   * reads have cost as much as the merge will.
+   */
+  private static int selectRunCount(List<Run> runs) {
+    int count = runs.size() > MAX_RUN_COUNT / 2 ? runs.size() / 2 : 0;
+    long newerBytes = 0;
+    long extraReadCount = 0;
+    for (int index = 0; index < runs.size(); index++) {
+      long byteCount = runs.get(index).summary.byteCount();
+      extraReadCount += index == 0 ? 0 : runs.get(index).getExtraReadCount();
+      if (newerBytes >= byteCount * (index == runs.size() - 1 ? 1 : SIZE_RATIO)
+          || extraReadCount * MERGED_BYTES_PER_READ >= newerBytes + byteCount) {
+        count = Math.max(count, index + 1);
+      }
+      newerBytes += byteCount;
+    }
+    return count;
+  }
+
+  private void finishMerge(Merge finished) {
+    Content content = state.content;
+    List<Run> runs = new ArrayList<>(content.runs());
+    int index = runs.indexOf(mergedRuns.getFirst());
+    runs.removeAll(mergedRuns);
+    addRun(runs, index, finished.writer);
+    merge = null;
+    long fullMergeTime = finished.isFull ? finished.reducer.getTime() : content.fullMergeTime();
+    Content merged = new Content(List.copyOf(runs), content.metadata(), fullMergeTime);
+    files.writeManifest(merged);
+    state = new State(merged, state.flushCount);
+    obsoleteRuns.addAll(mergedRuns);
+    mergedRuns.forEach(run -> files.deleteFile(Run.formatName(run.summary.number())));
+    mergedRuns = List.of();
+  }
+
+  private static void addRun(List<Run> runs, int index, RunWriter writer) {
+    Run run = writer.finishRun();
+    if (run != null) {
+      runs.add(index, run);
+    }
+  }
+
+  /** Beyond the memory budget, buckets get more keys: reads get longer, and filters weaker. */
+  private RunWriter createWriter(long maxKeyCount, long expectedBytes, List<Run> otherRuns) {
+    long freeBytes = maxDirectoryBytes - otherRuns.stream().mapToLong(Run::getDirectoryBytes).sum();
+    long bucketCount =
+        Math.clamp(
+            freeBytes / 2 / RunDirectory.BUCKET_BYTES,
+            1 + maxKeyCount / MAX_KEYS_PER_BUCKET,
+            1 + maxKeyCount / MIN_KEYS_PER_BUCKET);
+    return new RunWriter(
+        files.disk(),
+        files.directory(),
+        ++lastFileNumber,
+        Math.toIntExact(bucketCount),
+        expectedBytes);
+  }
+
+  private List<Run> getRuns() {
+    return state.content.runs();
+  }
+}

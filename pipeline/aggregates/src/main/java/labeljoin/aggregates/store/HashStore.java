@@ -1,0 +1,265 @@
+package labeljoin.aggregates.store;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.runtime.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log-structured map from 128-bit hashes to byte strings, for state that can be computed again. A
+ * write appends to a value or replaces it, and never reads the disk. The {@code low} halves of the
+ * keys must be uniformly distributed.
+ *
+ * <p>A crash keeps the writes up to some flush. A failed read throws {@link UncheckedIOException}
+ * or {@link CorruptDataException}, and the store is empty when it is next opened. One thread, its
+ * owner, uses it at a time.
+ */
+public final class HashStore implements AutoCloseable {
+  private static final long MIN_MEMTABLE_BYTES = 32 << 10;
+  private static final long MAX_MEMTABLE_BYTES = 256 << 20;
+
+  private final StoreFiles files;
+  private final Executor background;
+  private final Compactor compactor;
+  private final BucketReader bucketReader = new BucketReader();
+  private final ValueBuffer value = new ValueBuffer();
+  private @Nullable Supplier<Reducer> reducerFactory;
+  private long maxMemtableBytes = MIN_MEMTABLE_BYTES;
+  private Memtable memtable = new Memtable();
+
+  /** It is frozen while {@link #isFlushing}, and otherwise unused. */
+  private Memtable otherMemtable = new Memtable();
+
+  private boolean isFlushing;
+  private boolean hasUnflushedMetadata;
+  private byte[] metadata;
+  private Compactor.State state;
+
+  /** Those of {@link #state}. */
+  private Run[] runs = new Run[0];
+
+  private long otherBytes;
+  private volatile boolean isClosed;
+
+  /** Opens or creates the store that owns {@code directory}. Its tasks block on the disk. */
+  public HashStore(Disk disk, String directory, Executor background) {
+    files = new StoreFiles(disk, directory);
+    this.background = background;
+    compactor = new Compactor(files, background);
+    state = compactor.getState();
+    metadata = state.content().metadata();
+    adoptState(state);
+  }
+
+  /** Each flush calls {@code factory} on the owner's thread. Set it before the first. */
+  public void setReducerFactory(Supplier<Reducer> factory) {
+    reducerFactory = factory;
+  }
+
+  /** Each of the two memtables gets a quarter, and the runs' directories the rest. */
+  public void setMaxMemoryBytes(long byteCount) {
+    maxMemtableBytes = Math.clamp(byteCount / 4, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+    compactor.setMaxDirectoryBytes(byteCount - 2 * maxMemtableBytes);
+  }
+
+  /** Returns how many parts the key's value has in the memtable. */
+  public int appendBytes(long high, long low, byte[] source, int offset, int length) {
+    return memtable.addRecord(high, low, source, offset, length, false);
+  }
+
+  /** A {@code length} of 0 deletes the key. */
+  public void replaceValue(long high, long low, byte[] source, int offset, int length) {
+    memtable.addRecord(high, low, source, offset, length, true);
+  }
+
+  /**
+   * Returns the key's value, which is empty if it is absent, and valid until the next read.
+   *
+   * @throws ColdReadException only if {@code mayBlock} is false
+   */
+  public ValueBuffer readValue(long high, long low, boolean mayBlock) {
+    value.clear();
+    if (!memtable.prependValue(high, low, value)
+        && !(isFlushing && otherMemtable.prependValue(high, low, value))) {
+      try {
+        readRuns(high, low, mayBlock);
+      } catch (CorruptDataException | UncheckedIOException e) {
+        throw markDamaged(e);
+      }
+    }
+    return value;
+  }
+
+  /** Makes the store empty when it is next opened, and returns {@code failure}. */
+  public RuntimeException markDamaged(RuntimeException failure) {
+    return isClosed ? failure : files.markDamaged(failure);
+  }
+
+  private void readRuns(long high, long low, boolean mayBlock) {
+    long filterBits = RunDirectory.getFilterBits(low);
+    boolean hasRead = false;
+    for (Run run : runs) {
+      int bucket = run.directory.findBucket(low);
+      if ((run.directory.getFilter(bucket) & filterBits) == filterBits) {
+        boolean isFound = run.findEntry(bucket, high, low, bucketReader, mayBlock);
+        if (hasRead) {
+          run.countExtraRead();
+        }
+        hasRead = true;
+        if (isFound && bucketReader.prependValue(value)) {
+          return;
+        }
+      }
+    }
+  }
+
+  /**
+   * Loads into the CPU's cache what a write of these keys needs first, or a read. The cache misses
+   * of one loop overlap.
+   *
+   * @return a value that the caller must use, so that the compiler keeps the loads
+   */
+  public long prefetchKeys(long[] lows, int count, boolean isRead) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += memtable.touchSlot(lows[index]);
+    }
+    for (int index = 0; isRead && isFlushing && index < count; index++) {
+      sum += otherMemtable.touchSlot(lows[index]);
+    }
+    for (int runIndex = 0; isRead && runIndex < runs.length; runIndex++) {
+      RunDirectory directory = runs[runIndex].directory;
+      for (int index = 0; index < count; index++) {
+        sum += directory.getFilter(directory.findBucket(lows[index]));
+      }
+    }
+    return sum;
+  }
+
+  /** It becomes durable together with every earlier write. */
+  public void writeMetadata(byte[] bytes) {
+    metadata = bytes;
+    hasUnflushedMetadata = true;
+  }
+
+  /** Returns an empty array if none was written. */
+  public byte[] readMetadata() {
+    return metadata;
+  }
+
+  /**
+   * Ends a group of writes, of which a crash keeps all or none. If the memtable is full while the
+   * previous one is not yet flushed, it blocks on the disk.
+   */
+  public void endWriteGroup() {
+    if (memtable.getUsedBytes() >= maxMemtableBytes) {
+      adoptCompactions();
+      if (isFlushing || compactor.hasTooManyRuns()) {
+        compactor.catchUp();
+      }
+      startFlush(false);
+    }
+  }
+
+  /**
+   * Starts to make the earlier writes durable, and then optionally to reduce every value.
+   *
+   * @return false if it has done nothing, since a flush is in progress
+   */
+  public boolean startFlush(boolean mergesAllRuns) {
+    adoptCompactions();
+    if (isFlushing) {
+      return false;
+    } else if (memtable.isEmpty()
+        && !hasUnflushedMetadata
+        && (!mergesAllRuns || runs.length == 0)) {
+      return true;
+    }
+    Memtable frozen = memtable;
+    otherMemtable.clearIfRetired();
+    memtable = otherMemtable;
+    otherMemtable = frozen;
+    isFlushing = true;
+    hasUnflushedMetadata = false;
+    adoptState(state);
+    Reducer reducer = Objects.requireNonNull(reducerFactory).get();
+    compactor.startFlush(new Compactor.Flush(frozen, metadata, reducer, mergesAllRuns));
+    return true;
+  }
+
+  /** Switches to the runs that the background has written, and releases what they replace. */
+  @SuppressWarnings("ReferenceEquality") // Each change publishes a new state.
+  public void adoptCompactions() {
+    if (compactor.getState() == state && !compactor.hasObsoleteRuns()) {
+      return;
+    }
+    List<Run> obsoleteRuns = new ArrayList<>();
+    for (Run run; (run = compactor.pollObsoleteRun()) != null; ) {
+      obsoleteRuns.add(run);
+    }
+    long flushCount = state.flushCount();
+    adoptState(compactor.getState());
+    if (state.flushCount() > flushCount) {
+      isFlushing = false;
+      otherMemtable.markRetired();
+      background.execute(otherMemtable::clearIfRetired);
+    }
+    // Closing a deleted file frees its blocks, which takes time.
+    obsoleteRuns.forEach(run -> background.execute(run::close));
+  }
+
+  private void adoptState(Compactor.State adopted) {
+    state = adopted;
+    runs = adopted.content().runs().toArray(Run[]::new);
+    otherBytes = otherMemtable.getAllocatedBytes();
+    for (Run run : runs) {
+      otherBytes += run.getDirectoryBytes();
+    }
+  }
+
+  /** Returns the {@link Reducer#getTime} as of which every value was last reduced. */
+  public long getFullMergeTime() {
+    return state.content().fullMergeTime();
+  }
+
+  public long getMemoryBytes() {
+    return memtable.getAllocatedBytes() + otherBytes;
+  }
+
+  /** Returns the size of the runs. Any thread may call it. */
+  public long getDiskBytes() {
+    return compactor.getState().content().runs().stream()
+        .mapToLong(run -> run.summary.byteCount() + run.getDirectoryBytes())
+        .sum();
+  }
+
+  /** Counts a key once for each run or memtable that has it. */
+  public long getEntryCount() {
+    return memtable.getKeyCount()
+        + (isFlushing ? otherMemtable.getKeyCount() : 0)
+        + state.content().runs().stream().mapToLong(run -> run.summary.entryCount()).sum();
+  }
+
+  /** Deletes all keys and the metadata. It blocks on the disk. */
+  public void clear() {
+    compactor.closeRuns();
+    files.deleteFiles();
+    memtable = new Memtable();
+    otherMemtable = new Memtable();
+    isFlushing = false;
+    metadata = new byte[0];
+    adoptState(compactor.getState());
+  }
+
+  /** Discards the writes since the last flush. Any thread may call it, once the owner has ended. */
+  @Override
+  public void close() {
+    isClosed = true;
+    compactor.closeRuns();
+  }
+}

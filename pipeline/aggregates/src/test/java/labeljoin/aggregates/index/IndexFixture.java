@@ -1,0 +1,90 @@
+package labeljoin.aggregates.index;
+
+import java.util.ArrayList;
+import java.util.List;
+import labeljoin.aggregates.copy.ManualLoop;
+import labeljoin.aggregates.store.HashStore;
+import labeljoin.core.aggregate.Declaration;
+import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.Series;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.Schema;
+import labeljoin.core.runtime.Disk;
+import labeljoin.testkit.SimulatedDisk;
+
+/** An index on a simulated disk, some of whose reads are cold. */
+final class IndexFixture {
+  static final long DEDUPE_WINDOW_MILLIS = 100;
+
+  final ManualLoop loop = new ManualLoop();
+  final Series series;
+  HashStore store;
+  SeriesIndex index;
+
+  private final Disk disk = SimulatedDisk.createStandalone();
+  private final SeriesIndex.Shape shape;
+  private final long slackMillis;
+  private final AnswerMerger merger;
+
+  /** The schema must have one series. */
+  IndexFixture(Schema schema, SeriesIndex.Shape shape, long slackMillis, long memoryBytes) {
+    this.shape = shape;
+    this.slackMillis = slackMillis;
+    series = Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(1)).getFirst();
+    merger = new AnswerMerger(List.of(series), DEDUPE_WINDOW_MILLIS);
+    store = new HashStore(disk, "a", loop);
+    index =
+        new SeriesIndex(
+            store, List.of(series), shape, memoryBytes, DEDUPE_WINDOW_MILLIS, slackMillis);
+  }
+
+  static byte[] encodeBatch(List<KeyRows> requests) {
+    ByteWriter writer = new ByteWriter(64);
+    requests.forEach(request -> request.encode(writer));
+    return writer.toByteArray();
+  }
+
+  /** Stores the requests, and returns the values of each. */
+  List<double[]> answerRequests(List<KeyRows> requests) {
+    byte[] batch = encodeBatch(requests);
+    List<byte[]> answers = new ArrayList<>();
+    index.answerBatch(batch, loop, answers::add);
+    while (answers.isEmpty()) {
+      loop.runForMillis(1);
+    }
+    ByteReader reader = new ByteReader(batch);
+    ByteReader newer = new ByteReader(answers.getFirst());
+    ByteReader older = new ByteReader(answers.getFirst());
+    return requests.stream().map(_ -> merger.mergeNext(reader, newer, older).clone()).toList();
+  }
+
+  double[] answerRequest(KeyRows request) {
+    return answerRequests(List.of(request)).getFirst();
+  }
+
+  void flushStore(boolean mergesAllRuns) {
+    loop.runForMillis(0);
+    store.startFlush(mergesAllRuns);
+    loop.runForMillis(0);
+    store.adoptCompactions();
+  }
+
+  /** Merges all runs, and rewrites the trees that the merge reports. */
+  void sweepStore() {
+    flushStore(true);
+    while (index.visitReportedKey()) {}
+  }
+
+  void reopenIndex(long memoryBytes) {
+    long minRequestTime = index.getMinRequestTime();
+    flushStore(false);
+    store.close();
+    store = new HashStore(disk, "a", loop);
+    index =
+        new SeriesIndex(
+            store, List.of(series), shape, memoryBytes, DEDUPE_WINDOW_MILLIS, slackMillis);
+    index.raiseMinRequestTime(minRequestTime);
+  }
+}
