@@ -21,7 +21,7 @@ public enum MemoryBudget {
 
   /** A scorer's copies of aggregates: memtables, filters, large keys and recent batches. */
   AGGREGATES(8, 0, Long.MAX_VALUE) {
-    /** Up to a heap of 1 GiB, the buffers with a maximum leave only half of that share. */
+    // Up to a heap of 1 GiB, the buffers with a maximum leave only half of that share.
     @Override
     public long getBytes(long heapBytes) {
       return Math.clamp(heapBytes / 4 - (256 << 20), heapBytes / 16, super.getBytes(heapBytes));
