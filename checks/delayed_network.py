@@ -15,6 +15,8 @@ SHIM_DIRECTORY = Path(__file__).parent / "shims"
 DELAY_FILE_BYTES = 4096
 SYNC_COUNT_OFFSET = 64 * 8
 
+Process = subprocess.Popen[bytes]
+
 
 @dataclass(frozen=True)
 class Conditions:
@@ -33,7 +35,7 @@ class DelayedNetwork:
         self._directory = directory
         self._caller_namespace, *self._node_namespaces = (f"labeljoin-{os.getpid()}-{index}" for index in range(4))
         self._created_namespaces: list[str] = []
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._processes: list[Process] = []
         self._delay_file = directory / "delays"
         self._delay_file.write_bytes(bytes(DELAY_FILE_BYTES))
         with self._delay_file.open("r+b") as file:
@@ -76,12 +78,12 @@ class DelayedNetwork:
     def get_sync_count(self) -> int:
         return int(struct.unpack_from("q", self._values, SYNC_COUNT_OFFSET)[0])
 
-    def start_node(self, index: int, command: Sequence[str], **variables: str) -> subprocess.Popen[bytes]:
+    def start_node(self, index: int, command: Sequence[str], **variables: str) -> Process:
         """Starts a process at `HOSTS[index]`, whose syncs are delayed."""
         variables["LD_PRELOAD"] = str(self._directory / "sync_delay.so")
         return self._start_process(self._node_namespaces[index], f"n{index + 1}", command, variables)
 
-    def start_caller(self, name: str, command: Sequence[str], **variables: str) -> subprocess.Popen[bytes]:
+    def start_caller(self, name: str, command: Sequence[str], **variables: str) -> Process:
         """Starts a process that writes to `NAME.log`."""
         return self._start_process(self._caller_namespace, name, command, variables)
 
@@ -92,11 +94,9 @@ class DelayedNetwork:
         for namespace in self._created_namespaces:
             _run_command("ip", "netns", "delete", namespace)
 
-    def _start_process(
-        self, namespace: str, name: str, command: Sequence[str], variables: dict[str, str]
-    ) -> subprocess.Popen[bytes]:
+    def _start_process(self, namespace: str, name: str, command: Sequence[str], variables: dict[str, str]) -> Process:
         environment = os.environ | variables | {"DELAY_FILE": str(self._delay_file)}
-        with (self._directory / f"{name}.log").open("wb") as log:
+        with (self._directory / f"{name}.log").open("ab") as log:
             process = subprocess.Popen(
                 ["nsenter", f"--net=/var/run/netns/{namespace}", *command], env=environment, stdout=log, stderr=log
             )
