@@ -124,6 +124,16 @@ final class BlockEncoder {
     boolean sparse = (long) columnCount * rowCount > MAX_CELLS_PER_PRESENT_VALUE * valueCount;
     writer.writeParameter(sparse ? 0 : columnCount);
     for (int feature = 0; feature < types.length && !sparse; feature++) {
+      int runLength = 0;
+      while (!encoder.hasGatheredFloats()
+          && runLength < Math.min(BytesEncoder.MAX_GATHERED_COUNT, types.length - feature)
+          && types[feature + runLength] == FeatureType.FLOAT32
+          && presentCounts[feature + runLength] == rowCount) {
+        runLength++;
+      }
+      if (runLength > 1) {
+        encoder.gatherFloats(array, positions, runLength);
+      }
       if (presentCounts[feature] > 0) {
         encodeFeature(feature, types[feature], presentCounts[feature] == rowCount);
       }

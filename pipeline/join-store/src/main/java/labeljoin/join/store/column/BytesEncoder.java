@@ -6,7 +6,16 @@ import labeljoin.core.format.ByteReader;
 
 /** Chooses the encoding of each {@link BytesColumn} from its values. All encodings are lossless. */
 public final class BytesEncoder {
+  /** The adjacent float columns that are read together: one cache line of each row. */
+  public static final int MAX_GATHERED_COUNT = 16;
+
   private final ColumnWriter writer;
+
+  /** For each pair of gathered columns, a word for each row. */
+  private final long[][] gathered;
+
+  private int gatheredCount;
+  private int nextGatheredIndex;
   private final long[] numbers;
   private final long[] scratch;
   private final FloatScaler scaler;
@@ -18,6 +27,7 @@ public final class BytesEncoder {
     numbers = new long[capacity];
     scratch = new long[capacity];
     scaler = new FloatScaler(writer, capacity);
+    gathered = new long[MAX_GATHERED_COUNT / 2][capacity];
     allRows = IntStream.range(0, capacity).toArray();
     dictionary = new Dictionary(capacity);
   }
@@ -42,6 +52,29 @@ public final class BytesEncoder {
     IntegerColumn.encode(writer, byteCount, numbers);
   }
 
+  /**
+   * Reads {@code count} adjacent floats of 4 bytes from each offset. They must be the next columns
+   * that are added. A column by itself would load a cache line for each value.
+   */
+  public void gatherFloats(byte[] array, int[] offsets, int count) {
+    int rowCount = writer.getRowCount();
+    for (int start = 0; start < rowCount; start += ColumnWriter.MINIBLOCK_ROW_COUNT) {
+      int end = Math.min(rowCount, start + ColumnWriter.MINIBLOCK_ROW_COUNT);
+      for (int pair = 0; 2 * pair < count; pair++) {
+        long[] words = gathered[pair];
+        for (int row = start; row < end; row++) {
+          words[row] = ByteReader.getLong(array, offsets[row] + pair * Long.BYTES);
+        }
+      }
+    }
+    gatheredCount = count;
+    nextGatheredIndex = 0;
+  }
+
+  public boolean hasGatheredFloats() {
+    return nextGatheredIndex < gatheredCount;
+  }
+
   /** Adds floats of 4 or 8 bytes. The lengths of {@code values} are overwritten. */
   public void addFloats(Slices values, int byteCount) {
     readFloats(values, byteCount);
@@ -57,6 +90,14 @@ public final class BytesEncoder {
 
   private void readFloats(Slices values, int byteCount) {
     double[] floats = scaler.values;
+    if (hasGatheredFloats()) {
+      long[] words = gathered[nextGatheredIndex / 2];
+      int shift = nextGatheredIndex++ % 2 * Integer.SIZE;
+      for (int row = 0, rowCount = writer.getRowCount(); row < rowCount; row++) {
+        floats[row] = Float.intBitsToFloat((int) (words[row] >>> shift));
+      }
+      return;
+    }
     byte[] array = values.array;
     int[] offsets = values.offsets;
     for (int row = 0, rowCount = writer.getRowCount(); row < rowCount; row++) {
