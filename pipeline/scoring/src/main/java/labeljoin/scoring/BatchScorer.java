@@ -76,6 +76,9 @@ public final class BatchScorer {
   /** That of the aggregates of the rows that are being scored. */
   private @Nullable Lease aggregateLease;
 
+  /** Not null between {@link #beginBatch} and {@link #endBatch}, if the batch is all current. */
+  private @Nullable CurrentTimes batchTimes;
+
   private FeatureIndex features;
   private UnscoredRows unscored;
   private ScoredRows scoredRows = new ScoredRows(8);
@@ -258,6 +261,18 @@ public final class BatchScorer {
   }
 
   /**
+   * Checks the clock and the model schedule once for the rows until {@link #endBatch}, which have
+   * all arrived and have event times from {@code minTime} to {@code maxTime}.
+   */
+  public void beginBatch(long minTime, long maxTime) {
+    batchTimes = CurrentTimes.tryCreate(service, minTime, maxTime);
+  }
+
+  public void endBatch() {
+    batchTimes = null;
+  }
+
+  /**
    * Scores and logs the record that {@link #resetRecord} returned last. The listener is called in a
    * later task.
    *
@@ -269,6 +284,12 @@ public final class BatchScorer {
     RequestRules.checkIdLength("request_id", request.requestIdLength);
     RequestRules.checkIdLength("merchant_id", request.merchantIdLength);
     RequestRules.checkNotNegative("attempt", request.attempt);
+    if (batchTimes != null
+        && request.modelVersion == NO_VERSION
+        && batchTimes.containsTime(request.eventTime)) {
+      scoreAndLog(batchTimes.version(), listener, row);
+      return;
+    }
     try {
       service.rules.checkEventTime(request.eventTime, service.state.get(StateKeys.NEWEST_CUT));
     } catch (ServiceException refusal) {
@@ -511,7 +532,7 @@ public final class BatchScorer {
   private void startAppend() {
     hasAppended = true;
     ScoredRows rows = scoredRows;
-    scoredRows = new ScoredRows(Math.max(8, rows.getCount()));
+    scoredRows = new ScoredRows(8 + rows.getCount() * 5 / 4);
     byte[] bytes = entries.toByteArray();
     entries.truncate(0);
     int byteCount = bytes.length + rows.getCount() * REQUEST_OVERHEAD_BYTES;

@@ -106,7 +106,7 @@ class ConnectionMovesTest {
     }
     FakeScorer.waitUntil("all are appended", () -> scorer.log.records.size() == THREAD_COUNT);
 
-    assertThat(balancer.spreadConnections(1, /* pausesReading= */ true)).isZero();
+    assertThat(balancer.spreadConnections(1, /* isUrgent= */ true)).isZero();
 
     commit.complete(true);
     for (RawConnection connection : connections) {
@@ -114,7 +114,7 @@ class ConnectionMovesTest {
       assertThat(connection.write(RawConnection.formatScore("b")).readResponse().status())
           .isEqualTo(200);
     }
-    assertThat(balancer.spreadConnections(1, /* pausesReading= */ true)).isPositive();
+    assertThat(balancer.spreadConnections(1, /* isUrgent= */ true)).isPositive();
     for (RawConnection connection : connections) {
       connection.close();
     }

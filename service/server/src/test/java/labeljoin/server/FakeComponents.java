@@ -289,6 +289,7 @@ final class FakeComponents {
   /** Version v scores {@code amount + v}, and derives the merchant volume v. */
   static final class FakeModels implements ServedModels {
     volatile int newestVersion;
+    volatile long newestEffectiveFrom = Long.MIN_VALUE;
 
     /** The version that is effective at the event time of any old request. */
     volatile int oldVersion;
@@ -340,7 +341,10 @@ final class FakeComponents {
 
     @Override
     public Version select(long eventTime) {
-      return eventTime < System.currentTimeMillis() - 3_600_000 ? null : getNewest();
+      if (eventTime < System.currentTimeMillis() - 3_600_000) {
+        return null;
+      }
+      return eventTime < newestEffectiveFrom ? loadVersion(newestVersion - 1).join() : getNewest();
     }
 
     @Override

@@ -75,9 +75,9 @@ public final class ConnectionBalancer implements AutoCloseable {
    * Spreads the connections that had input since the last call over the first {@code activeCount}
    * loops. Returns the number that have moved. Only one thread may call it.
    *
-   * @param pausesReading see {@link LoopBinding#moveTo}
+   * @param isUrgent see {@link LoopBinding#moveTo}
    */
-  public int spreadConnections(int activeCount, boolean pausesReading) {
+  public int spreadConnections(int activeCount, boolean isUrgent) {
     List<Placement<LoopBinding>> placements = new ArrayList<>();
     connections.forEach(
         (connection, earlierByteCount) -> {
@@ -92,7 +92,7 @@ public final class ConnectionBalancer implements AutoCloseable {
     List<CompletableFuture<Boolean>> moves =
         MovePlanner.planMoves(placements, loops.size(), activeCount).stream()
             .limit(MAX_MOVE_COUNT)
-            .map(move -> move.connection().moveTo(loops.get(move.loopIndex()), pausesReading))
+            .map(move -> move.connection().moveTo(loops.get(move.loopIndex()), isUrgent))
             .toList();
     return (int) moves.stream().filter(CompletableFuture::join).count();
   }

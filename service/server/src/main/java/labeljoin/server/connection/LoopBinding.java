@@ -39,7 +39,8 @@ public final class LoopBinding implements Executor {
   private static final int MIN_READ_BYTES = 16 << 10;
 
   private static final int MAX_READ_BYTES = 64 << 10;
-  private static final int MAX_MOVE_ATTEMPT_COUNT = 100;
+  private static final int UNPAUSED_ATTEMPT_COUNT = 50;
+  private static final int PAUSED_ATTEMPT_COUNT = 50;
   private static final long MOVE_RETRY_MILLIS = 1;
 
   public final ChannelOutput output;
@@ -122,19 +123,16 @@ public final class LoopBinding implements Executor {
    * Tries to move the connection, for a bounded time. Call it on any thread, once the previous move
    * has completed.
    *
-   * @param pausesReading whether to stop reading until the connection is quiescent, which delays
-   *     its calls by about one commit. A busy connection is never quiescent otherwise
+   * @param isUrgent whether to stop reading at once, and not only if the connection has not become
+   *     quiescent by itself. That delays its calls by about one commit
    * @return completes with whether it has moved
    */
-  CompletableFuture<Boolean> moveTo(EventLoop target, boolean pausesReading) {
+  CompletableFuture<Boolean> moveTo(EventLoop target, boolean isUrgent) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     execute(
-        () -> {
-          if (pausesReading && channel.isActive()) {
-            pauseReading();
-          }
-          tryMove(target, MAX_MOVE_ATTEMPT_COUNT, result);
-        });
+        () ->
+            tryMove(
+                target, PAUSED_ATTEMPT_COUNT + (isUrgent ? 0 : UNPAUSED_ATTEMPT_COUNT), result));
     return result;
   }
 
@@ -150,6 +148,9 @@ public final class LoopBinding implements Executor {
     if (isQuiescent()) {
       leaveLoop(target, result);
     } else if (attemptCount > 1 && channel.isActive()) {
+      if (attemptCount == PAUSED_ATTEMPT_COUNT) {
+        pauseReading();
+      }
       Future<?> _ =
           channel
               .eventLoop()

@@ -124,6 +124,10 @@ final class BatchColumn {
     return ByteReader.getInt(packed, row * Float.BYTES);
   }
 
+  long getFixed64(int row) {
+    return ByteReader.getLong(packed, row * Long.BYTES);
+  }
+
   /** Returns whether a column of float32 values has no missing, infinite or NaN value. */
   boolean hasOnlyFiniteFloats() {
     int maxMagnitude = 0;

@@ -10,6 +10,7 @@ import com.google.protobuf.WireFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LongSummaryStatistics;
 import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.core.ErrorCode;
@@ -163,11 +164,19 @@ final class PaymentBatchReader {
     checkColumns();
   }
 
+  LongSummaryStatistics summarizeEventTimes() {
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    for (int row = 0; row < getRowCount(); row++) {
+      times.accept(eventTimes.getFixed64(row));
+    }
+    return times;
+  }
+
   /** Fills an empty record, or refuses the row. Rows are read in ascending order. */
   void readRow(int row, PredictionRecord record) {
     record.requestIdLength = copyId("request_id", requestIds, row, record.requestId);
     record.merchantIdLength = copyId("merchant_id", merchantIds, row, record.merchantId);
-    record.eventTime = eventTimes.getValue(row);
+    record.eventTime = eventTimes.getFixed64(row);
     record.attempt = attempts.valueCount == 0 ? 0 : (int) attempts.getValue(row);
     if (imported.valueCount > 0 && imported.getValue(row) != 0) {
       record.decision = Decisions.SUPPRESSED;

@@ -3,6 +3,7 @@ package labeljoin.server.grpc;
 import io.grpc.Status;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import labeljoin.api.v1.Refusal;
@@ -228,15 +229,27 @@ final class ScoreStream implements GrpcCall {
     DerivedValues derivedValues =
         reader.returnsDerivedFeatures() ? new DerivedValues(features, reader.getRowCount()) : null;
     PendingReply reply = new PendingReply(reader.getBatchId(), reader.getRowCount(), derivedValues);
-    for (int row = 0; row < reader.getRowCount(); row++) {
-      try {
-        reader.readRow(row, batchScorer.resetRecord());
-        batchScorer.submit(reply, row);
-      } catch (RuntimeException failure) {
-        reply.onFailed(row, GrpcErrors.toServiceException(failure));
+    if (reader.getRowCount() > 2) {
+      LongSummaryStatistics times = reader.summarizeEventTimes();
+      batchScorer.beginBatch(times.getMin(), times.getMax());
+    }
+    try {
+      for (int row = 0; row < reader.getRowCount(); row++) {
+        submitRow(reader, row, reply);
       }
+    } finally {
+      batchScorer.endBatch();
     }
     reply.countDown();
+  }
+
+  private void submitRow(PaymentBatchReader reader, int row, PendingReply reply) {
+    try {
+      reader.readRow(row, batchScorer.resetRecord());
+      batchScorer.submit(reply, row);
+    } catch (RuntimeException failure) {
+      reply.onFailed(row, GrpcErrors.toServiceException(failure));
+    }
   }
 
   private void shedBatch(PaymentBatchReader reader) {

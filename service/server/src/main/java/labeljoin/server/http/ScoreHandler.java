@@ -26,6 +26,7 @@ final class ScoreHandler {
   private final BatchScorer batchScorer;
   private final RecordParser parser = new RecordParser();
   private final ByteWriter sharedBody = new ByteWriter(0);
+  private final ByteWriter sharedReply = new ByteWriter(0);
 
   /** The features that {@link #derivedWriter} was created for. */
   private @Nullable FeatureIndex derivedWriterFeatures;
@@ -91,7 +92,7 @@ final class ScoreHandler {
     return derivedWriter;
   }
 
-  private static final class PendingScore implements ScoreListener {
+  private final class PendingScore implements ScoreListener {
     private final HttpConnection connection;
     private final Exchange exchange;
     private final byte[] requestId;
@@ -122,7 +123,8 @@ final class ScoreHandler {
 
     @Override
     public void onScored(int row, float score, int modelVersion, float decision) {
-      ByteWriter body = new ByteWriter(requestId.length + 160);
+      ByteWriter body = sharedReply;
+      body.truncate(0);
       JsonValues.writeAscii(body, "{\"request_id\":");
       JsonValues.writeString(body, requestId, 0, requestId.length);
       JsonValues.writeAscii(body, ",\"score\":");
