@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.FeatureType;
@@ -34,7 +35,8 @@ import labeljoin.workload.traffic.TrafficGenerator;
 public final class ForestBenchmark {
   private static final int[] BATCH_SIZES = {1, 4, 16, 32, 64};
   private static final int REFERENCE_ROW_COUNT = 4096;
-  private static final int PASS_COUNT = 9;
+  private static final int PASS_COUNT = 5;
+  private static final int COPY_COUNT = 32;
 
   private ForestBenchmark() {}
 
@@ -109,32 +111,39 @@ public final class ForestBenchmark {
         Artifacts.readForest(artifact).roots().length,
         Artifacts.readForest(artifact).children().length,
         (getCpuNanos() - loadStartNanos) / 1e6);
+    // A node runs other code between two batches. Here, other copies evict a model from the caches.
+    List<Model> copies = Stream.generate(() -> Artifacts.load(artifact, List.of())).limit(COPY_COUNT).toList();
     for (int batchSize : BATCH_SIZES) {
-      scoreAll(model, records, batchSize);
+      scoreAll(copies, records, batchSize);
     }
+    System.out.println("µs a row: median (range) with one model; with " + COPY_COUNT + " in turn");
     for (int batchSize : BATCH_SIZES) {
-      double[] micros = new double[PASS_COUNT];
-      Arrays.setAll(micros, _ -> scoreAll(model, records, batchSize));
-      Arrays.sort(micros);
       System.out.printf(
           Locale.ROOT,
-          "%2d rows a batch: %.2f µs a row (%.2f to %.2f)%n",
+          "%2d rows a batch: %s; %s%n",
           batchSize,
-          micros[PASS_COUNT / 2],
-          micros[0],
-          micros[PASS_COUNT - 1]);
+          measurePasses(List.of(model), records, batchSize),
+          measurePasses(copies, records, batchSize));
     }
   }
 
+  private static String measurePasses(List<Model> models, PredictionRecord[] records, int batchSize) {
+    double[] micros = new double[PASS_COUNT];
+    Arrays.setAll(micros, _ -> scoreAll(models, records, batchSize));
+    Arrays.sort(micros);
+    return String.format(
+        Locale.ROOT, "%.2f (%.2f to %.2f)", micros[PASS_COUNT / 2], micros[0], micros[PASS_COUNT - 1]);
+  }
+
   /** Returns the microseconds per row, over at least 50 ms. */
-  private static double scoreAll(Model model, PredictionRecord[] records, int batchSize) {
+  private static double scoreAll(List<Model> models, PredictionRecord[] records, int batchSize) {
     PredictionRecord[] batch = new PredictionRecord[batchSize];
     long startNanos = getCpuNanos();
     long rowCount = 0;
     do {
       for (int start = 0; start < records.length; start += batchSize) {
         System.arraycopy(records, start, batch, 0, batchSize);
-        model.scoreBatch(batch, batchSize);
+        models.get(start / batchSize % models.size()).scoreBatch(batch, batchSize);
       }
       rowCount += records.length;
     } while (getCpuNanos() - startNanos < 50_000_000);

@@ -32,6 +32,12 @@ final class ServingForest {
   /** A block's heap takes 8 bytes a leaf, and should fit the second-level cache. */
   private static final int MAX_BLOCK_LEAF_COUNT = 1 << 14;
 
+  /**
+   * From this many rows on, a batch reads most cache lines of a block. Other work has usually
+   * evicted them, and reading them in order is faster than missing them one by one.
+   */
+  private static final int MIN_PREFETCH_ROW_COUNT = 8;
+
   // A leaf is the bits of its value, or a NaN that holds the index of a subtree or additive value.
   private static final int FIRST_SUBTREE = 0x7F800001;
   private static final int FIRST_ADDITIVE_VALUE = 0xFF800001;
@@ -45,6 +51,11 @@ final class ServingForest {
     final int[] positions = new int[MAX_BLOCK_TREE_COUNT];
     final int[] leaves = new int[MAX_BLOCK_TREE_COUNT];
     final int[] pendingTrees = new int[MAX_BLOCK_TREE_COUNT];
+
+    /** Keeps the compiler from removing the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    int prefetchSum;
+
     long[] keys = new long[1];
     int[][] operandsByRow = new int[MAX_ROW_COUNT][1];
   }
@@ -112,6 +123,9 @@ final class ServingForest {
     }
     Arrays.fill(margins, 0, rowCount, forest.intercept());
     for (Block block : blocks) {
+      if (rowCount >= MIN_PREFETCH_ROW_COUNT) {
+        buffers.prefetchSum += block.heap.prefetch();
+      }
       for (int row = 0; row < rowCount; row++) {
         margins[row] = addBlock(block, buffers.operandsByRow[row], buffers, margins[row]);
       }

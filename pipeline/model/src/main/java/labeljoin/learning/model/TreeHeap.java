@@ -6,6 +6,8 @@ import java.util.function.ToIntFunction;
 
 /** The top levels of several trees, padded to full trees and stored in one heap. Immutable. */
 final class TreeHeap {
+  private static final int INTS_PER_CACHE_LINE = 16;
+
   /** By position, the words of {@link Operands}. */
   private final int[] words;
 
@@ -65,6 +67,15 @@ final class TreeHeap {
     for (int level = 0; level < layout.treeCounts.length; level++) {
       descendLevel(words, operands, positions, count);
     }
+  }
+
+  /** Reads every cache line in order, and returns a sum that the caller must store. */
+  int prefetch() {
+    int sum = 0;
+    for (int index = 0; index < leaves.length; index += INTS_PER_CACHE_LINE) {
+      sum += words[index] + leaves[index];
+    }
+    return sum;
   }
 
   int getLeaf(int position) {
