@@ -6,6 +6,7 @@ import static labeljoin.workload.api.Pipeline.MINUTE;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.client.LabeljoinClient;
@@ -87,7 +88,7 @@ public final class NetworkBenchmark {
         Transport transport = Transport.connect(Protocol.GRPC, cluster);
         BackgroundTasks monitorTask = new BackgroundTasks()) {
       steps.monitor.start(monitorTask);
-      long effectiveTime = settings.share().index() == 0 ? importModel() : Long.MIN_VALUE;
+      long effectiveTime = settings.share().index() == 0 ? importModel() : waitForModel();
       PastTraffic past = loadHistory(bulk.getClient());
       long liveTime = chooseLiveTime(effectiveTime);
       TrafficGenerator generator =
@@ -131,6 +132,15 @@ public final class NetworkBenchmark {
     steps.report("importing a model of %d trees", NetworkModel.TREE_COUNT);
     String model = NetworkModel.formatModel(settings.seed(), network, !aggregates.isEmpty());
     return cluster.importModel(model.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Client 0 has by then seen whether the cluster was empty, which its audit depends on. */
+  private long waitForModel() throws InterruptedException {
+    long startTime = Objects.requireNonNull(settings.startTime());
+    while (cluster.getStatus().modelVersion() == 0 && clock.getTime() < startTime) {
+      Thread.sleep(POLL_MILLIS);
+    }
+    return clock.getTime();
   }
 
   private PastTraffic loadHistory(LabeljoinClient client) throws InterruptedException {
