@@ -112,7 +112,8 @@ public final class ForestBenchmark {
         Artifacts.readForest(artifact).children().length,
         (getCpuNanos() - loadStartNanos) / 1e6);
     // A node runs other code between two batches. Here, other copies evict a model from the caches.
-    List<Model> copies = Stream.generate(() -> Artifacts.load(artifact, List.of())).limit(COPY_COUNT).toList();
+    List<Model> copies =
+        Stream.generate(() -> Artifacts.load(artifact, List.of())).limit(COPY_COUNT).toList();
     for (int batchSize : BATCH_SIZES) {
       scoreAll(copies, records, batchSize);
     }
@@ -127,12 +128,17 @@ public final class ForestBenchmark {
     }
   }
 
-  private static String measurePasses(List<Model> models, PredictionRecord[] records, int batchSize) {
+  private static String measurePasses(
+      List<Model> models, PredictionRecord[] records, int batchSize) {
     double[] micros = new double[PASS_COUNT];
     Arrays.setAll(micros, _ -> scoreAll(models, records, batchSize));
     Arrays.sort(micros);
     return String.format(
-        Locale.ROOT, "%.2f (%.2f to %.2f)", micros[PASS_COUNT / 2], micros[0], micros[PASS_COUNT - 1]);
+        Locale.ROOT,
+        "%.2f (%.2f to %.2f)",
+        micros[PASS_COUNT / 2],
+        micros[0],
+        micros[PASS_COUNT - 1]);
   }
 
   /** Returns the microseconds per row, over at least 50 ms. */
