@@ -1,4 +1,6 @@
-# Scoring by column
+# Scoring forests
+
+The first three sections describe the bit masks of 0.3. [Heaps](#heaps) replaced them.
 
 ## Problem
 
@@ -35,3 +37,70 @@ at 100,000/s 4.7 and 4.6 before and 4.6 and 3.9 after. The same seed does not gi
 - **Six trees at a time in registers:** no gain.
 - **The splits of all trees sorted by depth,** so that no load follows its store closely: no gain. Store forwarding was the wrong suspect.
 - The Vector API was not tried. It needs an incubator module, and one instruction covers no more rows than a mask does.
+
+## Heaps
+
+The network workload serves 500 full trees of depth 8 over 200 inputs, of which 4% split on a set of up to 8 categories. The masks took 42 to 65 µs a row for it, or 4 cores at 80,000/s. They cost
+every split of a tree, 255 here, where a row passes 8. And the importer turns a set into a binary search, so nearly every tree had over 256 paths and took the plain walk.
+
+All figures are thread CPU time in µs a row, from `bin/benchmark forest`, on an EPYC VM whose other cores were busy. The same run varies by up to 1.6 times, probably with the load of the
+other hardware thread. So the figures are those of the quieter runs.
+
+### The roofline
+
+A row passes 4,000 splits. A step takes at least four instructions: load the split, extract its feature, compare with the row's value, and add with carry. That loop in C with inline assembly, eight trees at a time in
+registers, with ready-made 32-bit keys and no sets, takes **4.0 µs** with the sum of the leaves (three passes). Reading and ranking 200 values adds at least 1 µs (estimated), so the floor is about 5 µs.
+
+### Options
+
+The kernel alone, in Java, on synthetic full trees, best of eight passes:
+
+| Layout | 1 row | 16 rows | 64 rows |
+|---|---|---|---|
+| A node names its children; all trees of a block descend one level per pass | 10.2 | 9.2 | 8.6 |
+| The same, two levels per pass | 12.6 | 10.6 | 9.1 |
+| The same, eight trees in registers; four | 10.9; 14.1 | 8.2; 10.3 | 7.1; 8.6 |
+| One heap for a block, so children are 2i and 2i + 1; eight trees in registers | 8.5 | 7.5 | 6.2 |
+| **One heap, one level per pass** | **6.8** | **6.1** | **5.5** |
+
+The guess was that registers would win. With the positions in memory, every step of a pass is independent, and the JIT spills registers anyway.
+
+A heap needs one kind of split, and full trees. So `DecisionNode` folds each search over a set back into one split, `Operands` lets one shift and one subtraction evaluate thresholds and sets alike, and a path below level 8
+goes on in a second heap. Trees of different depths share a heap by ending on its last level, so a stump costs one step. The leaves are still added in the trees' order, which keeps the bits.
+
+| The whole model, with warm caches | 1 row | 4 | 16 | 64 |
+|---|---|---|---|---|
+| LightGBM 4's own predictor, one thread, 4,096 rows a call | | | | 96 |
+| Masks | 65 | 64 | 46 | 44 |
+| Heaps, with a binary search for each value's rank | 19.9 | 17.0 | 14.2 | 13.8 |
+| The searches of a row in one heap too (`RankSearch`), and a fast path for float32 | 12.5 | 11.8 | 11.5 | 10.9 |
+| Each string hashed once, and its code from a hash table (`KeyReader`) | No gain resolved | | 11.1 | 10.9 |
+
+The scores differ from LightGBM's by at most 2.9e-7, relatively (`dev/benchmarks/lightgbm_rate.py`). Blocks of 4,096 leaves took 2 µs more for one row than blocks of 16,384, and blocks of 65,536 no less.
+
+### Cold caches
+
+In a node at 12,000/s, a profile showed about 29 µs a row, not 11. A batch had about 8 rows there, and the model's 1 MB had left the caches since the last one. The benchmark now also rotates 32 copies of the model.
+Reading a block's cache lines in order before a batch descends it lets the hardware prefetch them. Two alternating runs:
+
+| With cold caches | 16 rows | 32 | 64 |
+|---|---|---|---|
+| Masks (one run) | 100 | 73 | 55 |
+| Heaps | 35, 33 | 29, 19 | 24, 24 |
+| Heaps, read in order first | 17, 21 | 14, 15 | 13, 13 |
+
+For 4 rows it gained nothing (36 against 32), and for one row it lost (91 against 75), so it starts at 8.
+
+### The cost for the learned model
+
+| 259 trees, 5,551 splits; two alternating runs | 1 row | 4 | 16 | 32 | 64 |
+|---|---|---|---|---|---|
+| Masks (commit 4ee20148) | 7.8, 8.5 | 6.8, 6.8 | 3.1, 3.3 | 2.6, 2.8 | 2.3, 2.3 |
+| Heaps | 3.8, 3.5 | 3.1, 3.8 | 3.0, 3.0 | 3.2, 2.9 | 4.6, 3.0 |
+
+Small trees in full batches suit the masks, by 0.7 µs. A poll of gateways has about 13 rows, where they are equal, and fewer with more scorers. One algorithm was kept. `KeyReader` gained 0.3 µs here.
+
+### What stands in the way now
+
+Of 10.5 µs with warm caches, a profile gives 5.3 to the descent, 1.0 to the sum, 1.7 to the ranks and 2.2 to reading the record. That is twice the floor. The descent has about ten instructions a step where C has four: Java has no add
+with carry, checks a bound, and shifts for the sets. With fewer than 8 rows a batch, memory latency dominates instead. The Vector API was not tried; a step would need two gathers.

@@ -1,0 +1,29 @@
+# The network workload
+
+## Problem
+
+The target of 80,000 payments a second, each with 48 aggregates and 500 trees, had no workload. The reference driver's methods did not carry over: its history catches up with a fast clock, and its audit reads
+examples, of which the wall clock emits none for an hour.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which replies lacked an aggregate? | The audit reads every live record afterwards. The driver keeps each reply's latency and a hash of its score, in 4 bytes. If the stored attempt has another score, a look-up finds the one that answered | `return_derived_features` adds 48 named values to each reply, which changes the load. The scorers' counters include hedges, and are lost in a kill |
+| What does a past payment carry? | Its ids and amount; the newest million have every feature | 80 million full rows take about 100 GB in three copies (estimated from 90 B for 40 features) |
+| When do live payments start? | After the aggregates have applied the history, so the schedule has a gap. The label feeds go on across it | One schedule from the start needs the loading time in advance. Only a run of several clients still does |
+| Are the ids among the 152 features? | No, they are two more, and log-only | The model could not split on all 200 |
+| How does the model get thresholds? | Each split is drawn from 4,096 sample rows that reach its node, and leaves at least a twentieth on each side. Strings get sets of up to 8 categories | Numerical splits alone would have hidden that categorical ones took the [slowest path](scoring-by-column.md#heaps) |
+| How often does the learner train? | Every minute | With the default of 15, the first run had no round at all |
+| When is a payment due? | At its offset within the millisecond | At first the 80 payments of a millisecond left together, which batches them for the server |
+
+## The audit's bounds
+
+A value must lie between that of the payments that must count and that of those that may. A payment must count if it is history, or if its reply had that key's values and arrived before the reader was due. A key with over 256 payments
+may lack 100 ms of them, or 1 s if a node may have failed. The audit regenerates the run once for each kind of key, and keeps the sequences of the sampled keys alone. One backward pass over a key's payments gives all four windows.
+
+The busiest merchant has 14 million payments at full size, so its samples are thinned to 8, and of the next 4,095 merchants one in each doubling is sampled. So a payment in a burst has its card and device checked, but its merchant only by chance.
+A client does not know when another's payments were acknowledged, so those only raise the upper bound. Client 0 sends all bursts, which keeps their bounds tight.
+
+`NetworkAuditTest` feeds the audit values from a naive reading of the requests, and then changes one at a time. One of its first cases was wrong: it expected a count that was one too high to fail early in a burst, but that key becomes large,
+and may then include later payments.
