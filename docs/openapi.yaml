@@ -475,6 +475,16 @@ paths:
           description: A description of each loss.
           content: {application/json: {schema: {type: object, required: [losses], properties: {losses: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/quarantine/{entry}:
+    post:
+      operationId: quarantineEntry
+      summary: Makes the join skip an entry on which every joiner fails. It cannot be undone. Scope admin.
+      parameters: [{name: entry, in: path, required: true, schema: {type: string}, example: 812-00c0ffee00c0ffee}]
+      responses:
+        "200":
+          description: All quarantined entries.
+          content: {application/json: {schema: {type: object, required: [entries], properties: {entries: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/features:
     post:
       operationId: addFeature

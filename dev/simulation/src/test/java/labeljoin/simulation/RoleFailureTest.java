@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
+import labeljoin.core.join.EntryId;
 import labeljoin.core.record.LogEntries;
+import labeljoin.join.cluster.Quarantine;
 import labeljoin.node.Node;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
@@ -119,10 +123,7 @@ class RoleFailureTest {
 
   /** No request is known to produce such an entry, so the test appends it to the log itself. */
   @Test
-  @ExpectedToFail(
-      value = "K36: every joiner replays the entry that its predecessor failed on",
-      withExceptions = AssertionError.class)
-  void theJoinPassesAnEntryThatThrows() {
+  void theJoinPassesAnEntryThatThrowsOnceItIsQuarantined() {
     Node node = scenario.cluster.getNode("n1");
     byte[] labelWithoutBody = LogEntries.createPadding(LogEntries.HEADER_BYTES);
     labelWithoutBody[Integer.BYTES] = LogEntries.LABEL;
@@ -131,11 +132,59 @@ class RoleFailureTest {
     scenario.simulator.runForMillis(2000);
     long cut = node.state().get(StateKeys.NEWEST_CUT).number();
 
-    scenario.simulator.runForMillis(20_000);
+    Matcher reason = Pattern.compile("cannot apply entry (\\S+),").matcher("");
+    scenario.simulator.waitUntil(
+        "the status names the entry",
+        () -> reason.reset(node.state().get(StateKeys.HEALTH).formatReasons().toString()).find(),
+        Scenario.TIMEOUT_MILLIS);
+    EntryId entry = EntryId.parseId(reason.group(1));
+    scenario.simulator.runForMillis(5000);
+    assertThat(node.state().get(StateKeys.JOIN_PROGRESS).joinedCut()).isLessThan(entry.cut());
+    assertThatThrownBy(() -> quarantineEntry(new EntryId(1, entry.hash())))
+        .hasMessageContaining("does not stop the join");
 
-    assertThat(node.state().get(StateKeys.JOIN_PROGRESS).joinedCut())
-        .as("%s", node.state().get(StateKeys.HEALTH).formatReasons())
-        .isGreaterThanOrEqualTo(cut);
+    assertThat(quarantineEntry(entry).entries()).containsExactly(entry);
+    scenario.simulator.waitUntil(
+        "the cut is joined",
+        () -> node.state().get(StateKeys.JOIN_PROGRESS).joinedCut() >= cut,
+        Scenario.TIMEOUT_MILLIS);
+
+    // The restart replays the cut, under a new controller.
+    scenario.simulator.getMachines().forEach(SimulatedMachine::kill);
+    scenario.simulator.getMachines().forEach(machine -> scenario.cluster.start(machine.getId()));
+    scenario.cluster.flush();
+    assertThat(quarantineEntry(entry).entries()).containsExactly(entry);
+    assertThat(scenario.simulator.getMachines())
+        .anyMatch(
+            machine ->
+                machine.getDisk().listPaths().stream()
+                    .anyMatch(path -> path.endsWith("quarantine/" + entry.formatId())));
+    scenario.assertAuditPasses();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K36: the shuffle names no entry that it fails on",
+      withExceptions = AssertionError.class)
+  void theStatusNamesAnEntryThatThrowsInTheShuffle() {
+    Node node = scenario.cluster.getNode("n1");
+    byte[] batchWithoutBody = LogEntries.createPadding(LogEntries.HEADER_BYTES);
+    batchWithoutBody[Integer.BYTES] = LogEntries.BATCH;
+    scenario.simulator.await(
+        node.scorer().log().appendLabels(batchWithoutBody, 0, Times.NONE), 2000);
+    scenario.simulator.runForMillis(10_000);
+
+    assertThat(node.state().get(StateKeys.HEALTH).formatReasons())
+        .anyMatch(reason -> reason.contains("cannot apply entry"));
+  }
+
+  private Quarantine quarantineEntry(EntryId entry) {
+    return scenario.cluster.callUntilAvailable(
+        scorer ->
+            scorer
+                .services()
+                .state()
+                .callController(Quarantine.ADD_ENTRY, entry, 2000, scorer.loop()));
   }
 
   private void throwRepeatedly(SimulatedProcess process, String loopName) {

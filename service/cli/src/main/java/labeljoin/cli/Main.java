@@ -26,6 +26,7 @@ import labeljoin.cli.operator.DeclareDataLostCommand;
 import labeljoin.cli.operator.EraseCommand;
 import labeljoin.cli.operator.ExplainCommand;
 import labeljoin.cli.operator.FeaturesCommand;
+import labeljoin.cli.operator.JoinCommand;
 import labeljoin.cli.operator.ModelsCommand;
 import labeljoin.cli.operator.NodesCommand;
 import labeljoin.cli.operator.PolicyCommand;
@@ -79,6 +80,7 @@ public final class Main {
           RestoreCommand.class,
           RecoverCopyCommand.class,
           DeclareDataLostCommand.class,
+          JoinCommand.class,
           PaymentsCommand.class,
           LabelsCommand.class,
           AliasesCommand.class,

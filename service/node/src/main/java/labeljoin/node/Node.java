@@ -20,6 +20,7 @@ import labeljoin.core.storage.Archive;
 import labeljoin.join.cluster.JoinClient;
 import labeljoin.join.cluster.JoinCoordinator;
 import labeljoin.join.cluster.Joiner;
+import labeljoin.join.cluster.Quarantine;
 import labeljoin.join.cluster.ShuffleSource;
 import labeljoin.learning.serving.ModelCache;
 import labeljoin.learning.trainer.HighestVersion;
@@ -128,6 +129,7 @@ public record Node(
                 List.of(
                     () -> term -> ErasureCoordinator.start(term, cuts, join),
                     JoinCoordinator::new,
+                    () -> Quarantine::startModule,
                     () -> term -> SlotMover.start(term, cuts),
                     () -> new TrainingCoordinator(roleState, backups.getArchive())),
                 recovery::prepareMetadata);

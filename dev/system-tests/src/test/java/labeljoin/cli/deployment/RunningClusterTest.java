@@ -144,6 +144,16 @@ class RunningClusterTest {
   }
 
   @Test
+  void refusesToQuarantineAnEntryThatDoesNotStopTheJoin() {
+    String entry = "999999999-00c0ffee00c0ffee";
+    assertThatThrownBy(() -> runCommand("join", "quarantine", "12", "--yes"))
+        .hasMessageContaining("16 hexadecimal digits");
+    assertThatThrownBy(() -> runCommand("join", "quarantine", entry)).hasMessageContaining("--yes");
+    assertThatThrownBy(() -> runCommand("join", "quarantine", entry, "--yes"))
+        .hasMessageContaining("does not stop the join");
+  }
+
+  @Test
   void aPolicysDecisionReachesRepliesRecordsAndExports(@TempDir Path directory) throws Exception {
     assertThatThrownBy(() -> runCommand("policy", "set", "--threshold=1.5"))
         .hasMessageContaining("threshold must be from 0 to 1");

@@ -75,6 +75,9 @@ final class PartitionRunner implements CutFeed.Sink {
   private volatile JoinerProtocol.@Nullable OwnerReport report;
   private volatile long committedCut;
 
+  /** The cut whose entries are being queued. */
+  private volatile long queuedCut;
+
   /** No update runs until the checkpoint of this cut is committed. */
   private volatile long awaitedCut;
 
@@ -242,12 +245,13 @@ final class PartitionRunner implements CutFeed.Sink {
 
   @Override
   public void beginCut(CutSummary summary, Schema schema) {
+    queuedCut = summary.number();
     submitUpdate(openStore -> openStore.beginCut(summary, schema), () -> {});
   }
 
   @Override
   public void applyEntries(PooledBytes entries, Runnable onApplied) {
-    ByteBuffer remaining = ByteBuffer.wrap(entries.getArray(), 0, entries.getLength());
+    ByteBuffer remaining = removeQuarantined(entries);
     updates.addTask(
         new Update(
             remaining,
@@ -256,6 +260,23 @@ final class PartitionRunner implements CutFeed.Sink {
               entries.release();
               onApplied.run();
             }));
+  }
+
+  private ByteBuffer removeQuarantined(PooledBytes entries) {
+    Quarantine quarantine = state.get(Quarantine.STATE_KEY);
+    return quarantine == null || !quarantine.hasEntryIn(queuedCut)
+        ? ByteBuffer.wrap(entries.getArray(), 0, entries.getLength())
+        : quarantine.removeEntries(
+            queuedCut,
+            entries,
+            options.hasher(),
+            (id, content) ->
+                submitUpdate(
+                    _ ->
+                        context
+                            .getDisk()
+                            .writeAtomically(Quarantine.DIRECTORY + "/" + id.formatId(), content),
+                    () -> {}));
   }
 
   private void applyRemainingEntries(PartitionStore openStore, ByteBuffer entries) {

@@ -259,4 +259,20 @@ class ImportedModelTest {
     }
     return record;
   }
+
+  @Test
+  void refusesAModelThatTheHeapCannotServe() {
+    String tree =
+        "Tree=0\nnum_leaves=2\nsplit_feature=0\ndecision_type=2\nthreshold=0.5\nleft_child=-1\nright_child=-2\nleaf_value=-1 0\n";
+    byte[] file =
+        ("tree\nobjective=binary sigmoid:1\nfeature_names=merchant_volume\n"
+                + tree.repeat(1000)
+                + "end of trees\n")
+            .getBytes(StandardCharsets.UTF_8);
+    Schema schema = new Schema(List.of());
+
+    assertThat(ImportedModel.compileFile(file, schema, 16 << 20).artifact()).isNotEmpty();
+    assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, 4 << 20))
+        .hasMessageContaining("the limit for a heap of 4 MiB");
+  }
 }

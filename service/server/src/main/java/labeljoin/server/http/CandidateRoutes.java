@@ -64,7 +64,10 @@ final class CandidateRoutes {
 
   private Reply importModel(Request request) {
     ImportedModel model =
-        ImportedModel.compileFile(request.body.toByteArray(), api.services.state().getSchema());
+        ImportedModel.compileFile(
+            request.body.toByteArray(),
+            api.services.state().getSchema(),
+            Runtime.getRuntime().maxMemory());
     String name = request.findString("stage");
     if (name != null) {
       Summary candidate = Blocking.await(getModelAdmin(request).stageModel(name, model));

@@ -75,6 +75,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
     routes.add(QualityRoute.createRoute(api.quality));
     routes.addAll(new AdminRoutes(api).getRoutes());
     routes.addAll(new ErasureRoutes(api).getRoutes());
+    routes.add(QuarantineRoute.createRoute(api));
     routes.add(new TrafficRoute(api.services, resources.registry()).getRoute());
     routes.addAll(
         NodeRoutes.createRoutes(

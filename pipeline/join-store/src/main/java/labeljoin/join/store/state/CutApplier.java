@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -11,9 +12,12 @@ import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.join.EntryId;
 import labeljoin.core.record.Alias;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
+import labeljoin.join.store.CorruptFileException;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.ReadPendingException;
@@ -116,11 +120,35 @@ public final class CutApplier {
           applyEntry(entries, batchPositions[index], batchHashes[index]);
         } catch (ReadPendingException pending) {
           return batchPositions[index] - offset;
+        } catch (RuntimeException failure) {
+          throw nameEntry(failure, entries, batchPositions[index]);
         }
         readsUsed = true;
       }
     }
     return length;
+  }
+
+  /**
+   * Returns {@code failure} with the entry's id, unless a file caused it. The status shows only the
+   * root cause.
+   */
+  private RuntimeException nameEntry(RuntimeException failure, byte[] entries, int position) {
+    if (failure instanceof UncheckedIOException
+        || failure.getCause() instanceof CorruptFileException) {
+      return failure;
+    }
+    String message =
+        "cannot apply entry %s, which `labeljoin join quarantine` skips if every joiner fails on it: %s"
+            .formatted(
+                EntryId.identifyEntry(cut, entries, position, state.options.hasher()).formatId(),
+                failure);
+    RuntimeException named =
+        failure instanceof CorruptDataException
+            ? new CorruptDataException(message)
+            : new IllegalStateException(message);
+    named.addSuppressed(failure);
+    return named;
   }
 
   /** See {@link PartitionStore#prefetchEntries}. */
