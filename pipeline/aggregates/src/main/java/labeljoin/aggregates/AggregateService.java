@@ -33,6 +33,7 @@ public final class AggregateService extends BatchSender {
   private final ReadCounts readCounts;
   private final LongConsumer readCounter;
   private final LongConsumer unansweredCounter;
+  private final LongConsumer hedgeCounter;
   private final long startMillis;
 
   /** These two are used on the loop. The id is 0 until the first batch. */
@@ -62,6 +63,12 @@ public final class AggregateService extends BatchSender {
             .addCounter(
                 "aggregate_unanswered_reads_total",
                 "Those reads that two copies did not answer in time, so their values are missing.");
+    hedgeCounter =
+        context
+            .getMetrics()
+            .addCounter(
+                "aggregate_hedged_calls_total",
+                "Further calls to copies of aggregates, since another was late, behind or down.");
   }
 
   /** Starts to run this scorer's copies. They fail and restart as a role. */
@@ -132,7 +139,10 @@ public final class AggregateService extends BatchSender {
                 routing.placement().epoch(),
                 slot.id(),
                 lastBatchId,
-                routing.isRead(slotIndex),
+                routing.isRead(slotIndex)
+                    ? AggregateProtocol.Mode.READ
+                    : AggregateProtocol.Mode.STORE,
+                /* peerIndex= */ 0,
                 sections,
                 new byte[0]));
   }
@@ -143,7 +153,7 @@ public final class AggregateService extends BatchSender {
       callersBySlotId.keySet().retainAll(routing.slots().stream().map(Slot::id).toList());
       int zoneIndex =
           LayoutPlanner.listZones(context.getCluster()).indexOf(context.getSelf().zone());
-      caller = new SlotCaller(context, loop, view, slot, zoneIndex);
+      caller = new SlotCaller(context, loop, view, slot, zoneIndex, () -> hedgeCounter.accept(1));
       callersBySlotId.put(slot.id(), caller);
     }
     return caller;

@@ -1,9 +1,11 @@
 package labeljoin.aggregates;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
+import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
 import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.aggregates.store.HashStore;
 
@@ -11,6 +13,8 @@ import labeljoin.aggregates.store.HashStore;
 final class DryRunSender extends BatchSender {
   /** Small enough that runs are written, merged and read. */
   private static final long MEMORY_BYTES = 512 << 10;
+
+  private static final BitSet RECENT_KEYS = BitSet.valueOf(new long[] {0x1111_1111});
 
   private final SeriesIndex index;
 
@@ -47,13 +51,17 @@ final class DryRunSender extends BatchSender {
   @Override
   CompletableFuture<List<Answers>> callCopies(
       Routing unused, int slotIndex, List<byte[]> sections) {
-    List<byte[]> contents = new ArrayList<>();
-    if (routing.isRead(slotIndex)) {
+    List<byte[]> read = new ArrayList<>();
+    List<byte[]> confirmed = new ArrayList<>();
+    for (byte[] section : routing.isRead(slotIndex) ? sections : List.<byte[]>of()) {
       // No read of this disk is cold, so each call has answered when it returns.
-      sections.forEach(section -> index.answerBatch(section, loop, contents::add));
+      index.answerBatch(section, loop, read::add);
+      index.answerBatch(section, RECENT_KEYS, loop, confirmed::add);
     }
-    Answers answers = new Answers(0, 0, 1, contents);
-    return CompletableFuture.completedFuture(List.of(answers, answers));
+    return CompletableFuture.completedFuture(
+        List.of(
+            new Answers(0, 0, Coverage.NONE, 1, read),
+            new Answers(0, 0, Coverage.NONE, 1, confirmed)));
   }
 
   @Override

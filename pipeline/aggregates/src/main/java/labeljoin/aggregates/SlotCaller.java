@@ -1,11 +1,14 @@
 package labeljoin.aggregates;
 
-import java.util.ArrayList;
+import static labeljoin.aggregates.CopyRoles.COPY_COUNT;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
+import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
+import labeljoin.aggregates.copy.AggregateProtocol.Mode;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
@@ -15,9 +18,13 @@ import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each batch of one slot to its three copies, and gets two answers. Answering costs a copy
- * more than storing, so the third, the standby, is asked to answer only once another has failed or
- * is late. Whichever copy was not needed is the standby from then on. Used on the sender's loop.
+ * Sends each batch of one slot to its three copies, and gets two answers that together have every
+ * acknowledged request. Used on the sender's loop.
+ *
+ * <p>Reading costs a copy far more than storing, so only the <em>reader</em> answers every request.
+ * The <em>witness</em> answers only for the keys of its batches that the reader may lack, and says
+ * what it has assumed of the reader. The <em>standby</em> only stores. If a copy fails or is late,
+ * or the assumption is wrong, the others read in full, and any two such answers suffice.
  */
 final class SlotCaller {
   /** Applies while the last batch got no two answers, so that scoring keeps its bound. */
@@ -28,35 +35,36 @@ final class SlotCaller {
 
   private static final int SMOOTHING_CALL_COUNT = 32;
 
-  /** A copy that was late or has failed stays the standby for at least this long. */
-  private static final long MIN_STANDBY_MILLIS = 1000;
-
   private final NodeContext context;
   private final EventLoop loop;
   private final PlacementView view;
   private final Slot slot;
+  private final CopyRoles roles;
+  private final Runnable onHedge;
   private final long deadlineMillis;
-  private final String defaultStandbyId;
-  private String standbyId;
-  private long standbySinceMillis;
-
   private long meanLatencyMicros;
   private boolean hasOutage;
 
-  /**
-   * It prefers the copies of {@code zoneIndex} and the next zone, which spreads the reads evenly.
-   */
-  SlotCaller(NodeContext context, EventLoop loop, PlacementView view, Slot slot, int zoneIndex) {
+  /** {@code onHedge} is called for each further read. */
+  SlotCaller(
+      NodeContext context,
+      EventLoop loop,
+      PlacementView view,
+      Slot slot,
+      int zoneIndex,
+      Runnable onHedge) {
     this.context = context;
     this.loop = loop;
     this.view = view;
     this.slot = slot;
+    this.onHedge = onHedge;
+    roles = new CopyRoles(context.getClock(), zoneIndex);
     deadlineMillis = context.getLimits().aggregates().deadlineMillis();
-    defaultStandbyId = slot.nodeIds().get((zoneIndex + 2) % slot.nodeIds().size());
-    standbyId = defaultStandbyId;
   }
 
-  /** Returns the first two answers, or none. It never fails. */
+  /**
+   * Returns two answers, or none, to a batch of mode {@code READ} or {@code STORE}. Never fails.
+   */
   CompletableFuture<List<Answers>> callCopies(Placement placement, Batch batch) {
     QuorumCall call = new QuorumCall(placement, batch);
     call.start();
@@ -71,33 +79,26 @@ final class SlotCaller {
     return context.getClock().getMonotonicNanos() / 1000;
   }
 
-  private void setStandby(String nodeId) {
-    if (!nodeId.equals(standbyId)) {
-      standbyId = nodeId;
-      standbySinceMillis = context.getClock().getMonotonicMillis();
-    }
-  }
-
-  /** A standby that has stored a batch quickly, and is in sync, could answer again. */
-  private void recordStored(String nodeId, long latencyMicros) {
-    if (nodeId.equals(standbyId)
-        && latencyMicros < getHedgeDelayMicros()
-        && context.getClock().getMonotonicMillis() - standbySinceMillis >= MIN_STANDBY_MILLIS) {
-      setStandby(defaultStandbyId);
-    }
-  }
-
   private final class QuorumCall {
     final CompletableFuture<List<Answers>> result = new CompletableFuture<>();
     private final Placement placement;
     private final Batch batch;
     private final long startMicros = getNowMicros();
-    private final String thirdId = standbyId;
-    private final List<String> silentIds = new ArrayList<>(slot.nodeIds());
+    private final int readerIndex = roles.getReaderIndex();
+    private final int standbyIndex = roles.getStandbyIndex();
+    private final int witnessIndex = CopyRoles.getThirdIndex(readerIndex, standbyIndex);
+
+    /** By copy: its answers in the batch's own mode, or a confirmation that omits none. */
+    private final @Nullable Answers[] fullAnswers = new Answers[COPY_COUNT];
+
+    private @Nullable Answers confirmation;
     private EventLoop.@Nullable Timer timer;
-    private @Nullable Answers first;
-    private boolean isThirdAsked;
-    private int failureCount;
+
+    /** Bit sets of the copies that were called in the batch's own mode, and that have failed. */
+    private int askedMask;
+
+    private int failedMask;
+    private boolean hasQuorum;
 
     QuorumCall(Placement placement, Batch batch) {
       this.placement = placement;
@@ -105,72 +106,116 @@ final class SlotCaller {
     }
 
     void start() {
-      for (String nodeId : slot.nodeIds()) {
-        if (!nodeId.equals(thirdId)) {
-          callCopy(nodeId, batch);
+      if (hasOutage || batch.mode() == Mode.STORE || batch.sections().isEmpty()) {
+        for (int index = 0; index < COPY_COUNT; index++) {
+          askCopy(index);
         }
-      }
-      if (hasOutage) {
-        askThirdCopy();
-        timer = loop.scheduleMillis(OUTAGE_DEADLINE_MILLIS, () -> result.complete(List.of()));
-      } else if (batch.isRead()) {
-        callCopy(thirdId, batch.withoutRead());
-        timer = loop.scheduleMicros(getHedgeDelayMicros(), this::askThirdCopy);
+        if (hasOutage) {
+          timer = loop.scheduleMillis(OUTAGE_DEADLINE_MILLIS, () -> result.complete(List.of()));
+        }
       } else {
-        askThirdCopy();
+        askCopy(readerIndex);
+        callCopy(witnessIndex, batch.withMode(Mode.CONFIRM, readerIndex));
+        callCopy(standbyIndex, batch.withMode(Mode.STORE, readerIndex));
+        timer = loop.scheduleMicros(getHedgeDelayMicros(), this::hedge);
       }
     }
 
-    private void askThirdCopy() {
-      if (!isThirdAsked && !result.isDone()) {
-        isThirdAsked = true;
-        callCopy(thirdId, batch);
+    private void askCopy(int index) {
+      askedMask |= 1 << index;
+      callCopy(index, batch.withMode(batch.mode(), witnessIndex));
+    }
+
+    /** The witness need not read while its confirmation may still complete the reader's answers. */
+    private void hedge() {
+      hedgeTo(standbyIndex);
+      if (fullAnswers[readerIndex] == null || confirmation != null) {
+        hedgeTo(witnessIndex);
       }
     }
 
-    private void callCopy(String nodeId, Batch request) {
+    private void hedgeTo(int index) {
+      if (!result.isDone()
+          && ((askedMask | failedMask) & 1 << index) == 0
+          && fullAnswers[index] == null) {
+        onHedge.run();
+        askCopy(index);
+      }
+    }
+
+    private void callCopy(int index, Batch request) {
+      String nodeId = slot.nodeIds().get(index);
       loop.onComplete(
           context.getNetwork().call(nodeId, AggregateProtocol.COUNT, request, deadlineMillis, loop),
-          answers -> handleAnswers(nodeId, request, answers),
+          answers -> handleAnswers(index, request, answers),
           _ -> {
-            if (request.isRead() == batch.isRead()) {
-              addFailure();
+            if (!isStandbyCall(request)) {
+              addFailure(index);
             }
           });
     }
 
+    private boolean isStandbyCall(Batch request) {
+      return request.mode() == Mode.STORE && batch.mode() == Mode.READ;
+    }
+
     /** Whichever side has the newer placement passes it on, so neither needs the controller. */
-    private void handleAnswers(String nodeId, Batch request, Answers answers) {
+    private void handleAnswers(int index, Batch request, Answers answers) {
       if (answers.epoch() < placement.epoch()) {
-        callCopy(nodeId, request.withPlacement(Codec.encode(placement)));
+        callCopy(index, request.withPlacement(Codec.encode(placement)));
       } else if (answers.epoch() > placement.epoch()) {
         view.adoptPlacement(Codec.decode(answers.contents().getFirst(), Placement.class));
         finish(List.of());
-      } else if (request.isRead() != batch.isRead()) {
-        recordStored(nodeId, getNowMicros() - startMicros);
-      } else {
-        silentIds.remove(nodeId);
-        if (first == null) {
-          first = answers;
-        } else if (!silentIds.isEmpty()) {
-          recordQuorum();
-          finish(List.of(first, answers));
+      } else if (isStandbyCall(request)) {
+        if (getNowMicros() - startMicros < getHedgeDelayMicros()) {
+          roles.recordPrompt(index);
         }
+      } else if (!hasQuorum) {
+        addAnswers(index, request.mode(), answers);
       }
     }
 
-    private void recordQuorum() {
+    private void addAnswers(int index, Mode mode, Answers answers) {
+      if (mode == Mode.CONFIRM && !answers.coverage().equals(Coverage.NONE)) {
+        confirmation = answers;
+      } else {
+        fullAnswers[index] = answers;
+        for (int otherIndex = 0; otherIndex < COPY_COUNT; otherIndex++) {
+          Answers other = fullAnswers[otherIndex];
+          if (other != null && otherIndex != index) {
+            finishQuorum(other, answers, CopyRoles.getThirdIndex(index, otherIndex));
+            return;
+          }
+        }
+      }
+      Answers read = fullAnswers[readerIndex];
+      if (read == null || confirmation == null) {
+        return;
+      }
+      if (read.coverage().includes(confirmation.coverage())) {
+        finishQuorum(read, confirmation, standbyIndex);
+      } else {
+        roles.recordLagging(readerIndex);
+        hedge();
+      }
+    }
+
+    private void finishQuorum(Answers first, Answers second, int silentIndex) {
+      hasQuorum = true;
       hasOutage = false;
       long latencyMicros = Math.min(getNowMicros() - startMicros, 2 * getHedgeDelayMicros());
       meanLatencyMicros += (latencyMicros - meanLatencyMicros) / SMOOTHING_CALL_COUNT;
-      if (batch.isRead() && !silentIds.contains(thirdId)) {
-        setStandby(silentIds.getFirst());
+      if (silentIndex != standbyIndex && !batch.sections().isEmpty()) {
+        roles.recordSilent(silentIndex);
       }
+      finish(List.of(first, second));
     }
 
-    private void addFailure() {
-      askThirdCopy();
-      if (++failureCount == slot.nodeIds().size() - 1) {
+    private void addFailure(int index) {
+      failedMask |= 1 << index;
+      if (Integer.bitCount(failedMask) < COPY_COUNT - 1) {
+        hedge();
+      } else if (!hasQuorum) {
         hasOutage = true;
         finish(List.of());
       }

@@ -11,8 +11,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.core.config.Role;
+import labeljoin.node.NodeServices;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
+import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +37,8 @@ class AggregateCallTest {
         .getNetwork()
         .setFilter(
             (_, receiverId, _, request) -> {
-              if (request instanceof AggregateProtocol.Batch batch && batch.isRead()) {
+              if (request instanceof AggregateProtocol.Batch batch
+                  && batch.mode() != AggregateProtocol.Mode.STORE) {
                 readCounts.merge(receiverId, 1, Integer::sum);
               }
               return false;
@@ -59,6 +62,53 @@ class AggregateCallTest {
     sendPayments(caller, 50);
     assertThat(readCounts.get(reader.getId())).isGreaterThan(45);
     checkCounts();
+  }
+
+  /** The reader fetches those batches from its peers only after the card's next payment. */
+  @Test
+  void theWitnessSuppliesTheRowsThatTheReaderHasMissed() {
+    String missedId = scorers.get(0).getId();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (_, receiverId, endpoint, _) ->
+                receiverId.equals(missedId) && endpoint.equals(AggregateProtocol.COUNT));
+    for (int count = 0; count < 200; count++) {
+      sendPayment(scorers.get(simulator.getRandom().nextInt(scorers.size())));
+      simulator.runForMillis(simulator.getRandom().nextInt(30));
+    }
+
+    checkCounts();
+  }
+
+  /** Only the join has an old request, and only the other two copies can read the join. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderThatLacksAnAppliedCutDoesNotAnswerByItself(boolean readsAppliedCut) {
+    String readerId = scorers.getFirst().getId();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, _, endpoint, _) ->
+                senderId.equals(readerId) && endpoint.name().equals("join.scan"));
+    long oldTime = simulator.getEventTime() - 2 * AggregateCluster.HOUR_MILLIS;
+    score(scorers.get(1), createRequest("old", oldTime, "m", "c", 1, 0));
+    NodeServices services = fixture.cluster.getScorer(scorers.get(1).getId()).services();
+    long cut = simulator.await(services.cuts().flush(TIMEOUT_MILLIS), TIMEOUT_MILLIS).number();
+    if (readsAppliedCut) {
+      scorers.getFirst().setPaused(true);
+      while (simulator.await(services.aggregates().readAppliedCut(), TIMEOUT_MILLIS) < cut) {
+        simulator.runForMillis(1);
+      }
+      scorers.getFirst().setPaused(false);
+    } else {
+      simulator.runForMillis(1500);
+    }
+    score(scorers.getFirst(), createRequest("new", simulator.getEventTime(), "m", "c", 1, 0));
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    fixture.applyCuts();
+
+    assertThat(fixture.readAggregates("new").getFirst()).containsEntry("card_count", 1.0);
   }
 
   /** Every copy has the fault, since the merge with a complete one would hide it. */
@@ -95,19 +145,22 @@ class AggregateCallTest {
   private long sendPayments(SimulatedMachine scorer, int count) {
     long maxLatencyMillis = 0;
     for (int index = 0; index < count; index++) {
-      String card = "c" + requestIds.size() % 10;
-      requestIds.add("r" + requestIds.size());
       long startMillis = simulator.getNowMillis();
-      simulator.await(
-          fixture.cluster.score(
-              scorer.getId(),
-              createRequest(requestIds.getLast(), simulator.getEventTime(), card, card, 1, 0),
-              TIMEOUT_MILLIS),
-          TIMEOUT_MILLIS);
+      sendPayment(scorer);
       maxLatencyMillis = Math.max(maxLatencyMillis, simulator.getNowMillis() - startMillis);
       simulator.runForMillis(20);
     }
     return maxLatencyMillis;
+  }
+
+  private void sendPayment(SimulatedMachine scorer) {
+    String card = "c" + requestIds.size() % 10;
+    requestIds.add("r" + requestIds.size());
+    score(scorer, createRequest(requestIds.getLast(), simulator.getEventTime(), card, card, 1, 0));
+  }
+
+  private void score(SimulatedMachine scorer, ScoreRequest request) {
+    simulator.await(fixture.cluster.score(scorer.getId(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
   }
 
   private void checkCounts() {

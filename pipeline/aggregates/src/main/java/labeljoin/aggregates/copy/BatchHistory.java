@@ -47,6 +47,14 @@ final class BatchHistory {
     this.incarnation = incarnation;
   }
 
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
   long getByteCount() {
     return byteCount;
   }

@@ -294,7 +294,8 @@ public final class CopyHost {
     Placement placement = applyPlacement();
     if (batch.epoch() != epoch) {
       List<byte[]> contents = batch.epoch() < epoch ? List.of(Codec.encode(placement)) : List.of();
-      return CompletableFuture.completedFuture(new Answers(epoch, 0, 0, contents));
+      return CompletableFuture.completedFuture(
+          new Answers(epoch, 0, AggregateProtocol.Coverage.NONE, 0, contents));
     }
     return getCopy(batch.slotId()).answerBatch(batch);
   }

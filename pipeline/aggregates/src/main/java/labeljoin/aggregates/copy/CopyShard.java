@@ -1,9 +1,11 @@
 package labeljoin.aggregates.copy;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
 import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.aggregate.KeyRows;
@@ -41,6 +43,7 @@ final class CopyShard {
 
   private static final long MAX_SLICE_NANOS = 5_000_000;
   private static final int CHANGES_PER_STEP = 64;
+  private static final int RECENT_KEYS_MEMORY_DIVISOR = 32;
 
   private final Clock clock;
   private final EventLoop thread;
@@ -48,7 +51,9 @@ final class CopyShard {
   private final HashStore store;
   private final SeriesIndex index;
   private final IndexMaintenance maintenance;
+  private final RecentKeys recentKeys = new RecentKeys();
   private final byte @Nullable [] initialMetadata;
+  private volatile long recentKeyBytes;
 
   CopyShard(CopyContext copyContext, EventLoop thread, List<Series> allSeries, HashStore store) {
     NodeContext context = copyContext.node();
@@ -85,7 +90,7 @@ final class CopyShard {
   }
 
   long getMemoryBytes() {
-    return maintenance.getMemoryBytes();
+    return maintenance.getMemoryBytes() + recentKeyBytes;
   }
 
   long getDiskBytes() {
@@ -102,16 +107,38 @@ final class CopyShard {
   }
 
   void setMemoryBytes(long memoryBytes) {
-    loop.execute(() -> index.setMaxMemoryBytes(memoryBytes));
+    loop.execute(
+        () -> {
+          recentKeys.setMaxBytes(memoryBytes / RECENT_KEYS_MEMORY_DIVISOR);
+          recentKeyBytes = recentKeys.getByteCount();
+          index.setMaxMemoryBytes(memoryBytes - recentKeyBytes);
+        });
   }
 
-  /** Stores the requests, and calls {@code onAnswers} with their encoded answers. */
-  void answerRequests(byte[] requests, Consumer<byte[]> onAnswers) {
-    loop.execute(() -> index.answerBatch(requests, loop, onAnswers));
+  /**
+   * Stores requests of a batch before {@code endPosition}, and calls {@code onAnswers} with their
+   * encoded answers. It omits those that a peer with the coverage {@code assumed} gives as well.
+   */
+  void answerRequests(
+      byte[] requests, long endPosition, Coverage assumed, Consumer<byte[]> onAnswers) {
+    loop.execute(
+        () -> {
+          BitSet selected =
+              assumed.equals(Coverage.NONE)
+                  ? null
+                  : recentKeys.selectRecentKeys(requests, assumed.position());
+          recentKeys.addKeys(requests, endPosition);
+          index.answerBatch(requests, selected, loop, onAnswers);
+        });
   }
 
-  void storeRequests(byte[] requests) {
-    loop.execute(() -> index.storeRequests(requests));
+  /** Stores requests of batches before {@code endPosition}. */
+  void storeRequests(byte[] requests, long endPosition) {
+    loop.execute(
+        () -> {
+          recentKeys.addKeys(requests, endPosition);
+          index.storeRequests(requests);
+        });
   }
 
   /** Stores the join's changes in slices, between which later calls take effect. */

@@ -2,6 +2,7 @@ package labeljoin.aggregates.copy;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
 import labeljoin.aggregates.placement.PlacementProtocol;
@@ -37,12 +38,16 @@ final class PeerLink {
   private Lease.Start listingStart;
   private long peerIncarnation;
   private long position;
+
+  /** This copy has each of the peer's batches before this position, but for those of a gap. */
+  private long coveredPosition;
+
   private long gapCount;
   private long requiredCut = UNKNOWN_CUT;
   private boolean hasLastCallFailed;
 
-  /** Whether the peer's last request said that it is in sync with this copy. */
-  private boolean isPeerInSync;
+  /** The same of the peer, by its last request. Negative unless it is in sync with this copy. */
+  private long peerCoveredPosition = -1;
 
   PeerLink(CopyContext context, EventLoop loop, SlotCopy copy, String peerId) {
     this.context = context;
@@ -59,11 +64,22 @@ final class PeerLink {
 
   /** Returns whether each side could answer without the third copy, or the peer is unreachable. */
   boolean isStartComplete() {
-    return hasLastCallFailed || (isPeerInSync && isInSync(copy.getAppliedCut()));
+    return hasLastCallFailed || (peerCoveredPosition >= 0 && isInSync(copy.getAppliedCut()));
   }
 
-  void setPeerInSync(boolean isInSync) {
-    isPeerInSync = isInSync;
+  /** It needs no lease, since it says nothing of the peer's later batches. */
+  Coverage getCoverage(long appliedCut) {
+    return appliedCut >= requiredCut
+        ? new Coverage(peerIncarnation, coveredPosition, appliedCut)
+        : Coverage.NONE;
+  }
+
+  long getPeerCoveredPosition() {
+    return peerCoveredPosition;
+  }
+
+  void setPeerCoveredPosition(long position) {
+    peerCoveredPosition = position;
   }
 
   String getPeerId() {
@@ -84,7 +100,8 @@ final class PeerLink {
             peerIncarnation,
             position,
             missingIds.toLongArray(),
-            isInSync(copy.getAppliedCut()));
+            isInSync(copy.getAppliedCut()),
+            coveredPosition);
     loop.onComplete(
         context
             .node()
@@ -112,6 +129,7 @@ final class PeerLink {
     boolean isBehind = !missingIds.isEmpty();
     if (!isBehind) {
       lease.renewFrom(listingStart);
+      coveredPosition = position;
     }
     for (long id : reply.receivedIds()) {
       if (!copy.containsBatch(id)) {
@@ -123,6 +141,7 @@ final class PeerLink {
     listingStart = start;
     if (missingIds.isEmpty()) {
       lease.renewFrom(start);
+      coveredPosition = position;
     }
     loop.scheduleMillis(isBehind ? 0 : PERIOD_MILLIS, this::sendRequest);
   }

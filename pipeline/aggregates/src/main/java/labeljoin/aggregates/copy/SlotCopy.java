@@ -1,12 +1,12 @@
 package labeljoin.aggregates.copy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
+import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
+import labeljoin.aggregates.copy.AggregateProtocol.Mode;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncReply;
 import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
 import labeljoin.aggregates.placement.Layout;
@@ -14,6 +14,7 @@ import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a slot's copy on this scorer. Its state is derived, so nothing is synced
@@ -24,6 +25,9 @@ import labeljoin.core.runtime.NodeContext;
 final class SlotCopy {
   /** A read waits for the shards to store at most this much of earlier batches. */
   private static final int MAX_UNSTORED_BYTES = 32 << 10;
+
+  /** A peer may answer by itself while it applies each cut within one or two of these periods. */
+  private static final long CUT_SAMPLE_PERIOD_MILLIS = 400;
 
   private final NodeContext context;
   private final Slot slot;
@@ -36,6 +40,11 @@ final class SlotCopy {
   private final List<byte[]> unstoredSections = new ArrayList<>();
   private int unstoredBytes;
   private long minCut;
+
+  /** This copy confirms only the answers of a peer that has applied this cut. */
+  private long minReaderCut;
+
+  private long sampledCut;
 
   SlotCopy(
       CopyContext copyContext,
@@ -55,6 +64,7 @@ final class SlotCopy {
             .filter(nodeId -> !nodeId.equals(context.getSelf().id()))
             .map(nodeId -> new PeerLink(copyContext, loop, this, nodeId))
             .toList();
+    loop.repeatMillis(CUT_SAMPLE_PERIOD_MILLIS, this::sampleAppliedCut);
   }
 
   void start() {
@@ -125,23 +135,63 @@ final class SlotCopy {
       storeBatch(batch.id(), batch.sections());
       throw createRefusal("not in sync");
     }
-    Answers empty = new Answers(batch.epoch(), getAppliedCut(), shards.size(), List.of());
-    if (!batch.isRead()) {
-      storeBatch(batch.id(), batch.sections());
-      return CompletableFuture.completedFuture(empty);
+    if (batch.sections().isEmpty()) {
+      minReaderCut = Math.max(minReaderCut, getAppliedCut());
     }
-    history.addBatch(batch.id(), batch.sections(), context.getClock().getMonotonicMillis());
+    Answers header =
+        new Answers(batch.epoch(), getAppliedCut(), getCoverage(batch), shards.size(), List.of());
+    if (batch.mode() == Mode.STORE) {
+      storeBatch(batch.id(), batch.sections());
+      return CompletableFuture.completedFuture(header);
+    }
     flushSections();
-    PendingAnswers pending = new PendingAnswers(empty, batch.sections().size() * shards.size());
+    history.addBatch(batch.id(), batch.sections(), context.getClock().getMonotonicMillis());
+    Coverage assumed = batch.mode() == Mode.CONFIRM ? header.coverage() : Coverage.NONE;
+    PendingAnswers pending = new PendingAnswers(header, batch.sections().size() * shards.size());
     int contentIndex = 0;
     for (byte[] section : batch.sections()) {
       byte[][] requestsByShard = splitter.splitRows(List.of(section));
-      for (int index = 0; index < shards.size(); index++) {
-        pending.requestContent(contentIndex++, shards.get(index), requestsByShard[index]);
+      for (int index = 0; index < shards.size(); index++, contentIndex++) {
+        if (requestsByShard[index].length > 0) {
+          shards
+              .get(index)
+              .answerRequests(
+                  requestsByShard[index],
+                  history.getEndPosition(),
+                  assumed,
+                  pending.expectContent(contentIndex));
+        }
       }
     }
     pending.countDown();
     return pending.result;
+  }
+
+  /** See {@link Answers#coverage}. */
+  private Coverage getCoverage(Batch batch) {
+    PeerLink link = findLink(slot.nodeIds().get(batch.peerIndex() % slot.nodeIds().size()));
+    if (link == null) {
+      return Coverage.NONE;
+    } else if (batch.mode() != Mode.CONFIRM) {
+      return link.getCoverage(getAppliedCut());
+    }
+    return link.getPeerCoveredPosition() < 0
+        ? Coverage.NONE
+        : new Coverage(history.getIncarnation(), link.getPeerCoveredPosition(), minReaderCut);
+  }
+
+  private @Nullable PeerLink findLink(String peerId) {
+    for (PeerLink link : links) {
+      if (link.getPeerId().equals(peerId)) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  private void sampleAppliedCut() {
+    minReaderCut = Math.max(minReaderCut, sampledCut);
+    sampledCut = getAppliedCut();
   }
 
   private ServiceException createRefusal(String state) {
@@ -172,7 +222,7 @@ final class SlotCopy {
     unstoredBytes = 0;
     for (int index = 0; index < shards.size(); index++) {
       if (requestsByShard[index].length > 0) {
-        shards.get(index).storeRequests(requestsByShard[index]);
+        shards.get(index).storeRequests(requestsByShard[index], history.getEndPosition());
       }
     }
   }
@@ -184,10 +234,10 @@ final class SlotCopy {
   SyncReply answerPeer(String peerId, SyncRequest request) {
     history.dropOldBatches(context.getClock().getMonotonicMillis());
     SyncReply reply = history.createReply(request);
-    for (PeerLink link : links) {
-      if (link.getPeerId().equals(peerId)) {
-        link.setPeerInSync(request.isInSync() && !reply.hasGap());
-      }
+    PeerLink link = findLink(peerId);
+    if (link != null) {
+      link.setPeerCoveredPosition(
+          request.isInSync() && !reply.hasGap() ? request.coveredPosition() : -1);
     }
     return reply;
   }
@@ -195,42 +245,5 @@ final class SlotCopy {
   void followCut(long joinedCut) {
     flushSections();
     follower.followCut(joinedCut);
-  }
-
-  /** Collects the shards' answers. The thread of the last one sends the reply. */
-  private static final class PendingAnswers {
-    final CompletableFuture<Answers> result = new CompletableFuture<>();
-    private final Answers header;
-    private final byte[][] contents;
-
-    /** The host holds one count until it has requested every content. */
-    private final AtomicInteger remainingCount = new AtomicInteger(1);
-
-    PendingAnswers(Answers header, int contentCount) {
-      this.header = header;
-      contents = new byte[contentCount][];
-    }
-
-    void requestContent(int index, CopyShard shard, byte[] requests) {
-      if (requests.length == 0) {
-        contents[index] = requests;
-        return;
-      }
-      remainingCount.incrementAndGet();
-      shard.answerRequests(
-          requests,
-          answers -> {
-            contents[index] = answers;
-            countDown();
-          });
-    }
-
-    void countDown() {
-      if (remainingCount.decrementAndGet() == 0) {
-        result.complete(
-            new Answers(
-                header.epoch(), header.appliedCut(), header.shardCount(), Arrays.asList(contents)));
-      }
-    }
   }
 }

@@ -15,11 +15,13 @@ import labeljoin.core.record.PredictionRecord;
  * <pre>
  * answer: 0 (u8) | the sorted rows of a small key's longest window; another copy may have further ones
  *       | 1 (u8) | the values of a large key or of a series of frauds, by that copy alone (f64)
+ *       | 2 (u8): omitted, since the other copy's answer suffices
  * </pre>
  */
 public final class AnswerMerger {
   static final int ROWS = 0;
   static final int VALUES = 1;
+  static final int OMITTED = 2;
 
   private static final int ID_FILTER_WORD_COUNT = 64;
 
@@ -65,6 +67,13 @@ public final class AnswerMerger {
     query = Query.readQuery(queries, requests);
     int newerStart = skipAnswer(newer);
     int olderStart = skipAnswer(older);
+    if (newer.getArray()[newerStart] == OMITTED) {
+      newer = older;
+      newerStart = olderStart;
+    } else if (older.getArray()[olderStart] == OMITTED) {
+      older = newer;
+      olderStart = newerStart;
+    }
     if (newer.getArray()[newerStart] == VALUES) {
       readValues(newer.getArray(), newerStart);
     } else if (older.getArray()[olderStart] == VALUES) {
@@ -90,9 +99,10 @@ public final class AnswerMerger {
   /** Returns the offset at which the answer starts. */
   private int skipAnswer(ByteReader answers) {
     int start = answers.getPosition();
-    if (answers.readUnsignedByte() == ROWS) {
+    int kind = answers.readUnsignedByte();
+    if (kind == ROWS) {
       RowCodec.skipRows(answers);
-    } else {
+    } else if (kind == VALUES) {
       answers.skip(Double.BYTES * query.values.length);
     }
     return start;

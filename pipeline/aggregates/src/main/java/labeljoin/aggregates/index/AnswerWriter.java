@@ -59,6 +59,7 @@ final class AnswerWriter implements Query.DistinctSource {
     tree.totalsViews.computeWindows(tree, sum, scratch);
     long rowCount = query.totalsByWindow[series.getWindowCount() - 1].rowCount;
     if (rowCount > storage.rules.shape().maxSmallKeyRowCount()) {
+      tree.hasBeenLarge = true;
       currentTree = tree;
       query.computeValues(this);
       writeValues(answers);

@@ -2,6 +2,7 @@ package labeljoin.aggregates.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -87,6 +88,15 @@ public final class SeriesIndex {
    * requests are then tried again on {@code loop}, which is this index's.
    */
   public void answerBatch(byte[] requests, EventLoop loop, Consumer<byte[]> onAnswers) {
+    answerBatch(requests, null, loop, onAnswers);
+  }
+
+  /**
+   * Does the same for a batch that another copy answers in full, unless {@code selected} is null.
+   * It then omits all answers but the rows of the small keys of the requests at those indexes.
+   */
+  public void answerBatch(
+      byte[] requests, @Nullable BitSet selected, EventLoop loop, Consumer<byte[]> onAnswers) {
     store.adoptCompactions();
     answers.clear(MAX_RETAINED_ANSWER_BYTES);
     IntArrayList coldOffsets = null;
@@ -94,10 +104,12 @@ public final class SeriesIndex {
     for (int count = 0; reader.getRemaining() > 0; count++) {
       int start = reader.getPosition();
       if (count % PREFETCHED_KEY_COUNT == 0) {
-        prefetchKeys(requests, start, reader.getRemaining(), true);
+        prefetchKeys(requests, start, reader.getRemaining(), selected == null);
       }
       KeyRows.skip(reader);
-      if (!tryWriteAnswer(requests, start, answers)) {
+      if (selected != null && (!selected.get(count) || needsOnlyOneCopy(requests, start))) {
+        answers.writeByte(AnswerMerger.OMITTED);
+      } else if (!tryWriteAnswer(requests, start, answers)) {
         coldOffsets = coldOffsets == null ? new IntArrayList() : coldOffsets;
         coldOffsets.add(start);
         coldOffsets.add(answers.getSize());
@@ -110,6 +122,14 @@ public final class SeriesIndex {
       new ColdBatch(this, loop, requests, answers.toByteArray(), coldOffsets, onAnswers)
           .scheduleAttempt();
     }
+  }
+
+  private boolean needsOnlyOneCopy(byte[] requests, int start) {
+    CachedTree cached =
+        trees.findTree(
+            ByteReader.getLong(requests, start), ByteReader.getLong(requests, start + Long.BYTES));
+    return (cached != null && cached.tree.hasBeenLarge)
+        || queries[requests[start + KeyRows.KEY_BYTES]].series.isFraud();
   }
 
   /** Stores requests that need no answer. */

@@ -23,6 +23,9 @@ final class SeriesTree extends RowTable {
   /** Whether pages or views may have been added since it was last cleared. */
   boolean hasGrown = true;
 
+  /** Whether a request has found too many rows in its longest window to list them. */
+  boolean hasBeenLarge;
+
   private final TreeStorage storage;
   private final LongArrayList deletedNumbers = new LongArrayList(0);
   private Page root;

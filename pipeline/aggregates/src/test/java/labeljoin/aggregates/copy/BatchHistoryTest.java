@@ -45,6 +45,6 @@ class BatchHistoryTest {
   }
 
   private static SyncReply requestBatch(BatchHistory history, long position, long id) {
-    return history.createReply(new SyncRequest(0, INCARNATION, position, new long[] {id}, true));
+    return history.createReply(new SyncRequest(0, INCARNATION, position, new long[] {id}, true, 0));
   }
 }
