@@ -1,10 +1,10 @@
 package labeljoin.connectors.parquet;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import labeljoin.connectors.table.NamedRow;
 import labeljoin.connectors.table.PlainNumbers;
 import labeljoin.connectors.table.TableException;
-import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
@@ -33,12 +33,13 @@ final class DecodedColumn {
   private final Kind kind;
   private final int scale;
 
-  private final boolean[] isPresent;
+  final boolean[] isPresent;
 
-  /** By row: an integer, the bits of a double, or 0 or 1. Empty for a binary column. */
-  private final long[] numbers;
+  /** By row: an integer, the bits of a float or a double, or 0 or 1. Empty for a binary column. */
+  final long[] numbers;
 
-  private final byte[][] binaries;
+  final byte[][] binaries;
+
   private int decodedCount;
   private @Nullable TableException failure;
 
@@ -73,31 +74,33 @@ final class DecodedColumn {
     };
   }
 
-  /** Takes the next values of {@code reader}. After an exception, call {@link #setFailure}. */
-  void readValues(ColumnReader reader) {
-    int maxDefinitionLevel = reader.getDescriptor().getMaxDefinitionLevel();
-    PrimitiveType.PrimitiveTypeName typeName = type.getPrimitiveTypeName();
-    int row = 0;
-    try {
-      for (; row < isPresent.length; row++) {
-        if (reader.getCurrentDefinitionLevel() == maxDefinitionLevel) {
-          switch (typeName) {
-            case BOOLEAN -> numbers[row] = reader.getBoolean() ? 1 : 0;
-            case INT32 -> numbers[row] = reader.getInteger();
-            case INT64 -> numbers[row] = reader.getLong();
-            case FLOAT -> numbers[row] = Double.doubleToRawLongBits(reader.getFloat());
-            case DOUBLE -> numbers[row] = Double.doubleToRawLongBits(reader.getDouble());
-            // The values of a dictionary share their arrays.
-            case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 ->
-                binaries[row] = reader.getBinary().copy().getBytesUnsafe();
-          }
-          isPresent[row] = true;
-        }
-        reader.consume();
+  /** Puts the values that {@code ids} name into consecutive rows. Rows share their arrays. */
+  void copyValues(int start, DecodedColumn dictionary, int[] ids, int count) {
+    if (binaries.length > 0) {
+      for (int index = 0; index < count; index++) {
+        binaries[start + index] = dictionary.binaries[ids[index]];
       }
-    } finally {
-      decodedCount = row;
+    } else {
+      for (int index = 0; index < count; index++) {
+        numbers[start + index] = dictionary.numbers[ids[index]];
+      }
     }
+  }
+
+  /** Completes the next rows, by moving their consecutive values to the rows that have one. */
+  void spreadValues(boolean[] hasValue, int valueCount) {
+    int source = decodedCount + valueCount - 1;
+    for (int row = decodedCount + hasValue.length - 1;
+        row > source && source >= decodedCount;
+        row--) {
+      if (hasValue[row - decodedCount] && binaries.length > 0) {
+        binaries[row] = binaries[source--];
+      } else if (hasValue[row - decodedCount]) {
+        numbers[row] = numbers[source--];
+      }
+    }
+    System.arraycopy(hasValue, 0, isPresent, decodedCount, hasValue.length);
+    decodedCount += hasValue.length;
   }
 
   int getDecodedCount() {
@@ -120,10 +123,20 @@ final class DecodedColumn {
       case BOOLEAN -> Boolean.valueOf(numbers[row] != 0);
       case INT32 -> Integer.valueOf((int) numbers[row]);
       case INT64 -> Long.valueOf(numbers[row]);
-      case FLOAT -> Float.valueOf((float) Double.longBitsToDouble(numbers[row]));
+      case FLOAT -> Float.valueOf(Float.intBitsToFloat((int) numbers[row]));
       case DOUBLE -> Double.valueOf(Double.longBitsToDouble(numbers[row]));
       case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 -> Binary.fromConstantByteArray(binaries[row]);
     };
+  }
+
+  /** Returns the text of a usual string or integer, which is exact; otherwise null. */
+  @Nullable String findExactText(int row) {
+    if (isPresent[row] && kind == Kind.TEXT) {
+      String text = new String(binaries[row], StandardCharsets.UTF_8);
+      return text.indexOf('\ufffd') < 0 ? text : null;
+    }
+    long integer = findPlainInteger(row);
+    return integer == NamedRow.NO_INTEGER ? null : Long.toString(integer);
   }
 
   boolean isBinary(int row) {
@@ -137,7 +150,9 @@ final class DecodedColumn {
   float findPlainFloat(int row) {
     if (!isPresent[row]) {
       return Float.NaN;
-    } else if (kind == Kind.FLOAT || kind == Kind.DOUBLE) {
+    } else if (kind == Kind.FLOAT) {
+      return Float.intBitsToFloat((int) numbers[row]);
+    } else if (kind == Kind.DOUBLE) {
       return (float) Double.longBitsToDouble(numbers[row]);
     }
     return kind == Kind.SCALED_INTEGER ? PlainNumbers.scaleToFloat(numbers[row], scale) : Float.NaN;

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -23,11 +24,9 @@ import labeljoin.connectors.table.TableException;
 import labeljoin.connectors.table.TableReader;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.ParquetRuntimeException;
-import org.apache.parquet.column.ColumnReader;
-import org.apache.parquet.column.impl.ColumnReadStoreImpl;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.ParquetDecodingException;
@@ -98,11 +97,11 @@ public record ParquetTable(Path path) implements Table {
     private final List<Type> fields;
     private final List<String> names;
     private final Map<String, Integer> indexesByName = new ConcurrentHashMap<>();
-    private final @Nullable ColumnReader[] columns;
+    private final @Nullable PageDecoder[] columns;
     private final @Nullable TableException[] failures;
     private int[] selectedIndexes = new int[0];
     private MessageType schema = new MessageType("row");
-    private @Nullable ColumnReadStoreImpl store;
+    private @Nullable PageReadStore group;
 
     /** The decoded rows, by column index. A column that is not selected is null. */
     private DecodedColumn[] batch = new DecodedColumn[0];
@@ -126,7 +125,7 @@ public record ParquetTable(Path path) implements Table {
               .filter(field -> field.isPrimitive() && !field.isRepetition(Type.Repetition.REPEATED))
               .toList();
       names = fields.stream().map(Type::getName).toList();
-      columns = new ColumnReader[names.size()];
+      columns = new PageDecoder[names.size()];
       failures = new TableException[names.size()];
       selectColumns(IntStream.range(0, names.size()).boxed().collect(Collectors.toSet()));
     }
@@ -181,16 +180,10 @@ public record ParquetTable(Path path) implements Table {
     private boolean readBatch() {
       try {
         while (remainingRowCount == 0) {
-          PageReadStore group = file.readNextRowGroup();
+          group = file.readNextRowGroup();
           if (group == null) {
             return false;
           }
-          store =
-              new ColumnReadStoreImpl(
-                  group,
-                  new GroupRecordConverter(schema).getRootConverter(),
-                  schema,
-                  file.getFileMetaData().getCreatedBy());
           Arrays.fill(columns, null);
           remainingRowCount = group.getRowCount();
         }
@@ -202,7 +195,8 @@ public record ParquetTable(Path path) implements Table {
         batch = new DecodedColumn[names.size()];
         Arrays.stream(selectedIndexes).parallel().forEach(this::readColumn);
         return true;
-      } catch (IOException | ParquetRuntimeException e) {
+      } catch (IOException | RuntimeException e) {
+        // The library throws any kind of exception for a damaged page header.
         throw new TableException(
             path + " cannot be read after row " + rowNumber + ": " + e.getMessage(), e);
       }
@@ -212,38 +206,43 @@ public record ParquetTable(Path path) implements Table {
       DecodedColumn values = new DecodedColumn(fields.get(index).asPrimitiveType(), batchRowCount);
       try {
         if (failures[index] == null) {
-          values.readValues(getColumnReader(index));
+          getDecoder(index).readRows(values);
         }
-      } catch (ParquetRuntimeException e) {
-        Throwable cause =
-            Throwables.getCausalChain(e).stream()
-                .filter(IOException.class::isInstance)
-                .findFirst()
-                .orElse(e);
-        failures[index] =
-            new TableException(
-                "%s: column %s cannot be read after row %d: %s"
-                    .formatted(
-                        path,
-                        names.get(index),
-                        rowNumber + values.getDecodedCount(),
-                        cause.getMessage()),
-                e);
+      } catch (IOException | ParquetRuntimeException e) {
+        failures[index] = describeFailure(index, values, e);
+      } catch (RuntimeException e) {
+        failures[index] = describeFailure(index, values, new IOException("a page is damaged", e));
       }
       values.setFailure(failures[index]);
       batch[index] = values;
     }
 
-    private ColumnReader getColumnReader(int index) {
-      ColumnReader column = columns[index];
+    private TableException describeFailure(int index, DecodedColumn values, Exception e) {
+      Throwable cause =
+          Throwables.getCausalChain(e).stream()
+              .filter(IOException.class::isInstance)
+              .findFirst()
+              .orElse(e);
+      return new TableException(
+          "%s: column %s cannot be read after row %d: %s"
+              .formatted(
+                  path, names.get(index), rowNumber + values.getDecodedCount(), cause.getMessage()),
+          e);
+    }
+
+    private PageDecoder getDecoder(int index) throws IOException {
+      PageDecoder column = columns[index];
       if (column == null) {
         String name = names.get(index);
         if (isDuplicate(name)) {
           throw new ParquetDecodingException("two columns have this name");
         }
+        ColumnDescriptor descriptor = schema.getColumnDescription(new String[] {name});
         column =
-            Objects.requireNonNull(store)
-                .getColumnReader(schema.getColumnDescription(new String[] {name}));
+            new PageDecoder(
+                Objects.requireNonNull(group).getPageReader(descriptor),
+                descriptor,
+                file.getFileMetaData().getCreatedBy());
         columns[index] = column;
       }
       return column;
@@ -315,6 +314,12 @@ public record ParquetTable(Path path) implements Table {
       }
 
       @Override
+      public @Nullable Temporal findTimestamp(int columnIndex) {
+        Object value = values[columnIndex].getValue(index);
+        return value == null ? null : ParquetValues.findTimestamp(value, values[columnIndex].type);
+      }
+
+      @Override
       public boolean isText(int columnIndex) {
         return values[columnIndex].isBinary(index)
             && switch (values[columnIndex].type.getLogicalTypeAnnotation()) {
@@ -325,6 +330,10 @@ public record ParquetTable(Path path) implements Table {
 
       @Override
       public Cell getCell(int columnIndex) {
+        String exactText = values[columnIndex].findExactText(index);
+        if (exactText != null) {
+          return new Cell(exactText, path, number, names.get(columnIndex));
+        }
         Object value = values[columnIndex].getValue(index);
         String text =
             value == null ? "" : ParquetValues.formatValue(value, values[columnIndex].type);

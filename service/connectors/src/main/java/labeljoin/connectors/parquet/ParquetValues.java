@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
@@ -27,8 +28,11 @@ final class ParquetValues {
   private ParquetValues() {}
 
   static String formatValue(Object value, PrimitiveType type) {
+    Temporal timestamp = findTimestamp(value, type);
+    if (timestamp != null) {
+      return timestamp.toString();
+    }
     return switch (type.getLogicalTypeAnnotation()) {
-      case TimestampLogicalTypeAnnotation timestamp -> formatTimestamp((Long) value, timestamp);
       case DateLogicalTypeAnnotation _ -> LocalDate.ofEpochDay((Integer) value).toString();
       case TimeLogicalTypeAnnotation time ->
           LocalTime.MIDNIGHT
@@ -51,7 +55,8 @@ final class ParquetValues {
       case UUIDLogicalTypeAnnotation _ -> type.stringifier().stringify((Binary) value);
       case Float16LogicalTypeAnnotation _ ->
           Float.toString(Float.float16ToFloat(((Binary) value).get2BytesLittleEndian()));
-      case null, default -> formatPlainValue(value, type);
+      case null, default ->
+          value instanceof Binary bytes ? bytes.toStringUsingUTF8() : value.toString();
     };
   }
 
@@ -64,24 +69,29 @@ final class ParquetValues {
     };
   }
 
-  private static String formatPlainValue(Object value, PrimitiveType type) {
-    if (!(value instanceof Binary bytes)) {
-      return value.toString();
+  /**
+   * Returns null unless {@code type} is a timestamp. One that is not an instant has no zone, so
+   * {@code --time-zone} applies to it.
+   */
+  static @Nullable Temporal findTimestamp(Object value, PrimitiveType type) {
+    if (type.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation timestamp) {
+      Instant time =
+          Instant.EPOCH.plus(
+              (Long) value,
+              switch (timestamp.getUnit()) {
+                case MILLIS -> ChronoUnit.MILLIS;
+                case MICROS -> ChronoUnit.MICROS;
+                case NANOS -> ChronoUnit.NANOS;
+              });
+      return timestamp.isAdjustedToUTC()
+          ? time
+          : LocalDateTime.ofEpochSecond(time.getEpochSecond(), time.getNano(), ZoneOffset.UTC);
     } else if (type.getPrimitiveTypeName() != PrimitiveType.PrimitiveTypeName.INT96) {
-      return bytes.toStringUsingUTF8();
+      return null;
     }
     // Spark and Hive write timestamps in this way.
-    NanoTime time = NanoTime.fromBinary(bytes);
+    NanoTime time = NanoTime.fromBinary((Binary) value);
     return Instant.ofEpochSecond(
-            (time.getJulianDay() - EPOCH_JULIAN_DAY) * 86_400, time.getTimeOfDayNanos())
-        .toString();
-  }
-
-  /** A timestamp that is not an instant has no zone, so {@code --time-zone} applies to it. */
-  private static String formatTimestamp(long value, TimestampLogicalTypeAnnotation type) {
-    Instant time = Instant.EPOCH.plus(value, ChronoUnit.valueOf(type.getUnit().name()));
-    return type.isAdjustedToUTC()
-        ? time.toString()
-        : LocalDateTime.ofInstant(time, ZoneOffset.UTC).toString();
+        (time.getJulianDay() - EPOCH_JULIAN_DAY) * 86_400, time.getTimeOfDayNanos());
   }
 }

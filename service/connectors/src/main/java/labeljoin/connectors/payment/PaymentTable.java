@@ -413,7 +413,10 @@ public final class PaymentTable {
         (label == LabelValue.LABEL_VALUE_LEGIT || label == LabelValue.LABEL_VALUE_WITHDRAWN)
             && labelTime == Times.NONE;
     boolean dateOnly =
-        label != null && mapping.labelTimes != null && mapping.labelTimes.isDateOnly(row);
+        label != null
+            && !isUnreported
+            && mapping.labelTimes != null
+            && mapping.labelTimes.isDateOnly(row);
     return new Payment(
         id, eventTime, merchant, index, isUnreported ? null : label, labelTime, dateOnly, row);
   }

@@ -30,6 +30,8 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
       Set.of("", "na", "n/a", "#n/a", "nan", "null", "\\n");
   private static final Set<String> TRUE_SPELLINGS = Set.of("1", "true", "t", "yes", "y");
   private static final Set<String> FALSE_SPELLINGS = Set.of("0", "false", "f", "no", "n");
+  private static final Optional<Boolean> TRUE = Optional.of(true);
+  private static final Optional<Boolean> FALSE = Optional.of(false);
   private static final Pattern FLOATING_POINT_BIT =
       Pattern.compile("[01](?:[.,]0+)?(?:[eE][-+]?0+)?");
 
@@ -97,6 +99,9 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
 
   /** Returns the boolean that the cell spells, if any. */
   public Optional<Boolean> findBoolean() {
+    if (text.equals("0") || text.equals("1")) {
+      return text.equals("1") ? TRUE : FALSE;
+    }
     String spelling =
         text.length() > 1 && text.charAt(0) <= '1' && FLOATING_POINT_BIT.matcher(text).matches()
             ? text.substring(0, 1)

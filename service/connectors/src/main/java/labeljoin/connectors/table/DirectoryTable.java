@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -274,6 +275,11 @@ public final class DirectoryTable implements Table {
     @Override
     public @Nullable Number findFloatingPoint(int columnIndex) {
       return isInFile(columnIndex) ? row.findFloatingPoint(columnIndex) : null;
+    }
+
+    @Override
+    public @Nullable Temporal findTimestamp(int columnIndex) {
+      return isInFile(columnIndex) ? row.findTimestamp(columnIndex) : null;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package labeljoin.connectors.table;
 
+import java.time.temporal.Temporal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,13 @@ public interface NamedRow {
 
   /** Returns the value if the file stores it as a finite float or double; otherwise null. */
   default @Nullable Number findFloatingPoint(int columnIndex) {
+    return null;
+  }
+
+  /**
+   * Returns an {@code Instant} or a {@code LocalDateTime} if the file stores one; otherwise null.
+   */
+  default @Nullable Temporal findTimestamp(int columnIndex) {
     return null;
   }
 

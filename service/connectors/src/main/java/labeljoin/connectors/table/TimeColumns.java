@@ -1,8 +1,11 @@
 package labeljoin.connectors.table;
 
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -30,6 +33,8 @@ public final class TimeColumns {
   /** It counts as a time zone column only where its value has {@link #ZONE_SHAPE}. */
   private static final String AMBIGUOUS_COLUMN_NAME = "zone";
 
+  private static final long YEAR_10000_SECONDS = 253_402_300_800L;
+
   private record OtherColumns(List<String> columnNames, int[] indexes) {}
 
   private final List<String> names;
@@ -53,24 +58,43 @@ public final class TimeColumns {
   }
 
   public void observe(NamedRow row) {
-    Cell time = getCell(row);
-    parser.observe(time);
-    if (!isZoneGiven) {
-      checkOtherColumns(row, time);
+    if (findTimestamp(row) == null) {
+      parser.observe(getCell(row));
     }
+    checkOtherColumns(row);
   }
 
   public long parse(NamedRow row) {
+    // A caller may have observed only the first rows, so local times are checked here too.
+    Temporal timestamp = findTimestamp(row);
+    if (timestamp instanceof Instant time) {
+      return time.toEpochMilli();
+    } else if (timestamp instanceof LocalDateTime time) {
+      checkOtherColumns(row);
+      return parser.toMillis(time);
+    }
     Cell time = getCell(row);
-    // A caller may have observed only the first rows.
-    if (!isZoneGiven && !time.text().endsWith("Z")) {
-      checkOtherColumns(row, time);
+    if (!time.text().endsWith("Z")) {
+      checkOtherColumns(row);
     }
     return parser.parse(time);
   }
 
   public boolean isDateOnly(NamedRow row) {
-    return parser.isDateOnly(getCell(row));
+    return findTimestamp(row) == null && parser.isDateOnly(getCell(row));
+  }
+
+  /** Returns a stored time that needs no text, since its year is an ordinary one. */
+  private @Nullable Temporal findTimestamp(NamedRow row) {
+    int index = names.size() == 1 ? row.findColumn(names.getFirst()) : -1;
+    Temporal timestamp = index < 0 ? null : row.findTimestamp(index);
+    long seconds =
+        switch (timestamp) {
+          case Instant time -> time.getEpochSecond();
+          case LocalDateTime time -> time.toEpochSecond(ZoneOffset.UTC);
+          case null, default -> -1;
+        };
+    return seconds >= 0 && seconds < YEAR_10000_SECONDS ? timestamp : null;
   }
 
   /** Returns whether {@code row} has a time under any format. */
@@ -126,7 +150,10 @@ public final class TimeColumns {
   }
 
   @SuppressWarnings("ReferenceEquality") // The rows of one pass share their list of names.
-  private void checkOtherColumns(NamedRow row, Cell time) {
+  private void checkOtherColumns(NamedRow row) {
+    if (isZoneGiven) {
+      return;
+    }
     OtherColumns others = otherColumns;
     if (others.columnNames != row.getColumnNames()) {
       List<String> columnNames = row.getColumnNames();
@@ -138,10 +165,10 @@ public final class TimeColumns {
       Cell other = row.getCell(index);
       if (other.text().indexOf(':') > 0
           && TIME_OF_DAY.matcher(other.text()).matches()
-          && parser.isDateOnly(time)) {
-        throw createError(other, "the time of day", time);
-      } else if (isZoneOtherThanUtc(other) && TimeParser.isLocalDateTime(time)) {
-        throw createError(other, "the time zone", time);
+          && isDateOnly(row)) {
+        throw createError(other, "the time of day", getCell(row));
+      } else if (isZoneOtherThanUtc(other) && TimeParser.isLocalDateTime(getCell(row))) {
+        throw createError(other, "the time zone", getCell(row));
       }
     }
   }

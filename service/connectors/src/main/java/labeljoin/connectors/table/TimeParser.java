@@ -417,6 +417,11 @@ public final class TimeParser {
     return new BigDecimal(cell.text().replace(',', '.'));
   }
 
+  /** Applies the zone of the times that have none. */
+  long toMillis(LocalDateTime time) {
+    return toMillis(time, zone);
+  }
+
   private static long toMillis(LocalDateTime time, ZoneId zone) {
     return time.atZone(zone).toInstant().toEpochMilli();
   }
