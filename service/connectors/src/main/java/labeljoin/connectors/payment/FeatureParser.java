@@ -48,47 +48,64 @@ final class FeatureParser {
     this.acceptsInexactText = acceptsInexactText;
   }
 
-  FeatureValues createValues(int rowCount) {
-    return new FeatureValues(types, rowCount);
-  }
-
-  /** Throws {@link TableException} for the first bad cell. */
-  void parseRow(NamedRow row, FeatureValues values, int rowIndex) {
+  /** Converts the plain cells, one column at a time. Call {@link #finishRow} for each row next. */
+  FeatureValues copyPlainCells(NamedRow[] rows) {
+    FeatureValues values = new FeatureValues(types, rows.length);
     for (int feature = 0; feature < types.length; feature++) {
       int column = columnIndexes[feature];
-      if (!copyPlainCell(row, column, values, rowIndex, feature) && !row.isEmpty(column)) {
+      switch (types[feature]) {
+        case FLOAT32 -> copyFloats(rows, column, values, feature);
+        case FLOAT64 -> copyDoubles(rows, column, values, feature);
+        case INT64 -> copyIntegers(rows, column, values, feature);
+        case STRING -> copyStrings(rows, column, values, feature);
+        case BOOL -> {}
+      }
+    }
+    return values;
+  }
+
+  /** Converts a row's other cells, and throws {@link TableException} for the first bad one. */
+  void finishRow(NamedRow row, FeatureValues values, int rowIndex) {
+    for (int feature = 0; feature < types.length && !values.isComplete(rowIndex); feature++) {
+      int column = columnIndexes[feature];
+      if (!values.isPresent(rowIndex, feature) && !row.isEmpty(column)) {
         values.setValue(rowIndex, feature, parseCell(row, column, features.get(feature)));
       }
     }
   }
 
-  /** Returns false if the cell is not plain. Adding 0 turns -0 into 0. */
-  private boolean copyPlainCell(
-      NamedRow row, int column, FeatureValues values, int rowIndex, int feature) {
-    FeatureType type = types[feature];
-    if (type == FeatureType.STRING) {
-      return values.copyPlainText(rowIndex, feature, row, column);
+  /** Adding 0 turns -0 into 0. */
+  private void copyFloats(NamedRow[] rows, int column, FeatureValues values, int feature) {
+    for (int row = 0; row < rows.length; row++) {
+      float value = rows[row].findPlainFloat(column, acceptsPoint);
+      if (Float.isFinite(value)) {
+        values.setBits(row, feature, Float.floatToRawIntBits(value + 0f));
+      }
     }
-    long bits;
-    boolean isPlain;
-    if (type == FeatureType.FLOAT32) {
-      float value = row.findPlainFloat(column, acceptsPoint);
-      isPlain = Float.isFinite(value);
-      bits = Float.floatToRawIntBits(value + 0f);
-    } else if (type == FeatureType.FLOAT64) {
-      double value = row.findPlainDouble(column, acceptsPoint);
-      isPlain = Double.isFinite(value);
-      bits = Double.doubleToRawLongBits(value + 0d);
-    } else if (type == FeatureType.INT64) {
-      bits = row.findPlainInteger(column, acceptsPoint);
-      isPlain = bits != NamedRow.NO_INTEGER;
-    } else {
-      return false;
+  }
+
+  private void copyDoubles(NamedRow[] rows, int column, FeatureValues values, int feature) {
+    for (int row = 0; row < rows.length; row++) {
+      double value = rows[row].findPlainDouble(column, acceptsPoint);
+      if (Double.isFinite(value)) {
+        values.setBits(row, feature, Double.doubleToRawLongBits(value + 0d));
+      }
     }
-    if (isPlain) {
-      values.setBits(rowIndex, feature, bits);
+  }
+
+  private void copyIntegers(NamedRow[] rows, int column, FeatureValues values, int feature) {
+    for (int row = 0; row < rows.length; row++) {
+      long value = rows[row].findPlainInteger(column, acceptsPoint);
+      if (value != NamedRow.NO_INTEGER) {
+        values.setBits(row, feature, value);
+      }
     }
-    return isPlain;
+  }
+
+  private static void copyStrings(NamedRow[] rows, int column, FeatureValues values, int feature) {
+    for (int row = 0; row < rows.length; row++) {
+      values.copyPlainText(row, feature, rows[row], column);
+    }
   }
 
   /**

@@ -15,10 +15,14 @@ public final class FeatureValues {
 
   private final FeatureType[] types;
 
-  /** By row and then by feature: a number's raw bits, or a string's offset and length. */
+  /** By feature and then by row: a number's raw bits, or a string's offset and length. */
   private final long[] bits;
 
   private final boolean[] isPresent;
+
+  /** By row. */
+  private final int[] presentCounts;
+
   private byte[] text;
   private int textLength;
 
@@ -26,13 +30,14 @@ public final class FeatureValues {
     this.types = types;
     bits = new long[rowCount * types.length];
     isPresent = new boolean[bits.length];
+    presentCounts = new int[rowCount];
     int stringCount = (int) Arrays.stream(types).filter(FeatureType.STRING::equals).count();
     text = new byte[rowCount * stringCount * EXPECTED_STRING_BYTES];
   }
 
   /** Returns the boxed value, or null if it is missing. */
   public @Nullable Object getValue(int row, int feature) {
-    int cell = row * types.length + feature;
+    int cell = getCell(row, feature);
     if (!isPresent[cell]) {
       return null;
     }
@@ -47,7 +52,7 @@ public final class FeatureValues {
 
   /** Sets a missing feature of {@code record}, of the same type, unless the value is missing. */
   public void copyValue(int row, int feature, PredictionRecord record, int recordIndex) {
-    int cell = row * types.length + feature;
+    int cell = getCell(row, feature);
     if (isPresent[cell] && types[feature] == FeatureType.STRING) {
       record.setString(recordIndex, text, getOffset(cell), getLength(cell));
     } else if (isPresent[cell]) {
@@ -59,7 +64,7 @@ public final class FeatureValues {
   void writeColumn(int feature, int[] rows, FeatureColumnWriter column) {
     boolean isString = types[feature] == FeatureType.STRING;
     for (int row : rows) {
-      int cell = row * types.length + feature;
+      int cell = getCell(row, feature);
       if (!isPresent[cell]) {
         column.addMissing();
       } else if (isString) {
@@ -70,9 +75,20 @@ public final class FeatureValues {
     }
   }
 
+  boolean isPresent(int row, int feature) {
+    return isPresent[getCell(row, feature)];
+  }
+
+  /** Returns whether no value of {@code row} is missing. */
+  boolean isComplete(int row) {
+    return presentCounts[row] == types.length;
+  }
+
+  /** Sets a missing value. */
   void setBits(int row, int feature, long value) {
-    bits[row * types.length + feature] = value;
-    isPresent[row * types.length + feature] = true;
+    presentCounts[row]++;
+    bits[getCell(row, feature)] = value;
+    isPresent[getCell(row, feature)] = true;
   }
 
   /** The inverse of {@link #getValue}. */
@@ -92,14 +108,13 @@ public final class FeatureValues {
     }
   }
 
-  /** Returns false, and sets nothing, unless the cell is plain text. */
-  boolean copyPlainText(int row, int feature, NamedRow source, int columnIndex) {
+  /** Sets nothing unless the cell is plain text. */
+  void copyPlainText(int row, int feature, NamedRow source, int columnIndex) {
     reserveText(Schema.MAX_STRING_BYTES);
     int length = source.copyPlainText(columnIndex, text, textLength, Schema.MAX_STRING_BYTES);
     if (length > 0) {
       finishString(row, feature, length);
     }
-    return length > 0;
   }
 
   private void reserveText(int length) {
@@ -111,6 +126,10 @@ public final class FeatureValues {
   private void finishString(int row, int feature, int length) {
     setBits(row, feature, (long) textLength << Integer.SIZE | length);
     textLength += length;
+  }
+
+  private int getCell(int row, int feature) {
+    return feature * presentCounts.length + row;
   }
 
   private int getOffset(int cell) {

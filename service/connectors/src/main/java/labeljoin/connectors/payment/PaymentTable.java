@@ -387,7 +387,7 @@ public final class PaymentTable {
 
   private Chunk parseChunk(Rows rows, FeatureParser parser) {
     int count = rows.rows.size();
-    Chunk chunk = new Chunk(rows.firstRowIndex, new ArrayList<>(count), parser.createValues(count));
+    Chunk chunk = new Chunk(rows.firstRowIndex, new ArrayList<>(count), parser.copyPlainCells(rows.rows.toArray(NamedRow[]::new)));
     for (NamedRow row : rows.rows) {
       chunk.payments.add(parsePayment(row, chunk, parser));
     }
@@ -405,7 +405,7 @@ public final class PaymentTable {
         mapping.merchantColumn == null
             ? "unknown"
             : parseId(row.getStringCell(mapping.merchantColumn));
-    parser.parseRow(row, chunk.values, index);
+    parser.finishRow(row, chunk.values, index);
     Cell labelCell = row.getCell(mapping.labelColumn);
     LabelValue label = labelCell.isMissing() ? null : LabelValues.parseCell(labelCell);
     long labelTime = label == null ? Times.NONE : parseLabelTime(row, label, eventTime);

@@ -156,11 +156,11 @@ class PlainCellsPropertyTest {
     FeatureParser parser =
         new FeatureParser(
             List.of(feature), List.of(column), numbers, table.hasTypedNumbers(), _ -> false);
-    FeatureValues values = parser.createValues(1);
+    FeatureValues values = parser.copyPlainCells(new NamedRow[] {row});
     Object actual =
         captureOutcome(
             () -> {
-              parser.parseRow(row, values, 0);
+              parser.finishRow(row, values, 0);
               return values.getValue(0, 0);
             });
     assertThat(actual)
