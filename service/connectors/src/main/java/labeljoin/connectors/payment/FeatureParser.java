@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * {@link FeatureValues}; any other takes the rules of {@link #parseCell}. Thread-safe.
  */
 final class FeatureParser {
+  /** The text of this many delimited rows stays in the first-level cache. */
+  private static final int TILE_ROW_COUNT = 32;
+
+  private record Tile(NamedRow[] rows, int start, int end, FeatureValues values) {}
+
   private final List<Schema.Feature> features;
   private final FeatureType[] types;
   private final int[] columnIndexes;
@@ -51,14 +56,16 @@ final class FeatureParser {
   /** Converts the plain cells, one column at a time. Call {@link #finishRow} for each row next. */
   FeatureValues copyPlainCells(NamedRow[] rows) {
     FeatureValues values = new FeatureValues(types, rows.length);
-    for (int feature = 0; feature < types.length; feature++) {
-      int column = columnIndexes[feature];
-      switch (types[feature]) {
-        case FLOAT32 -> copyFloats(rows, column, values, feature);
-        case FLOAT64 -> copyDoubles(rows, column, values, feature);
-        case INT64 -> copyIntegers(rows, column, values, feature);
-        case STRING -> copyStrings(rows, column, values, feature);
-        case BOOL -> {}
+    for (int start = 0; start < rows.length; start += TILE_ROW_COUNT) {
+      Tile tile = new Tile(rows, start, Math.min(rows.length, start + TILE_ROW_COUNT), values);
+      for (int feature = 0; feature < types.length; feature++) {
+        switch (types[feature]) {
+          case FLOAT32 -> copyFloats(tile, columnIndexes[feature], feature);
+          case FLOAT64 -> copyDoubles(tile, columnIndexes[feature], feature);
+          case INT64 -> copyIntegers(tile, columnIndexes[feature], feature);
+          case STRING -> copyStrings(tile, columnIndexes[feature], feature);
+          case BOOL -> {}
+        }
       }
     }
     return values;
@@ -75,36 +82,36 @@ final class FeatureParser {
   }
 
   /** Adding 0 turns -0 into 0. */
-  private void copyFloats(NamedRow[] rows, int column, FeatureValues values, int feature) {
-    for (int row = 0; row < rows.length; row++) {
-      float value = rows[row].findPlainFloat(column, acceptsPoint);
+  private void copyFloats(Tile tile, int column, int feature) {
+    for (int row = tile.start; row < tile.end; row++) {
+      float value = tile.rows[row].findPlainFloat(column, acceptsPoint);
       if (Float.isFinite(value)) {
-        values.setBits(row, feature, Float.floatToRawIntBits(value + 0f));
+        tile.values.setBits(row, feature, Float.floatToRawIntBits(value + 0f));
       }
     }
   }
 
-  private void copyDoubles(NamedRow[] rows, int column, FeatureValues values, int feature) {
-    for (int row = 0; row < rows.length; row++) {
-      double value = rows[row].findPlainDouble(column, acceptsPoint);
+  private void copyDoubles(Tile tile, int column, int feature) {
+    for (int row = tile.start; row < tile.end; row++) {
+      double value = tile.rows[row].findPlainDouble(column, acceptsPoint);
       if (Double.isFinite(value)) {
-        values.setBits(row, feature, Double.doubleToRawLongBits(value + 0d));
+        tile.values.setBits(row, feature, Double.doubleToRawLongBits(value + 0d));
       }
     }
   }
 
-  private void copyIntegers(NamedRow[] rows, int column, FeatureValues values, int feature) {
-    for (int row = 0; row < rows.length; row++) {
-      long value = rows[row].findPlainInteger(column, acceptsPoint);
+  private void copyIntegers(Tile tile, int column, int feature) {
+    for (int row = tile.start; row < tile.end; row++) {
+      long value = tile.rows[row].findPlainInteger(column, acceptsPoint);
       if (value != NamedRow.NO_INTEGER) {
-        values.setBits(row, feature, value);
+        tile.values.setBits(row, feature, value);
       }
     }
   }
 
-  private static void copyStrings(NamedRow[] rows, int column, FeatureValues values, int feature) {
-    for (int row = 0; row < rows.length; row++) {
-      values.copyPlainText(row, feature, rows[row], column);
+  private static void copyStrings(Tile tile, int column, int feature) {
+    for (int row = tile.start; row < tile.end; row++) {
+      tile.values.copyPlainText(row, feature, tile.rows[row], column);
     }
   }
 
