@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelValue;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The labels of a table or an NDJSON file. Construction validates every row, in bounded memory. */
 public final class LabelFile {
+  private static final int CHUNK_ROW_COUNT = 512;
+  private static final int PARSER_COUNT = 8;
   private static final String LABEL_ID_COLUMN = "label_id";
   private static final String EVENT_TIME_COLUMN = "event_time";
   private static final String DATE_ONLY_COLUMN = "date_only";
@@ -160,7 +164,7 @@ public final class LabelFile {
         rows.checkTitles(this::mayBeLabel);
       }
     }
-    readRows(this::observeRow);
+    readRows(rows -> rows.forEachOrdered(this::observeRow));
     if (!unseenColumns.isEmpty() && totalRowCount > 0) {
       throw new TableException(getPath() + " has no field " + unseenColumns.getFirst());
     }
@@ -190,15 +194,27 @@ public final class LabelFile {
     return totalRowCount - rowCount;
   }
 
+  /**
+   * Parses the rows on several threads, and passes them to {@code consumer} in order on this one.
+   */
   public void read(Consumer<Row> consumer) throws IOException {
     readRows(
-        row -> {
-          Label label = parseLabel(row);
-          if (range.contains(mapping.times, row, label.getLabelTimeMs())) {
-            Cell id = row.getCell(mapping.idColumn);
-            consumer.accept(new Row(label, id.file(), id.lineNumber()));
-          }
-        });
+        rows ->
+            rows.gather(Gatherers.windowFixed(CHUNK_ROW_COUNT))
+                .gather(Gatherers.mapConcurrent(PARSER_COUNT, this::parseChunk))
+                .forEachOrdered(chunk -> chunk.forEach(consumer)));
+  }
+
+  private List<Row> parseChunk(List<NamedRow> rows) {
+    List<Row> labels = new ArrayList<>(rows.size());
+    for (NamedRow row : rows) {
+      Label label = parseLabel(row);
+      if (range.contains(mapping.times, row, label.getLabelTimeMs())) {
+        Cell id = row.getCell(mapping.idColumn);
+        labels.add(new Row(label, id.file(), id.lineNumber()));
+      }
+    }
+    return labels;
   }
 
   private boolean mayBeLabel(NamedRow row) {
@@ -335,15 +351,13 @@ public final class LabelFile {
     return character;
   }
 
-  private void readRows(Consumer<NamedRow> consumer) throws IOException {
+  private void readRows(Consumer<Stream<NamedRow>> consumer) throws IOException {
     if (ndjson != null) {
       readNdjson(ndjson, consumer);
       return;
     }
     try (RowReader rows = openRows()) {
-      for (NamedRow row; (row = rows.readRow()) != null; ) {
-        consumer.accept(row);
-      }
+      consumer.accept(rows.streamRows());
     }
   }
 
@@ -357,17 +371,25 @@ public final class LabelFile {
     return table.openRows(required);
   }
 
-  private void readNdjson(TextFile file, Consumer<NamedRow> consumer) throws IOException {
+  private void readNdjson(TextFile file, Consumer<Stream<NamedRow>> consumer) throws IOException {
     try (LineReader text = file.openLines()) {
       skippedLineCount = 0;
-      long lineNumber = 1;
-      for (String line; (line = text.readLine()) != null; lineNumber++) {
-        if (!line.isBlank()) {
-          List<NdjsonRow> rows = NdjsonRow.parseLine(getPath(), lineNumber, line, mapping.events);
-          skippedLineCount += rows.isEmpty() ? 1 : 0;
-          rows.forEach(consumer);
-        }
-      }
+      consumer.accept(
+          LongStream.iterate(1, lineNumber -> lineNumber + 1)
+              .mapToObj(lineNumber -> readEvent(text, lineNumber))
+              .takeWhile(Objects::nonNull)
+              .flatMap(List::stream));
     }
+  }
+
+  /** Returns the rows of the next line, or null at the end. */
+  private @Nullable List<NdjsonRow> readEvent(LineReader text, long lineNumber) {
+    String line = text.readLine();
+    if (line == null || line.isBlank()) {
+      return line == null ? null : List.of();
+    }
+    List<NdjsonRow> rows = NdjsonRow.parseLine(getPath(), lineNumber, line, mapping.events);
+    skippedLineCount += rows.isEmpty() ? 1 : 0;
+    return rows;
   }
 }

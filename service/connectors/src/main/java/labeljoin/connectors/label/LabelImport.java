@@ -1,11 +1,15 @@
 package labeljoin.connectors.label;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import labeljoin.api.v1.Label;
 import labeljoin.connectors.ConnectorException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +19,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LabelImport {
   private static final int BATCH_SIZE = 10_000;
+  private static final int MAX_PENDING_BATCH_COUNT = 3;
+
+  /** A later reply shows that the scorers throttle, and so the batches go one at a time. */
+  private static final long PROMPT_REPLY_NANOS = 1_000_000_000;
+
   private static final Pattern REFUSED_LABEL = Pattern.compile("labels\\[(\\d+)]\\.(.*)");
+
+  private record PendingBatch(
+      List<LabelFile.Row> rows, long startNanos, CompletableFuture<Optional<String>> refusal) {}
 
   private final LabelFile file;
   private final LabelSink sink;
   private final @Nullable Integer partition;
   private final LongConsumer onProgress;
   private final List<LabelFile.Row> batch = new ArrayList<>();
+  private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private int maxPendingCount = 1;
   private long sentCount;
 
   private LabelImport(
@@ -51,6 +65,7 @@ public final class LabelImport {
         new LabelImport(file, sink, isOnePartitionNamed ? partitions.getFirst() : null, onProgress);
     file.read(labelImport::addRow);
     labelImport.sendBatch();
+    labelImport.waitForBatches(0);
     sink.sendWatermark(partitions, watermark);
   }
 
@@ -62,11 +77,26 @@ public final class LabelImport {
   }
 
   private void sendBatch() {
-    sink.send(partition, batch.stream().map(LabelFile.Row::label).toList())
+    waitForBatches(maxPendingCount - 1);
+    List<Label> labels = batch.stream().map(LabelFile.Row::label).toList();
+    pendingBatches.add(
+        new PendingBatch(List.copyOf(batch), System.nanoTime(), sink.startSend(partition, labels)));
+    batch.clear();
+  }
+
+  private void waitForBatches(int remainingCount) {
+    while (pendingBatches.size() > remainingCount) {
+      finishBatch(pendingBatches.remove());
+    }
+  }
+
+  private void finishBatch(PendingBatch sent) {
+    LabelSink.await(sent.refusal)
         .ifPresent(
             reason -> {
               Matcher match = REFUSED_LABEL.matcher(reason);
-              LabelFile.Row row = match.find() ? batch.get(Integer.parseInt(match.group(1))) : null;
+              LabelFile.Row row =
+                  match.find() ? sent.rows.get(Integer.parseInt(match.group(1))) : null;
               String cause =
                   row == null
                       ? file.getPath() + ": " + reason
@@ -77,8 +107,9 @@ public final class LabelImport {
                       + sentCount
                       + " earlier labels are stored, and no watermark was sent; correct the file and import it again");
             });
-    sentCount += batch.size();
-    batch.clear();
+    sentCount += sent.rows.size();
+    boolean isPrompt = System.nanoTime() - sent.startNanos < PROMPT_REPLY_NANOS;
+    maxPendingCount = isPrompt ? MAX_PENDING_BATCH_COUNT : 1;
     onProgress.accept(sentCount);
   }
 }

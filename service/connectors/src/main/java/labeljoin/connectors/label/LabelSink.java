@@ -11,6 +11,7 @@ import labeljoin.api.v1.LabelBatch;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.LabeljoinException;
 import labeljoin.connectors.ConnectorException;
+import labeljoin.core.ServiceException;
 import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,12 @@ public record LabelSink(LabeljoinClient client, String source) {
    * @param partition null if the labels may belong to any
    */
   public Optional<String> send(@Nullable Integer partition, List<Label> labels) {
-    return sendBatch(
+    return await(startSend(partition, labels));
+  }
+
+  /** Is {@link #send} without blocking. */
+  CompletableFuture<Optional<String>> startSend(@Nullable Integer partition, List<Label> labels) {
+    return startBatch(
         createBatch(partition == null ? 0 : partition)
             .setCoversOtherPartitions(partition == null)
             .addAllLabels(labels));
@@ -34,15 +40,20 @@ public record LabelSink(LabeljoinClient client, String source) {
   }
 
   private Optional<String> sendBatch(LabelBatch.Builder batch) {
-    try {
-      await(client.sendLabels(batch.build()));
-      return Optional.empty();
-    } catch (LabeljoinException failure) {
-      if (failure.getCode() != Status.Code.INVALID_ARGUMENT) {
-        throw failure;
-      }
-      return Optional.of(String.valueOf(failure.getMessage()));
-    }
+    return await(startBatch(batch));
+  }
+
+  private CompletableFuture<Optional<String>> startBatch(LabelBatch.Builder batch) {
+    return client
+        .sendLabels(batch.build())
+        .thenApply(_ -> Optional.<String>empty())
+        .exceptionallyCompose(
+            failure ->
+                ServiceException.unwrap(failure) instanceof LabeljoinException refusal
+                        && refusal.getCode() == Status.Code.INVALID_ARGUMENT
+                    ? CompletableFuture.completedFuture(
+                        Optional.of(String.valueOf(refusal.getMessage())))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the label times that can belong to a payment that the cluster keeps. */

@@ -285,8 +285,8 @@ public final class PaymentTable {
     int maxRowCount =
         Math.clamp(MAX_CHUNK_CELL_COUNT / reader.getColumnNames().size(), 1, CHUNK_ROW_COUNT);
     AtomicLong nextRowIndex = new AtomicLong();
-    return Stream.<@Nullable NamedRow>generate(reader::readRow)
-        .takeWhile(Objects::nonNull)
+    return reader
+        .streamRows()
         .gather(Gatherers.<NamedRow>windowFixed(maxRowCount))
         .map(rows -> new Rows(nextRowIndex.getAndAdd(rows.size()), rows));
   }
@@ -387,7 +387,11 @@ public final class PaymentTable {
 
   private Chunk parseChunk(Rows rows, FeatureParser parser) {
     int count = rows.rows.size();
-    Chunk chunk = new Chunk(rows.firstRowIndex, new ArrayList<>(count), parser.copyPlainCells(rows.rows.toArray(NamedRow[]::new)));
+    Chunk chunk =
+        new Chunk(
+            rows.firstRowIndex,
+            new ArrayList<>(count),
+            parser.copyPlainCells(rows.rows.toArray(NamedRow[]::new)));
     for (NamedRow row : rows.rows) {
       chunk.payments.add(parsePayment(row, chunk, parser));
     }

@@ -2,8 +2,10 @@ package labeljoin.connectors.table;
 
 import java.io.Closeable;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a {@link Table}. A row that it has returned may be read on any thread. */
@@ -19,6 +21,10 @@ public interface RowReader extends Closeable {
 
   /** Returns the next data row, or null at the end. */
   @Nullable NamedRow readRow();
+
+  default Stream<NamedRow> streamRows() {
+    return Stream.<@Nullable NamedRow>generate(this::readRow).takeWhile(Objects::nonNull);
+  }
 
   /**
    * Throws {@link TableException} if {@code isData} accepts a record before the header. Otherwise
