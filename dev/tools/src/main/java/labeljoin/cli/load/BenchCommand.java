@@ -130,8 +130,9 @@ public final class BenchCommand extends LoadCommand {
   @Option(
       names = "--audit-examples",
       paramLabel = "N",
-      description = "The most examples that the audit reads; 0 for all.")
-  private long maxAuditedExampleCount;
+      description =
+          "The most examples that the audit reads; 0 for all. Default: all, or 10 million for the network workload.")
+  private @Nullable Long auditedExampleCountOption;
 
   @Option(
       names = "--allow-stale-versions",
@@ -245,6 +246,9 @@ public final class BenchCommand extends LoadCommand {
     int rate = Objects.requireNonNullElse(rateOption, workload.isNetwork() ? 80_000 : 40_000);
     int secondCount =
         Objects.requireNonNullElse(secondCountOption, workload.isNetwork() ? 120 : 30);
+    long maxAuditedExampleCount =
+        Objects.requireNonNullElse(
+            auditedExampleCountOption, workload.isNetwork() ? 10_000_000L : 0L);
     requireRange("--rate", rate, 1, 100_000_000);
     requireRange("--seconds", secondCount, 1, 86_400);
     requireRange("--pending", (double) pendingCount, 0, Long.MAX_VALUE);

@@ -28,7 +28,7 @@ public final class NetworkAudit {
   private static final int SAMPLE_SIZE = 20_000;
 
   /** Beyond this many replies from another attempt than the stored one, they count as missing. */
-  private static final int MAX_LOOKUP_COUNT = 20_000;
+  private static final int MAX_LOOKUP_COUNT = 200_000;
 
   // A payment's flags. Each lower bit says that the key of that ordinal has all its values.
   private static final int ALL_KEYS = (1 << KeyKind.values().length) - 1;

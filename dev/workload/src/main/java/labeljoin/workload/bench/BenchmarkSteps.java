@@ -64,7 +64,7 @@ public final class BenchmarkSteps {
         clock,
         settings.share(),
         firstSequence,
-        Math.max(2, (int) Math.ceil(getClientRate() / PAYMENTS_PER_THREAD)),
+        (int) Math.ceil(getClientRate() / PAYMENTS_PER_THREAD),
         (int) Math.max(32_768, getClientRate() / 4),
         null,
         createFeedFaults());
