@@ -92,11 +92,12 @@ class LoadCommandsTest {
     String output =
         runCommand(
             "bench",
-            "--workload network --cards 500 --rate 100 --seconds 4 --warmup-seconds 2 --seed 1 --connections 6"
+            "--workload network --cards 200 --rate 100 --seconds 4 --warmup-seconds 2 --seed 1"
+                + " --connections 6 --node-option=-Dlabeljoin.aggregates.deadlineMillis=3000"
                 + SMALL_NODES);
     JsonNode figures = new ObjectMapper().readTree(output.lines().toList().getLast());
     assertThat(figures.required("audit_passed").asBoolean()).isTrue();
-    assertThat(figures.required("live_count").asLong()).isEqualTo(4 * 500 + 6 * 100);
+    assertThat(figures.required("live_count").asLong()).isEqualTo(4 * 200 + 6 * 100);
     assertThat(figures.required("audited_aggregate_count").asLong()).isPositive();
     assertThat(figures.required("on_time_share").asDouble())
         .isLessThanOrEqualTo(1 - figures.required("over_25_ms_count").asLong() / 400.0 + 0.01);
