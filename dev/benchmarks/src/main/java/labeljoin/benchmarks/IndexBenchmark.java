@@ -7,7 +7,13 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -26,7 +32,7 @@ import org.HdrHistogram.Histogram;
 /**
  * Measures one copy of the aggregates on real files, with the keys of the network workload. It
  * loads 4 payments a card over 30 days. It then answers payments whose event times advance at
- * 80,000 a second, as fast as it can, and stores the join's row of each 2 s of event time later.
+ * 80,000 a second, as fast as it can, and stores the join's row of each 2 s of event time later. 2% of the requests are repeated at once, and 0.5% up to 30 s later.
  *
  * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}.
  */
@@ -41,6 +47,8 @@ public final class IndexBenchmark {
   private static final int CLASS_COUNT = KeyClass.values().length;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
+  private record Repeat(int keyClass, byte[] request) {}
+
   private final long pastPaymentCount;
   private final IndexTraffic traffic;
   private final HashStore store;
@@ -50,6 +58,8 @@ public final class IndexBenchmark {
   private final ArrayDeque<byte[]> joinBatches = new ArrayDeque<>();
   private final ByteWriter joinRows = new ByteWriter(1 << 16);
   private final ByteWriter[] requests = new ByteWriter[CLASS_COUNT];
+  private final SplittableRandom random = new SplittableRandom();
+  private final Map<Long, List<Repeat>> repeatsByTime = new HashMap<>();
   private long time = START_TIME;
 
   private IndexBenchmark(Path directory, long cardCount, long memoryBytes) {
@@ -189,12 +199,23 @@ public final class IndexBenchmark {
   /** Three scorers' batches interleave, so event times arrive up to 4 ms out of order. */
   private void drawTick(long[] keyCounts) {
     time++;
+    for (Repeat repeat : Objects.requireNonNullElse(repeatsByTime.remove(time), List.<Repeat>of())) {
+      requests[repeat.keyClass].writeBytes(repeat.request);
+    }
     for (int payment = 0; payment < PAYMENTS_PER_MILLISECOND; payment++) {
       traffic.drawPayment(time - payment % 3 * 2L);
+      double draw = random.nextDouble();
+      int delayMillis = draw < 0.005 ? random.nextInt(100, 30_000) : draw < 0.025 ? 1 : 0;
       for (Series series : traffic.allSeries) {
         int keyClass = traffic.getKeyClass(series).ordinal();
         keyCounts[keyClass]++;
+        int start = requests[keyClass].getSize();
         traffic.writeRow(series, 0, requests[keyClass]);
+        if (delayMillis > 0) {
+          repeatsByTime
+              .computeIfAbsent(time + delayMillis, _ -> new ArrayList<>())
+              .add(new Repeat(keyClass, Arrays.copyOfRange(requests[keyClass].getArray(), start, requests[keyClass].getSize())));
+        }
         traffic.writeRow(series, 1000 + (time - START_TIME) / CUT_PERIOD_MILLIS, joinRows);
       }
     }
