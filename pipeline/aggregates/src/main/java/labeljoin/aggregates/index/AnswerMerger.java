@@ -7,19 +7,20 @@ import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.Varints;
 import labeljoin.core.record.PredictionRecord;
 
 /**
  * Computes requests' values from the answers of two copies. Not thread-safe.
  *
  * <pre>
- * answer: 0 (u8) | the sorted rows of a small key's longest window; another copy may have further ones
+ * answer: 0 (u8) | length (varint) | the {@link Parts} of a small key; another copy may have further rows
  *       | 1 (u8) | the values of a large key or of a series of frauds, by that copy alone (f64)
  *       | 2 (u8): omitted, since the other copy's answer suffices
  * </pre>
  */
 public final class AnswerMerger {
-  static final int ROWS = 0;
+  static final int PARTS = 0;
   static final int VALUES = 1;
   static final int OMITTED = 2;
 
@@ -27,8 +28,8 @@ public final class AnswerMerger {
 
   private final Query[] queries;
   private final long dedupeWindowMillis;
-  private final Rows newerRows = new Rows(0);
-  private final Rows olderRows = new Rows(0);
+  private final RowList[] newerLists;
+  private final RowList[] olderLists;
   private final Rows merged = new Rows(0);
   private final long[] idFilter = new long[ID_FILTER_WORD_COUNT];
   private final Query.DistinctSource distinctSource = this::countDistinct;
@@ -43,6 +44,10 @@ public final class AnswerMerger {
     this.dedupeWindowMillis = dedupeWindowMillis;
     queries = Query.createQueries(allSeries, dedupeWindowMillis);
     query = queries[0];
+    var unboundedLists = new SeriesIndex.Shape(Integer.MAX_VALUE, 0, 0);
+    IndexRules rules = new IndexRules(allSeries, unboundedLists, dedupeWindowMillis, 0);
+    newerLists = RowList.createLists(rules);
+    olderLists = RowList.createLists(rules);
     firstCountedRows =
         new int[allSeries.stream().mapToInt(Series::getDistinctCount).max().orElseThrow()];
     counters = new DistinctCounter[firstCountedRows.length];
@@ -79,18 +84,7 @@ public final class AnswerMerger {
     } else if (older.getArray()[olderStart] == VALUES) {
       readValues(older.getArray(), olderStart);
     } else {
-      readRows(newer, newerStart, newerRows);
-      olderRows.clear(newerRows.getValueCount());
-      if (!Arrays.equals(
-          newer.getArray(),
-          newerStart,
-          newer.getPosition(),
-          older.getArray(),
-          olderStart,
-          older.getPosition())) {
-        readRows(older, olderStart, olderRows);
-      }
-      mergeRows();
+      mergeRows(readRows(newer, newerStart, newerLists), readRows(older, olderStart, olderLists));
       computeValues();
     }
     return query.values;
@@ -100,7 +94,7 @@ public final class AnswerMerger {
   private int skipAnswer(ByteReader answers) {
     int start = answers.getPosition();
     int kind = answers.readUnsignedByte();
-    if (kind == ROWS) {
+    if (kind == PARTS) {
       RowCodec.skipRows(answers);
     } else if (kind == VALUES) {
       answers.skip(Double.BYTES * query.values.length);
@@ -115,15 +109,17 @@ public final class AnswerMerger {
     }
   }
 
-  private static void readRows(ByteReader answers, int start, Rows rows) {
-    RowCodec.readRows(
-        new ByteReader(answers.getArray(), start + 1, answers.getPosition() - start - 1), rows);
+  private Rows readRows(ByteReader answers, int start, RowList[] lists) {
+    ByteReader reader =
+        new ByteReader(answers.getArray(), start + 1, answers.getPosition() - start - 1);
+    Varints.readUnsigned(reader);
+    RowList list = lists[query.series.getIndex()];
+    list.readValue(reader, ExpiryBounds.NONE);
+    return list.rows;
   }
 
   /** Collects the latest version of each row that counts, with one row for each prediction. */
-  private void mergeRows() {
-    Rows first = newerRows;
-    Rows second = olderRows;
+  private void mergeRows(Rows first, Rows second) {
     merged.clear(first.getValueCount());
     Arrays.fill(idFilter, 0);
     for (int left = 0, right = 0; left < first.getCount() || right < second.getCount(); ) {
@@ -146,7 +142,8 @@ public final class AnswerMerger {
   }
 
   private void addRow(Rows rows, int row) {
-    if (!query.countsRow(rows, row)) {
+    long age = query.getTime() - rows.getTime(row);
+    if (age < 0 || age >= query.series.getLongestWindowMillis() || !query.countsRow(rows, row)) {
       return;
     }
     // Until its cut is applied, an attempt with another event time has a row of its own.

@@ -2,10 +2,12 @@ package labeljoin.aggregates.index;
 
 import java.util.Arrays;
 import java.util.Objects;
+import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Varints;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what one copy knows of a request's key, as {@link AnswerMerger} reads it. */
@@ -38,14 +40,26 @@ final class AnswerWriter implements Query.DistinctSource {
       writeFraudCounts(list, totals, answers);
       return;
     }
-    int toRow = list.rows.findFirstRowAfter(query.getTime());
-    int fromRow = 0;
-    for (long fromTime = getFromTime();
-        fromRow < toRow && list.rows.getTime(fromRow) <= fromTime; ) {
-      fromRow++;
+    listedRows.clear(series.getValueCount());
+    listedRows.addRows(
+        list.rows,
+        list.rows.findFirstRowAfter(Math.min(query.getTime(), getFromTime())),
+        list.rows.findFirstRowAfter(query.getTime()));
+    writeListedRows(answers);
+  }
+
+  /**
+   * Answers with the stored value of a small key as it is, unless the scorer would need the expiry
+   * time to read it. Returns whether it has.
+   */
+  boolean tryWriteParts(ValueBuffer value, ByteWriter answers) {
+    if (series.isFraud() || getFromTime() > query.getTime() - series.getLongestWindowMillis()) {
+      return false;
     }
-    answers.writeByte(AnswerMerger.ROWS);
-    RowCodec.writeRows(list.rows, fromRow, toRow, answers);
+    answers.writeByte(AnswerMerger.PARTS);
+    Varints.writeUnsigned(answers, value.getLength());
+    answers.writeBytes(value.getArray(), value.getOffset(), value.getLength());
+    return true;
   }
 
   /** It has written nothing if a page is cold. */
@@ -66,8 +80,7 @@ final class AnswerWriter implements Query.DistinctSource {
       return;
     }
     tree.collectRows(getFromTime(), query.getTime(), Integer.MAX_VALUE, listedRows);
-    answers.writeByte(AnswerMerger.ROWS);
-    RowCodec.writeRows(listedRows, answers);
+    writeListedRows(answers);
   }
 
   @Override
@@ -89,6 +102,13 @@ final class AnswerWriter implements Query.DistinctSource {
     sum.computeWindows(table);
     query.computeValues(this);
     writeValues(answers);
+  }
+
+  private void writeListedRows(ByteWriter answers) {
+    answers.writeByte(AnswerMerger.PARTS);
+    int lengthOffset = RowCodec.reserveLength(answers);
+    Parts.writeRows(Parts.LIST, series, listedRows, answers);
+    RowCodec.setLength(answers, lengthOffset);
   }
 
   private void writeValues(ByteWriter answers) {

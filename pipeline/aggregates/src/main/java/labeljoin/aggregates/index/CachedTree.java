@@ -26,6 +26,9 @@ final class CachedTree {
 
   long chargedBytes;
 
+  /** The operations since {@link #chargedBytes} was computed. */
+  int unchargedCount;
+
   /** The changed rows that its written pages lack. */
   int unwrittenRowCount;
 

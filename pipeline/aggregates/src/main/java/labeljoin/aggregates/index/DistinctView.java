@@ -38,6 +38,7 @@ final class DistinctView {
   @Nullable DistinctView next;
 
   private @Nullable LongArrayList snapshots;
+  private long maxByteCount;
   private long snapshotTime = Long.MIN_VALUE;
 
   DistinctView(Series.Output output) {
@@ -109,6 +110,13 @@ final class DistinctView {
       }
     }
     return -1;
+  }
+
+  /** Returns whether it is larger than at any earlier call. */
+  boolean checkGrowth() {
+    long previous = maxByteCount;
+    maxByteCount = Math.max(previous, getByteCount());
+    return maxByteCount > previous;
   }
 
   long getByteCount() {

@@ -76,7 +76,6 @@ final class DistinctViews {
         }
       }
       view = resetView(outputIndex, output, time);
-      tree.hasGrown = true;
     }
     view.idleCount = 0;
     if (time > view.toTime && tree.getMaxTime() > view.toTime) {
@@ -95,6 +94,7 @@ final class DistinctViews {
     }
     long count = view.counter.countOthers(ownHash);
     view.recordCount(count, slackMillis);
+    tree.hasGrown |= view.checkGrowth();
     return count;
   }
 

@@ -2,6 +2,7 @@ package labeljoin.aggregates.index;
 
 import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.RowCodec;
+import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
@@ -40,6 +41,26 @@ final class Parts {
 
   static void writeTag(int kind, Series series, ByteWriter writer) {
     writer.writeByte(kind << SERIES_BITS | series.getIndex());
+  }
+
+  /** Writes nothing if there is no row. */
+  static void writeRows(int kind, Series series, Rows rows, ByteWriter writer) {
+    if (rows.getCount() > 0) {
+      writeTag(kind, series, writer);
+      RowCodec.writeRows(rows, writer);
+    }
+  }
+
+  static int countParts(ValueBuffer value) {
+    int count = 0;
+    for (ByteReader reader = openValue(value); reader.getRemaining() > 0; count++) {
+      skipPart(reader);
+    }
+    return count;
+  }
+
+  static boolean hasRoot(ValueBuffer value) {
+    return value.getLength() > 0 && getKind(value.getArray()[value.getOffset()]) == ROOT;
   }
 
   static int getKind(int tag) {

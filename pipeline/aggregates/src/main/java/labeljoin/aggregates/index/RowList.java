@@ -1,6 +1,5 @@
 package labeljoin.aggregates.index;
 
-import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
@@ -12,7 +11,6 @@ final class RowList extends RowTable {
   final Rows rows;
   private final Rows change;
   private final Rows found;
-  private int partCount;
 
   private RowList(Series series, IndexRules rules) {
     super(series, rules);
@@ -29,10 +27,9 @@ final class RowList extends RowTable {
   }
 
   /** Applies the parts of a value without a root. Returns false if the key has too many rows. */
-  boolean readValue(ValueBuffer value, ExpiryBounds bounds) {
+  boolean readValue(ByteReader reader, ExpiryBounds bounds) {
     rows.clear(series.getValueCount());
-    partCount = 0;
-    for (ByteReader reader = Parts.openValue(value); reader.getRemaining() > 0; partCount++) {
+    while (reader.getRemaining() > 0) {
       if (Parts.getKind(reader.readUnsignedByte()) == Parts.LIST) {
         RowCodec.readRows(reader, rows);
         if (series.isFraud() || bounds.isExpired(series, rows, 0)) {
@@ -51,17 +48,9 @@ final class RowList extends RowTable {
     return true;
   }
 
-  /** Returns that of the value that was last read. */
-  int getPartCount() {
-    return partCount;
-  }
-
   /** Writes nothing if there is no row. */
   void writeValue(ByteWriter writer) {
-    if (rows.getCount() > 0) {
-      Parts.writeTag(Parts.LIST, series, writer);
-      RowCodec.writeRows(rows, writer);
-    }
+    Parts.writeRows(Parts.LIST, series, rows, writer);
   }
 
   @Override

@@ -33,9 +33,10 @@ public final class SeriesIndex {
 
   private static final int PREFETCHED_KEY_COUNT = 32;
 
-  /** A read writes a list in place of more parts than this, and one for each 8 of its rows. */
+  /** A read writes a list in place of more parts than this. */
   private static final int MAX_PART_COUNT = 16;
 
+  private static final int TYPICAL_ROW_BYTES = 24;
   private static final int EXPIRED_LEAVES_PER_VISIT = 32;
   private static final int MAX_RETAINED_ANSWER_BYTES = 1 << 20;
 
@@ -211,7 +212,13 @@ public final class SeriesIndex {
     }
     CachedTree cached = trees.findTree(high, low);
     try {
-      cached = cached == null ? readKey(query.series, high, low) : cached;
+      if (cached == null) {
+        ValueBuffer value = store.readValue(high, low, storage.mayBlock);
+        if (isShortList(value) && writer.tryWriteParts(value, output)) {
+          return true;
+        }
+        cached = decodeValue(query.series, high, low, value);
+      }
       if (cached == null) {
         writer.writeAnswer(lists[query.series.getIndex()], output);
       } else {
@@ -231,17 +238,22 @@ public final class SeriesIndex {
   /**
    * Returns the tree of a key that is not cached, or else null and leaves it in its series' list.
    */
-  private @Nullable CachedTree readKey(Series series, long high, long low) {
-    ValueBuffer value = store.readValue(high, low, storage.mayBlock);
+  private @Nullable CachedTree decodeValue(Series series, long high, long low, ValueBuffer value) {
     RowList list = lists[series.getIndex()];
-    if ((value.getLength() > 0 && Parts.getKind(value.getArray()[value.getOffset()]) == Parts.ROOT)
-        || !list.readValue(value, storage.bounds)) {
+    if (Parts.hasRoot(value) || !list.readValue(Parts.openValue(value), storage.bounds)) {
       return trees.addTree(series, new SeriesKey(high, low), value);
     }
-    if (list.getPartCount() > MAX_PART_COUNT + list.rows.getCount() / 8) {
+    if (Parts.countParts(value) > MAX_PART_COUNT) {
       storage.writeList(high, low, list);
     }
     return null;
+  }
+
+  /** Returns whether the value needs neither a tree nor {@link #decodeValue}'s rewriting yet. */
+  private boolean isShortList(ValueBuffer value) {
+    return value.getLength() <= TYPICAL_ROW_BYTES * rules.shape().maxSmallKeyRowCount()
+        && !Parts.hasRoot(value)
+        && Parts.countParts(value) <= MAX_PART_COUNT;
   }
 
   private void storeChange(byte[] batch, int start, int end, boolean isFromJoin) {
@@ -266,7 +278,8 @@ public final class SeriesIndex {
   /** Keeps the changes of a key that nobody reads from accumulating. */
   private void shortenValue(Series series, long high, long low) {
     try {
-      CachedTree cached = readKey(series, high, low);
+      CachedTree cached =
+          decodeValue(series, high, low, store.readValue(high, low, storage.mayBlock));
       if (cached != null) {
         cached.applyPendingParts();
         trees.finishOperation(cached);
@@ -310,7 +323,7 @@ public final class SeriesIndex {
       return null;
     }
     int seriesIndex = Parts.getSeriesIndex(value.getArray()[value.getOffset()]);
-    return readKey(queries[seriesIndex].series, key.high(), key.low());
+    return decodeValue(queries[seriesIndex].series, key.high(), key.low(), value);
   }
 
   private void rewriteTree(CachedTree cached) {

@@ -22,7 +22,7 @@ final class TreeCache {
   private static final int VISITS_PER_OPERATION = 4;
 
   /** Between splits, a tree grows slowly. */
-  private static final int CHANGES_PER_CHARGE = 32;
+  private static final int OPERATIONS_PER_CHARGE = 128;
 
   private final TreeStorage storage;
   private final Long2ObjectOpenHashMap<CachedTree> treesByLow = new Long2ObjectOpenHashMap<>();
@@ -44,8 +44,8 @@ final class TreeCache {
   /** Caches the tree of a stored value. Its changes are pending. */
   CachedTree addTree(Series series, SeriesKey key, ValueBuffer value) {
     ByteReader reader = Parts.openValue(value);
-    boolean hasRoot = Parts.getKind(value.getArray()[value.getOffset()]) == Parts.ROOT;
-    Page root = hasRoot ? storage.readRoot(reader) : new Page(0, 0, series.createRows());
+    Page root =
+        Parts.hasRoot(value) ? storage.readRoot(reader) : new Page(0, 0, series.createRows());
     CachedTree cached = new CachedTree(storage, new SeriesTree(storage, series, key, root));
     cached.addPendingParts(reader.getArray(), reader.getPosition(), reader.getRemaining());
     treesByLow.put(key.low(), cached);
@@ -60,7 +60,7 @@ final class TreeCache {
     if (cached.isWriteDue()) {
       cached.writePages();
     }
-    if (cached.tree.hasGrown || cached.unwrittenRowCount % CHANGES_PER_CHARGE == 1) {
+    if (cached.tree.hasGrown || ++cached.unchargedCount >= OPERATIONS_PER_CHARGE) {
       chargeTree(cached);
     }
   }
@@ -96,5 +96,6 @@ final class TreeCache {
     byteCount += treeBytes - cached.chargedBytes;
     cached.chargedBytes = treeBytes;
     cached.tree.hasGrown = false;
+    cached.unchargedCount = 0;
   }
 }

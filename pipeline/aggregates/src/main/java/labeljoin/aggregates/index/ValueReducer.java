@@ -83,7 +83,7 @@ final class ValueReducer implements Reducer {
   }
 
   private boolean writeList(RowList list, ValueBuffer value, ByteWriter output) {
-    boolean isSmall = list.readValue(value, bounds);
+    boolean isSmall = list.readValue(Parts.openValue(value), bounds);
     if (isSmall) {
       list.writeValue(output);
     }
@@ -113,10 +113,7 @@ final class ValueReducer implements Reducer {
       }
     }
     rows.removeRows(count, rows.getCount());
-    if (rows.getCount() > 0) {
-      Parts.writeTag(Parts.CHANGE, series, output);
-      RowCodec.writeRows(rows, output);
-    }
+    Parts.writeRows(Parts.CHANGE, series, rows, output);
     return true;
   }
 

@@ -1,13 +1,15 @@
 package labeljoin.aggregates.store;
 
-/** A value that is assembled from its newest part to its oldest, at the end of an array. */
+/** A value that is assembled from its newest part to its oldest. */
 public final class ValueBuffer {
   private static final int INITIAL_BYTES = 16 << 10;
 
-  private byte[] array = new byte[INITIAL_BYTES];
+  /** Unused bytes follow the value, so that a reader may load whole words near its end. */
+  private static final int PADDING_BYTES = 256;
+
+  private byte[] array = new byte[INITIAL_BYTES + PADDING_BYTES];
   private int offset = INITIAL_BYTES;
 
-  /** The value is the bytes from {@link #getOffset} to the end of this array. */
   public byte[] getArray() {
     return array;
   }
@@ -17,20 +19,21 @@ public final class ValueBuffer {
   }
 
   public int getLength() {
-    return array.length - offset;
+    return array.length - PADDING_BYTES - offset;
   }
 
   void clear() {
-    offset = array.length;
+    offset = array.length - PADDING_BYTES;
   }
 
   void prependBytes(byte[] source, int sourceOffset, int length) {
     if (length > offset) {
       int oldLength = getLength();
-      byte[] larger = new byte[Math.multiplyExact(2, oldLength + length)];
-      System.arraycopy(array, offset, larger, larger.length - oldLength, oldLength);
+      int end = Math.multiplyExact(2, oldLength + length);
+      byte[] larger = new byte[end + PADDING_BYTES];
+      System.arraycopy(array, offset, larger, end - oldLength, oldLength);
       array = larger;
-      offset = larger.length - oldLength;
+      offset = end - oldLength;
     }
     offset -= length;
     System.arraycopy(source, sourceOffset, array, offset, length);

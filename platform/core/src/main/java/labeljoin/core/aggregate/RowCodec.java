@@ -1,5 +1,6 @@
 package labeljoin.core.aggregate;
 
+import java.util.Arrays;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
@@ -11,8 +12,8 @@ import labeljoin.core.format.Varints;
  *
  * <pre>
  * rows: length of the rest (varint) | values a row (varint) | row...
- * row:  flags and the forms of two values (u8) | time - previous time (zigzag varint)
- *       | id (6 or 8 bytes) | attempt (varint), unless 0 | cut - previous cut, unless 0
+ * row:  flags and the forms of two values (u8) | time - previous time (1 to 9 bytes)
+ *       | id (6 or 8 bytes) | attempt, unless 0 | cut - previous cut, unless 0
  *       | values, with a byte of forms before each further four
  * </pre>
  */
@@ -27,6 +28,7 @@ public final class RowCodec {
   private static final int FORM_FLOAT = 1;
   private static final int FORM_48_BITS = 2;
   private static final int FORM_64_BITS = 3;
+  private static final int MAX_NUMBER_BYTES = 9;
   private static final int MAX_VALUE_COUNT = 4096;
 
   private RowCodec() {}
@@ -57,10 +59,19 @@ public final class RowCodec {
       throw new CorruptDataException("a row cannot have " + valueCount + " values");
     }
     rows.clear(valueCount);
-    while (reader.getPosition() < end) {
-      readRow(reader, rows);
+    // A row is read in words of 8 bytes, so the last ones of an array are read from a longer copy.
+    int maxRowBytes = getMaxRowBytes(valueCount);
+    byte[] array = reader.getArray();
+    int position = reader.skip(end - reader.getPosition());
+    while (position < end) {
+      if (position > array.length - maxRowBytes) {
+        end -= position;
+        array = Arrays.copyOfRange(array, position, position + end + maxRowBytes);
+        position = 0;
+      }
+      position = readRow(array, position, rows);
     }
-    if (reader.getPosition() != end) {
+    if (position != end) {
       throw new CorruptDataException("rows do not end at their length of " + length + " bytes");
     }
   }
@@ -73,8 +84,11 @@ public final class RowCodec {
   public static long readFirstTime(ByteReader reader) {
     Varints.readUnsigned(reader);
     Varints.readUnsigned(reader);
-    reader.skip(1);
-    return Varints.readSigned(reader);
+    int position = reader.skip(1) + 1;
+    byte[] array = reader.getArray();
+    return position + MAX_NUMBER_BYTES <= array.length
+        ? readNumber(array, position)
+        : readNumber(Arrays.copyOfRange(array, position, position + MAX_NUMBER_BYTES), 0);
   }
 
   /**
@@ -100,88 +114,140 @@ public final class RowCodec {
     writer.reserve(length);
   }
 
+  /** Includes the bytes that a word may have beyond the row. */
+  private static int getMaxRowBytes(int valueCount) {
+    return 48 + 9 * valueCount;
+  }
+
   private static void writeRow(
       Rows rows, int row, long previousTime, long previousCut, ByteWriter writer) {
-    int formsOffset = writer.reserve(1);
+    int valueCount = rows.getValueCount();
+    int formsOffset = writer.reserve(getMaxRowBytes(valueCount));
+    byte[] array = writer.getArray();
     int forms = rows.isRemoved(row) ? IS_REMOVED : 0;
-    Varints.writeSigned(writer, rows.getTime(row) - previousTime);
-    forms |= writeInteger(rows.getId(row), writer) == FORM_64_BITS ? HAS_LONG_ID : 0;
+    int position = writeNumber(array, formsOffset + 1, rows.getTime(row) - previousTime);
+    ByteWriter.setLong(array, position, rows.getId(row));
+    boolean hasLongId = rows.getId(row) >>> 48 != 0;
+    forms |= hasLongId ? HAS_LONG_ID : 0;
+    position += hasLongId ? 8 : 6;
     if (rows.getAttempt(row) != 0) {
       forms |= HAS_ATTEMPT;
-      Varints.writeUnsigned(writer, rows.getAttempt(row));
+      position = writeNumber(array, position, rows.getAttempt(row));
     }
     if (rows.getCut(row) != previousCut) {
       forms |= HAS_NEW_CUT;
-      Varints.writeSigned(writer, rows.getCut(row) - previousCut);
+      position = writeNumber(array, position, rows.getCut(row) - previousCut);
     }
     int shift = FIRST_FORM_SHIFT;
-    for (int column = 0; column < rows.getValueCount(); column++, shift += 2) {
+    for (int column = 0; column < valueCount; column++, shift += 2) {
       if (shift == Byte.SIZE) {
-        writer.getArray()[formsOffset] = (byte) forms;
-        formsOffset = writer.reserve(1);
+        array[formsOffset] = (byte) forms;
+        formsOffset = position++;
         forms = 0;
         shift = 0;
       }
-      forms |= writeValue(rows.getValue(row, column), writer) << shift;
+      long value = rows.getValue(row, column);
+      int form = selectForm(value);
+      ByteWriter.setLong(
+          array,
+          position,
+          form == FORM_FLOAT
+              ? Float.floatToRawIntBits((float) Double.longBitsToDouble(value))
+              : value);
+      position += getFormBytes(form);
+      forms |= form << shift;
     }
-    writer.getArray()[formsOffset] = (byte) forms;
+    array[formsOffset] = (byte) forms;
+    writer.truncate(position);
   }
 
-  private static void readRow(ByteReader reader, Rows rows) {
+  /** Appends the row that starts at {@code start}, and returns where it ends. */
+  private static int readRow(byte[] array, int start, Rows rows) {
     int row = rows.getCount();
-    int forms = reader.readUnsignedByte();
-    long time = (row == 0 ? 0 : rows.getTime(row - 1)) + Varints.readSigned(reader);
-    long id = (forms & HAS_LONG_ID) == 0 ? read48Bits(reader) : reader.readLong();
-    int attempt = (forms & HAS_ATTEMPT) == 0 ? 0 : Varints.readUnsignedInt(reader);
-    long cut =
-        (row == 0 ? 0 : rows.getCut(row - 1))
-            + ((forms & HAS_NEW_CUT) == 0 ? 0 : Varints.readSigned(reader));
-    rows.addRow(time, id, attempt, cut, (forms & IS_REMOVED) != 0);
+    int forms = array[start];
+    int position = start + 1;
+    long time = (row == 0 ? 0 : rows.getTime(row - 1)) + readNumber(array, position);
+    position += getNumberBytes(array, position);
+    long id = ByteReader.getLong(array, position);
+    id &= (forms & HAS_LONG_ID) == 0 ? Series.SHORT_HASH_MASK : -1;
+    position += (forms & HAS_LONG_ID) == 0 ? 6 : 8;
+    int attempt = 0;
+    if ((forms & HAS_ATTEMPT) != 0) {
+      attempt = (int) readNumber(array, position);
+      position += getNumberBytes(array, position);
+    }
+    long cut = row == 0 ? 0 : rows.getCut(row - 1);
+    if ((forms & HAS_NEW_CUT) != 0) {
+      cut += readNumber(array, position);
+      position += getNumberBytes(array, position);
+    }
+    rows.addRowWithoutValues(time, id, attempt, cut, (forms & IS_REMOVED) != 0);
     int shift = FIRST_FORM_SHIFT;
     for (int column = 0; column < rows.getValueCount(); column++, shift += 2) {
       if (shift == Byte.SIZE) {
-        forms = reader.readUnsignedByte();
+        forms = array[position++];
         shift = 0;
       }
-      rows.setValue(row, column, readValue(forms >>> shift & 3, reader));
+      int form = forms >>> shift & 3;
+      rows.setValue(row, column, decodeValue(form, ByteReader.getLong(array, position)));
+      position += getFormBytes(form);
     }
+    return position;
   }
 
-  /** Returns the form that it has used. */
-  private static int writeValue(long value, ByteWriter writer) {
-    if (value >>> 48 != 0 || value == 0) {
-      float narrowed = (float) Double.longBitsToDouble(value);
-      if (value == Series.MISSING) {
-        return FORM_MISSING;
-      } else if (!Float.isNaN(narrowed) && Double.doubleToRawLongBits(narrowed) == value) {
-        writer.writeFloat(narrowed);
-        return FORM_FLOAT;
-      }
+  private static int selectForm(long value) {
+    if (value >>> 48 == 0 && value != 0) {
+      return FORM_48_BITS;
     }
-    return writeInteger(value, writer);
-  }
-
-  private static int writeInteger(long value, ByteWriter writer) {
-    writer.writeLong(value);
-    if (value >>> 48 != 0) {
-      return FORM_64_BITS;
+    float narrowed = (float) Double.longBitsToDouble(value);
+    if (!Float.isNaN(narrowed) && Double.doubleToRawLongBits(narrowed) == value) {
+      return FORM_FLOAT;
     }
-    writer.truncate(writer.getSize() - 2);
-    return FORM_48_BITS;
+    return value == Series.MISSING ? FORM_MISSING : FORM_64_BITS;
   }
 
-  private static long readValue(int form, ByteReader reader) {
-    return switch (form) {
-      case FORM_MISSING -> Series.MISSING;
-      case FORM_FLOAT -> Double.doubleToRawLongBits(reader.readFloat());
-      case FORM_48_BITS -> read48Bits(reader);
-      default -> reader.readLong();
-    };
+  private static int getFormBytes(int form) {
+    return 0x8640 >>> (4 * form) & 0xF;
   }
 
-  private static long read48Bits(ByteReader reader) {
-    int offset = reader.skip(6);
-    return Integer.toUnsignedLong(ByteReader.getInt(reader.getArray(), offset))
-        | (long) ByteReader.getUnsignedShort(reader.getArray(), offset + 4) << 32;
+  private static long decodeValue(int form, long word) {
+    if (form == FORM_FLOAT) {
+      return Double.doubleToRawLongBits(Float.intBitsToFloat((int) word));
+    } else if (form == FORM_48_BITS) {
+      return word & Series.SHORT_HASH_MASK;
+    }
+    return form == FORM_MISSING ? Series.MISSING : word;
+  }
+
+  /**
+   * Writes the zigzag form of {@code value} above as many bits as it takes bytes, of which only the
+   * last is set; or after a zero byte. Unlike a varint, that is read without a loop. Returns the
+   * end.
+   */
+  private static int writeNumber(byte[] array, int position, long value) {
+    long zigzag = (value << 1) ^ (value >> 63);
+    int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(zigzag | 1) + 6) / 7;
+    if (byteCount > Long.BYTES) {
+      array[position] = 0;
+      ByteWriter.setLong(array, position + 1, zigzag);
+      return position + 1 + Long.BYTES;
+    }
+    ByteWriter.setLong(array, position, (2 * zigzag + 1) << (byteCount - 1));
+    return position + byteCount;
+  }
+
+  private static long readNumber(byte[] array, int position) {
+    int byteCount = getNumberBytes(array, position);
+    long zigzag =
+        byteCount > Long.BYTES
+            ? ByteReader.getLong(array, position + 1)
+            : ByteReader.getLong(array, position)
+                << (Long.SIZE - Byte.SIZE * byteCount)
+                >>> (Long.SIZE - 7 * byteCount);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  private static int getNumberBytes(byte[] array, int position) {
+    return Integer.numberOfTrailingZeros(array[position] | 0x100) + 1;
   }
 }

@@ -79,15 +79,21 @@ public final class Rows {
 
   /** Appends a row whose values are 0, and returns its index. */
   public int addRow(long time, long id, int attempt, long cut, boolean removed) {
-    int offset = openRow(count);
-    for (int index = FIRST_VALUE; index < width; index++) {
-      words[offset + index] = 0;
+    addRowWithoutValues(time, id, attempt, cut, removed);
+    for (int column = 0; column < getValueCount(); column++) {
+      setValue(count - 1, column, 0);
     }
+    return count - 1;
+  }
+
+  /** Appends a row whose values the caller sets. */
+  void addRowWithoutValues(long time, long id, int attempt, long cut, boolean removed) {
+    reserveRows(count + 1);
+    int offset = count++ * width;
     words[offset + TIME] = time;
     words[offset + ID] = id;
     words[offset + STATE] = 2L * attempt + (removed ? 1 : 0);
     words[offset + CUT] = cut;
-    return count - 1;
   }
 
   /** Appends the rows in {@code [fromRow, toRow)} of {@code source}. */
