@@ -56,10 +56,6 @@ public final class SeriesIndex {
 
   private long maxMemoryBytes;
 
-  /** It keeps the compiler from removing the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSum;
-
   /** A large key's distinct count may include rows up to {@code slackMillis} after a request. */
   public SeriesIndex(
       HashStore store,
@@ -184,11 +180,16 @@ public final class SeriesIndex {
   private void prefetchKeys(byte[] batch, int offset, int length, boolean isRead) {
     ByteReader reader = new ByteReader(batch, offset, length);
     int count = 0;
-    for (; count < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0; count++) {
-      prefetchedLows[count] = ByteReader.getLong(batch, reader.getPosition() + Long.BYTES);
+    for (int keyCount = 0; keyCount < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0; keyCount++) {
+      long high = ByteReader.getLong(batch, reader.getPosition());
+      long low = ByteReader.getLong(batch, reader.getPosition() + Long.BYTES);
       KeyRows.skip(reader);
+      // The runs of a cached tree are not read.
+      if (!isRead || trees.findTree(high, low) == null) {
+        prefetchedLows[count++] = low;
+      }
     }
-    prefetchSum += store.prefetchKeys(prefetchedLows, count, isRead);
+    store.prefetchKeys(prefetchedLows, count, isRead);
   }
 
   /** Answers the request at {@code start}, and waits for the disk if it must. */

@@ -27,6 +27,7 @@ public final class HashStore implements AutoCloseable {
   private final Executor background;
   private final Compactor compactor;
   private final BucketReader bucketReader = new BucketReader();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final ValueBuffer value = new ValueBuffer();
   private @Nullable Supplier<Reducer> reducerFactory;
   private long maxMemtableBytes = MIN_MEMTABLE_BYTES;
@@ -118,27 +119,15 @@ public final class HashStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Loads into the CPU's cache what a write of these keys needs first, or a read. The cache misses
-   * of one loop overlap.
-   *
-   * @return a value that the caller must use, so that the compiler keeps the loads
-   */
-  public long prefetchKeys(long[] lows, int count, boolean isRead) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += memtable.touchSlot(lows[index]);
+  /** Loads into the CPU's cache what writes of these keys need, or reads. */
+  public void prefetchKeys(long[] lows, int count, boolean isRead) {
+    prefetcher.prefetchMemtable(memtable, lows, count);
+    if (isRead && isFlushing) {
+      prefetcher.prefetchMemtable(otherMemtable, lows, count);
     }
-    for (int index = 0; isRead && isFlushing && index < count; index++) {
-      sum += otherMemtable.touchSlot(lows[index]);
+    if (isRead) {
+      prefetcher.prefetchRuns(runs, lows, count);
     }
-    for (int runIndex = 0; isRead && runIndex < runs.length; runIndex++) {
-      RunDirectory directory = runs[runIndex].directory;
-      for (int index = 0; index < count; index++) {
-        sum += directory.getFilter(directory.findBucket(lows[index]));
-      }
-    }
-    return sum;
   }
 
   /** It becomes durable together with every earlier write. */

@@ -72,6 +72,14 @@ final class Memtable {
     return slots[getFirstSlot(slots, getFingerprint(low))];
   }
 
+  /** Loads the record in the key's first slot, if it may be the key's. */
+  long touchRecord(long low) {
+    long content = touchSlot(low);
+    return content != 0 && (int) (content >>> 32) == getFingerprint(low)
+        ? readInt((int) content, STATE) + readLong((int) content, 0)
+        : 0;
+  }
+
   long getKeyCount() {
     return Arrays.stream(keyCounts).asLongStream().sum();
   }

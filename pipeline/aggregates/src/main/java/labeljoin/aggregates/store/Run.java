@@ -73,6 +73,11 @@ final class Run implements AutoCloseable {
     return false;
   }
 
+  /** See {@link DiskFile#prefetch}. */
+  long prefetchRange(long position, int length) {
+    return file.prefetch(position, length);
+  }
+
   void countExtraRead() {
     extraReadCount.setOpaque(extraReadCount.getPlain() + 1);
   }

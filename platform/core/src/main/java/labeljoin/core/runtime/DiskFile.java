@@ -20,6 +20,15 @@ public interface DiskFile extends AutoCloseable {
     return true;
   }
 
+  /**
+   * May load a range into the CPU's cache, for a {@link #tryRead} on the same thread.
+   *
+   * @return a value that the caller must use, so that the compiler keeps the loads
+   */
+  default long prefetch(long position, int length) {
+    return 0;
+  }
+
   /** Writes all of {@code source}. */
   void write(long position, ByteBuffer source);
 

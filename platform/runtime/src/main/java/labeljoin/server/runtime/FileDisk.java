@@ -77,8 +77,9 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile openForRandomReads(String path) {
     OpenFile file = openFile(path, StandardOpenOption.READ);
-    file.cacheReader =
+    file.randomReader =
         runUnchecked(() -> Optional.ofNullable(PageCacheReader.tryOpen(resolve(path))))
+            .map(cacheReader -> new RandomReader(cacheReader, file.channel))
             .orElse(null);
     return file;
   }
@@ -222,7 +223,7 @@ public final class FileDisk implements Disk {
     private final FileChannel channel;
     private final Runnable unpin;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private volatile @Nullable PageCacheReader cacheReader;
+    private volatile @Nullable RandomReader randomReader;
 
     OpenFile(String path, FileChannel channel, Runnable unpin) {
       this.unpin = unpin;
@@ -242,13 +243,19 @@ public final class FileDisk implements Disk {
 
     @Override
     public boolean tryRead(long position, ByteBuffer target) {
-      PageCacheReader reader = cacheReader;
+      RandomReader reader = randomReader;
       PageCacheReader.Result result =
           reader == null ? PageCacheReader.Result.FAILED : reader.readCached(position, target);
       if (result == PageCacheReader.Result.FAILED) {
         read(position, target);
       }
       return result != PageCacheReader.Result.NOT_CACHED;
+    }
+
+    @Override
+    public long prefetch(long position, int length) {
+      RandomReader reader = randomReader;
+      return reader == null ? 0 : reader.prefetch(position, length);
     }
 
     @Override
@@ -303,8 +310,8 @@ public final class FileDisk implements Disk {
     public void close() {
       if (!closed.getAndSet(true)) {
         unpin.run();
-        PageCacheReader reader = cacheReader;
-        cacheReader = null;
+        RandomReader reader = randomReader;
+        randomReader = null;
         if (reader != null) {
           reader.close();
         }

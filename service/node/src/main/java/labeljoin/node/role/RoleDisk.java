@@ -121,6 +121,11 @@ final class RoleDisk implements Disk {
     }
 
     @Override
+    public long prefetch(long position, int length) {
+      return file.prefetch(position, length);
+    }
+
+    @Override
     public void write(long position, ByteBuffer source) {
       file.write(position, source);
     }
