@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -32,7 +32,8 @@ import org.HdrHistogram.Histogram;
 /**
  * Measures one copy of the aggregates on real files, with the keys of the network workload. It
  * loads 4 payments a card over 30 days. It then answers payments whose event times advance at
- * 80,000 a second, as fast as it can, and stores the join's row of each 2 s of event time later. 2% of the requests are repeated at once, and 0.5% up to 30 s later.
+ * 80,000 a second, as fast as it can, and stores the join's row of each 2 s of event time later. 2%
+ * of the requests are repeated at once, and 0.5% up to 30 s later.
  *
  * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}.
  */
@@ -199,7 +200,8 @@ public final class IndexBenchmark {
   /** Three scorers' batches interleave, so event times arrive up to 4 ms out of order. */
   private void drawTick(long[] keyCounts) {
     time++;
-    for (Repeat repeat : Objects.requireNonNullElse(repeatsByTime.remove(time), List.<Repeat>of())) {
+    for (Repeat repeat :
+        Objects.requireNonNullElse(repeatsByTime.remove(time), List.<Repeat>of())) {
       requests[repeat.keyClass].writeBytes(repeat.request);
     }
     for (int payment = 0; payment < PAYMENTS_PER_MILLISECOND; payment++) {
@@ -214,7 +216,11 @@ public final class IndexBenchmark {
         if (delayMillis > 0) {
           repeatsByTime
               .computeIfAbsent(time + delayMillis, _ -> new ArrayList<>())
-              .add(new Repeat(keyClass, Arrays.copyOfRange(requests[keyClass].getArray(), start, requests[keyClass].getSize())));
+              .add(
+                  new Repeat(
+                      keyClass,
+                      Arrays.copyOfRange(
+                          requests[keyClass].getArray(), start, requests[keyClass].getSize())));
         }
         traffic.writeRow(series, 1000 + (time - START_TIME) / CUT_PERIOD_MILLIS, joinRows);
       }

@@ -39,10 +39,32 @@ final class RowList extends RowTable {
       }
       RowCodec.readRows(reader, change);
       for (int row = 0; row < change.getCount(); row++) {
-        applyRow(change, row, bounds);
+        if (isNewLastRow(change, row) && !bounds.isExpired(series, change, row)) {
+          rows.insertRow(rows.getCount(), change, row);
+        } else {
+          applyRow(change, row, bounds);
+        }
         if (rows.getCount() > rules.shape().maxSmallKeyRowCount()) {
           return false;
         }
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the row follows all others, none of which may be of its prediction. */
+  private boolean isNewLastRow(Rows source, int sourceRow) {
+    long time = source.getTime(sourceRow);
+    long id = source.getId(sourceRow);
+    int row = rows.getCount() - 1;
+    if (row >= 0 && rows.getTime(row) >= time) {
+      return false;
+    }
+    for (long minTime = time - rules.dedupeWindowMillis();
+        row >= 0 && rows.getTime(row) >= minTime;
+        row--) {
+      if (rows.getId(row) == id) {
+        return false;
       }
     }
     return true;

@@ -11,6 +11,7 @@ import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.format.ByteReader;
@@ -36,6 +37,7 @@ public final class SeriesIndex {
   /** A read writes a list in place of more parts than this. */
   private static final int MAX_PART_COUNT = 16;
 
+  private static final int MIN_ROW_BYTES = 8;
   private static final int TYPICAL_ROW_BYTES = 24;
   private static final int EXPIRED_LEAVES_PER_VISIT = 32;
   private static final int MAX_RETAINED_ANSWER_BYTES = 1 << 20;
@@ -180,14 +182,18 @@ public final class SeriesIndex {
   private void prefetchKeys(byte[] batch, int offset, int length, boolean isRead) {
     ByteReader reader = new ByteReader(batch, offset, length);
     int count = 0;
-    for (int keyCount = 0; keyCount < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0; keyCount++) {
-      long high = ByteReader.getLong(batch, reader.getPosition());
-      long low = ByteReader.getLong(batch, reader.getPosition() + Long.BYTES);
+    for (; count < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0; count++) {
+      int start = reader.getPosition();
+      long high = ByteReader.getLong(batch, start);
+      long low = ByteReader.getLong(batch, start + Long.BYTES);
       KeyRows.skip(reader);
-      // The runs of a cached tree are not read.
-      if (!isRead || trees.findTree(high, low) == null) {
-        prefetchedLows[count++] = low;
+      int rowsOffset = start + KeyRows.KEY_BYTES + 1;
+      // Of a cached tree, only the positions of the request's id are in the store.
+      if (trees.findTree(high, low) != null && reader.getPosition() - rowsOffset > MIN_ROW_BYTES) {
+        ByteReader rows = new ByteReader(batch, rowsOffset, reader.getPosition() - rowsOffset);
+        low = RowPositions.getKey(low, RowCodec.readFirstId(rows));
       }
+      prefetchedLows[count] = low;
     }
     store.prefetchKeys(prefetchedLows, count, isRead);
   }

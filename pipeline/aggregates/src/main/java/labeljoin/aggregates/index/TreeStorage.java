@@ -107,7 +107,8 @@ final class TreeStorage {
       absentPositionKey = positionKey;
       return NO_PARTS;
     }
-    return Arrays.copyOfRange(value.getArray(), value.getOffset(), value.getOffset() + value.getLength());
+    return Arrays.copyOfRange(
+        value.getArray(), value.getOffset(), value.getOffset() + value.getLength());
   }
 
   /** The hash is a bijection, and 0 only for 0, which is no child's number. */

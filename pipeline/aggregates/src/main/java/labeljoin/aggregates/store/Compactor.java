@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compactor {
   /** A read costs about as much CPU time as merging this many bytes. */
-  private static final int MERGED_BYTES_PER_READ = 256;
+  private static final int MERGED_BYTES_PER_READ = 96;
 
   /** A run is merged once the newer ones have this many times its size; the oldest, once. */
-  private static final int SIZE_RATIO = 3;
+  private static final int SIZE_RATIO = 4;
 
   private static final int MAX_RUN_COUNT = 32;
   private static final int MIN_KEYS_PER_BUCKET = 4;

@@ -8,8 +8,8 @@ package labeljoin.aggregates.store;
 final class Prefetcher {
   private static final int MAX_BUCKET_COUNT = 256;
 
-  private final int[] runIndexes = new int[MAX_BUCKET_COUNT + 1];
-  private final int[] buckets = new int[MAX_BUCKET_COUNT + 1];
+  private final int[] runIndexes = new int[MAX_BUCKET_COUNT];
+  private final int[] buckets = new int[MAX_BUCKET_COUNT];
   private final long[] positions = new long[MAX_BUCKET_COUNT];
   private final int[] lengths = new int[MAX_BUCKET_COUNT];
 

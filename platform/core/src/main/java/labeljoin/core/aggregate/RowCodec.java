@@ -82,13 +82,27 @@ public final class RowCodec {
 
   /** Returns the time of the first of the rows, of which there must be one. */
   public static long readFirstTime(ByteReader reader) {
-    Varints.readUnsigned(reader);
-    Varints.readUnsigned(reader);
-    int position = reader.skip(1) + 1;
+    int position = skipHeader(reader) + 1;
     byte[] array = reader.getArray();
     return position + MAX_NUMBER_BYTES <= array.length
         ? readNumber(array, position)
         : readNumber(Arrays.copyOfRange(array, position, position + MAX_NUMBER_BYTES), 0);
+  }
+
+  /** Returns the id of the first of the rows, of which there must be one. */
+  public static long readFirstId(ByteReader reader) {
+    int forms = reader.getArray()[skipHeader(reader)];
+    reader.skip(getNumberBytes(reader.getArray(), reader.getPosition()));
+    return (forms & HAS_LONG_ID) != 0
+        ? reader.readLong()
+        : Integer.toUnsignedLong(reader.readInt()) | (long) reader.readUnsignedShort() << 32;
+  }
+
+  /** Moves past the flags of the first row, and returns their offset. */
+  private static int skipHeader(ByteReader reader) {
+    Varints.readUnsigned(reader);
+    Varints.readUnsigned(reader);
+    return reader.skip(1);
   }
 
   /**

@@ -110,7 +110,10 @@ public final class Rows {
   }
 
   public void setRow(int row, Rows source, int sourceRow) {
-    System.arraycopy(source.words, sourceRow * width, words, row * width, width);
+    // For so few words, a loop is faster than the call of System.arraycopy.
+    for (int index = 0; index < width; index++) {
+      words[row * width + index] = source.words[sourceRow * width + index];
+    }
   }
 
   /** Returns a list with only {@code row}, at {@code time}. */
