@@ -30,6 +30,7 @@ public final class AnswerMerger {
   private final long dedupeWindowMillis;
   private final RowList[] newerLists;
   private final RowList[] olderLists;
+  private final Rows noRows = new Rows(0);
   private final Rows merged = new Rows(0);
   private final long[] idFilter = new long[ID_FILTER_WORD_COUNT];
   private final Query.DistinctSource distinctSource = this::countDistinct;
@@ -72,13 +73,6 @@ public final class AnswerMerger {
     query = Query.readQuery(queries, requests);
     int newerStart = skipAnswer(newer);
     int olderStart = skipAnswer(older);
-    if (newer.getArray()[newerStart] == OMITTED) {
-      newer = older;
-      newerStart = olderStart;
-    } else if (older.getArray()[olderStart] == OMITTED) {
-      older = newer;
-      olderStart = newerStart;
-    }
     if (newer.getArray()[newerStart] == VALUES) {
       readValues(newer.getArray(), newerStart);
     } else if (older.getArray()[olderStart] == VALUES) {
@@ -110,6 +104,9 @@ public final class AnswerMerger {
   }
 
   private Rows readRows(ByteReader answers, int start, RowList[] lists) {
+    if (answers.getArray()[start] == OMITTED) {
+      return noRows;
+    }
     ByteReader reader =
         new ByteReader(answers.getArray(), start + 1, answers.getPosition() - start - 1);
     Varints.readUnsigned(reader);
@@ -120,7 +117,7 @@ public final class AnswerMerger {
 
   /** Collects the latest version of each row that counts, with one row for each prediction. */
   private void mergeRows(Rows first, Rows second) {
-    merged.clear(first.getValueCount());
+    merged.clear(query.series.getValueCount());
     Arrays.fill(idFilter, 0);
     for (int left = 0, right = 0; left < first.getCount() || right < second.getCount(); ) {
       int order =

@@ -65,7 +65,7 @@ public final class HashStore implements AutoCloseable {
   /** Each of the two memtables gets a quarter, and the runs' directories the rest. */
   public void setMaxMemoryBytes(long byteCount) {
     maxMemtableBytes = Math.clamp(byteCount / 4, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
-    compactor.setMaxDirectoryBytes(byteCount - 2 * maxMemtableBytes);
+    compactor.setMaxDirectoryBytes(byteCount - 2 * Memtable.getMaxAllocatedBytes(maxMemtableBytes));
   }
 
   /** Returns how many parts the key's value has in the memtable. */

@@ -19,7 +19,7 @@ final class Memtable {
   private static final int SEGMENT_BITS = 8;
 
   private static final int MIN_SLOT_COUNT = 8;
-  private static final int CHUNK_BITS = 17;
+  private static final int CHUNK_BITS = 15;
   private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
   private static final int HIGH = 8;
   private static final int PREVIOUS = 16;
@@ -29,7 +29,13 @@ final class Memtable {
 
   private final long[][] segments = new long[1 << SEGMENT_BITS][MIN_SLOT_COUNT];
   private final int[] keyCounts = new int[1 << SEGMENT_BITS];
+
+  /**
+   * Those before {@link #allocatedChunkCount} exist, and those before {@link #chunkCount} are used.
+   */
   private byte[][] chunks = new byte[0][];
+
+  private int allocatedChunkCount;
   private int chunkCount;
   private int chunkOffset = CHUNK_BYTES;
   private long slotCount = (long) MIN_SLOT_COUNT << SEGMENT_BITS;
@@ -95,7 +101,12 @@ final class Memtable {
 
   /** Like {@link #getUsedBytes}, with the unused arrays. */
   long getAllocatedBytes() {
-    return Long.BYTES * slotCount + Math.max(recordBytes, (long) CHUNK_BYTES * chunks.length);
+    return Long.BYTES * slotCount + Math.max(recordBytes, (long) CHUNK_BYTES * allocatedChunkCount);
+  }
+
+  /** Returns what {@link #getAllocatedBytes} may be, if at most {@code usedBytes} are used. */
+  static long getMaxAllocatedBytes(long usedBytes) {
+    return usedBytes + usedBytes / 8 + CHUNK_BYTES;
   }
 
   /** Declares that no thread reads it any more. */
@@ -119,10 +130,11 @@ final class Memtable {
     }
     Arrays.fill(keyCounts, 0);
     chunks =
-        Arrays.stream(chunks)
+        Arrays.stream(chunks, 0, allocatedChunkCount)
             .filter(chunk -> chunk.length == CHUNK_BYTES)
-            .limit(chunkCount + chunkCount / 8)
+            .limit(chunkCount + chunkCount / 16)
             .toArray(byte[][]::new);
+    allocatedChunkCount = chunks.length;
     chunkCount = 0;
     chunkOffset = CHUNK_BYTES;
     recordBytes = 0;
@@ -175,8 +187,10 @@ final class Memtable {
   private int allocateRecord(int byteCount) {
     if (byteCount > CHUNK_BYTES - chunkOffset) {
       if (chunkCount == chunks.length) {
-        chunks = Arrays.copyOf(chunks, chunkCount + 1);
-        chunks[chunkCount] = new byte[CHUNK_BYTES];
+        chunks = Arrays.copyOf(chunks, 2 * chunkCount + 1);
+      }
+      if (chunkCount == allocatedChunkCount) {
+        chunks[allocatedChunkCount++] = new byte[CHUNK_BYTES];
       }
       if (byteCount > CHUNK_BYTES) {
         chunks[chunkCount] = new byte[byteCount];

@@ -83,10 +83,6 @@ final class RandomReader {
     return sum;
   }
 
-  boolean usesMapping() {
-    return usedMapping != null;
-  }
-
   void close() {
     arena.close();
     cacheReader.close();

@@ -48,6 +48,30 @@ class FileDiskTest {
     }
   }
 
+  /** The reads are enough to start the mapping, and the evictions end it where they take effect. */
+  @Test
+  void randomReadsReturnTheContentWhetherItIsCachedOrNot() {
+    Random random = new Random(1);
+    try (DiskFile file = disk.openForRandomReads("file")) {
+      for (int count = 0; count < 3000; count++) {
+        if (count == 2000) {
+          disk.syncAndEvict("file");
+        }
+        byte[] bytes = new byte[1 + random.nextInt(count % 50 == 0 ? 100_000 : 1000)];
+        int position = random.nextInt(FILE_BYTES - bytes.length + 1);
+        ByteBuffer target = ByteBuffer.wrap(bytes);
+        file.prefetch(position, bytes.length);
+        if (!file.tryRead(position, target)) {
+          file.read(position, target);
+        }
+        assertThat(target.hasRemaining()).isFalse();
+        assertThat(bytes).isEqualTo(Arrays.copyOfRange(content, position, position + bytes.length));
+      }
+      assertThatThrownBy(() -> file.tryRead(FILE_BYTES, ByteBuffer.allocate(1)))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
   @Test
   void reusesADeletedFileOnceAndCutsItToSize() {
     disk.delete("file");

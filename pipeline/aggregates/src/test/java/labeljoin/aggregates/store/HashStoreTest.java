@@ -1,0 +1,214 @@
+package labeljoin.aggregates.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedProcess;
+import labeljoin.testkit.Simulator;
+import labeljoin.testkit.TestClusters;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares a store with a map, through compactions, power losses and damage. */
+class HashStoreTest {
+  private static final Reducer KEEPS_VALUES =
+      new Reducer() {
+        @Override
+        public boolean reduceValue(
+            long high, long low, ValueBuffer value, Scope scope, ByteWriter output) {
+          return false;
+        }
+
+        @Override
+        public long getTime() {
+          return 0;
+        }
+      };
+
+  private record Key(long high, long low) {}
+
+  private record Write(Key key, String text, boolean replaces) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private Simulator simulator = new Simulator(0, TestClusters.createSpec(3));
+  private SimulatedMachine machine = simulator.getMachine("n1");
+
+  /** Some keys share their lower half, and some the bits that a memtable's slot has. */
+  private final List<Key> keys =
+      random
+          .longs(300)
+          .boxed()
+          .flatMap(low -> List.of(new Key(0, low), new Key(low, low), new Key(1, low ^ 1)).stream())
+          .toList();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void keepsAPrefixOfItsWritesThroughPowerLosses(long seed) {
+    random = new SplittableRandom(seed);
+    simulator = new Simulator(seed, TestClusters.createSpec(3));
+    machine = simulator.getMachine("n1");
+    for (int round = 0; round < 12; round++) {
+      SimulatedProcess process = machine.start();
+      HashStore store = openStore(process, process.createLoop("background"));
+      int keptCount = readWriteCount(store);
+      writes.subList(keptCount, writes.size()).clear();
+      checkValues(store);
+      assertThat(machine.getDisk().listPaths()).allMatch(path -> !path.endsWith(".tmp"));
+      EventLoop loop = process.createLoop("owner");
+      loop.repeatMillis(1, () -> writeValues(store, 50));
+      loop.repeatMillis(20, () -> store.startFlush(random.nextInt(8) == 0));
+      machine.losePowerAfterDiskOperations(random.nextInt(100));
+      simulator.waitUntil("the power is lost", () -> !process.isAlive(), 60_000);
+    }
+    assertThat(readWriteCount(openStore(machine.start(), Runnable::run))).isGreaterThan(3000);
+  }
+
+  @Test
+  void itsOwnerCompactsWhileTheBackgroundDoesNothing() {
+    HashStore store = openStore(machine.start(), new ArrayDeque<Runnable>()::add);
+
+    for (int count = 0; count < 40; count++) {
+      writeValues(store, 1000);
+      checkValues(store);
+    }
+
+    assertThat(machine.getDisk().listPaths()).hasSizeBetween(2, 40);
+  }
+
+  @Test
+  void anyFlippedBitIsDetectedAndTheStoreIsThenEmpty() {
+    HashStore written = openStore(machine.start(), Runnable::run);
+    writeValues(written, 300);
+    written.startFlush(true);
+    Map<String, byte[]> files = machine.getDisk().takeSnapshot();
+    assertThat(files).hasSize(2);
+
+    for (int round = 0; round < 60; round++) {
+      machine.kill();
+      machine.getDisk().restoreSnapshot(files);
+      machine.getDisk().flipBit(machine.getDisk().listPaths().get(round % 4 / 3));
+      SimulatedProcess process = machine.start();
+      HashStore store = openStore(process, Runnable::run);
+      if (readWriteCount(store) > 0) {
+        assertThatThrownBy(() -> checkValues(store)).isInstanceOf(CorruptDataException.class);
+      }
+
+      assertThat(readWriteCount(openStore(process, Runnable::run))).isZero();
+      assertThat(machine.getDisk().listPaths()).isEmpty();
+    }
+  }
+
+  @Test
+  void aFailedReadOfAMergeMakesTheStoreEmpty() {
+    SimulatedProcess process = machine.start();
+    HashStore store = openStore(process, Runnable::run);
+    writeValues(store, 300);
+    store.startFlush(false);
+    machine.getDisk().setUnreadable(path -> path.endsWith(".run"));
+
+    assertThatThrownBy(() -> store.startFlush(true)).isInstanceOf(UncheckedIOException.class);
+
+    machine.getDisk().setUnreadable(_ -> false);
+    assertThat(readWriteCount(openStore(process, Runnable::run))).isZero();
+  }
+
+  @Test
+  void aFullDiskKeepsTheLastFlush() {
+    SimulatedProcess process = machine.start();
+    HashStore store = openStore(process, Runnable::run);
+    writeValues(store, 100);
+    store.startFlush(false);
+    writeValues(store, 100);
+    machine.getDisk().setFull(true);
+
+    assertThatThrownBy(() -> store.startFlush(false)).isInstanceOf(UncheckedIOException.class);
+
+    writes.subList(100, 200).clear();
+    checkValues(openStore(process, Runnable::run));
+  }
+
+  @Test
+  void keepsItsDirectoriesWithinTheBudgetUnderNewKeys() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    int memoryBytes = 512 << 10;
+    store.setMaxMemoryBytes(memoryBytes);
+    long[] lows = random.longs(300_000).toArray();
+
+    for (long low : lows) {
+      store.appendBytes(0, low, new byte[] {(byte) low}, 0, 1);
+      store.endWriteGroup();
+    }
+
+    assertThat(store.getMemoryBytes()).isLessThan(memoryBytes);
+    for (int index = 0; index < lows.length; index += 1000) {
+      ValueBuffer value = store.readValue(0, lows[index], true);
+      assertThat(value.getLength()).isOne();
+      assertThat(value.getArray()[value.getOffset()]).isEqualTo((byte) lows[index]);
+    }
+  }
+
+  private static HashStore openStore(SimulatedProcess process, Executor background) {
+    HashStore store = new HashStore(process.getDisk(), "store", background);
+    store.setReducerFactory(() -> KEEPS_VALUES);
+    store.setMaxMemoryBytes(200 << 10);
+    return store;
+  }
+
+  private static int readWriteCount(HashStore store) {
+    return Integer.parseInt("0" + new String(store.readMetadata(), StandardCharsets.US_ASCII));
+  }
+
+  private void writeValues(HashStore store, int count) {
+    for (int index = 0; index < count; index++) {
+      Key key = keys.get(random.nextInt(keys.size()));
+      boolean replaces = random.nextInt(4) == 0;
+      // Some values are longer than a memtable's array.
+      int repetitionCount =
+          writes.size() % 5000 == 4999 ? 30_000 : random.nextInt(replaces ? 0 : 1, 4);
+      String text = (writes.size() + ",").repeat(repetitionCount);
+      byte[] bytes = text.getBytes(StandardCharsets.US_ASCII);
+      writes.add(new Write(key, text, replaces));
+      if (replaces) {
+        store.replaceValue(key.high, key.low, bytes, 0, bytes.length);
+      } else {
+        store.appendBytes(key.high, key.low, bytes, 0, bytes.length);
+      }
+      store.writeMetadata(Integer.toString(writes.size()).getBytes(StandardCharsets.US_ASCII));
+      store.endWriteGroup();
+    }
+  }
+
+  private void checkValues(HashStore store) {
+    Map<Key, String> expected = new HashMap<>();
+    writes.forEach(
+        write ->
+            expected.merge(
+                write.key, write.text, (old, added) -> write.replaces ? added : old + added));
+    for (Key key : keys) {
+      store.prefetchKeys(new long[] {key.low}, 1, true);
+      ValueBuffer value = store.readValue(key.high, key.low, true);
+      assertThat(
+              new String(
+                  value.getArray(),
+                  value.getOffset(),
+                  value.getLength(),
+                  StandardCharsets.US_ASCII))
+          .isEqualTo(expected.getOrDefault(key, ""));
+    }
+  }
+}
