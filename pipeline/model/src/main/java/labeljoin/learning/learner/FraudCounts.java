@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
@@ -203,7 +204,15 @@ final class FraudCounts {
   /** Returns whether some window's fraud has grown markedly since {@link #markFit}. */
   boolean hasGrownSinceFit() {
     return IntStream.range(0, fraudCountsAtFit.length)
-        .anyMatch(
-            window -> fraudCounts[window] >= GROWTH_FACTOR * fraudCountsAtFit[window] + MIN_GROWTH);
+        .anyMatch(window -> hasGrown(fraudCountsAtFit[window], fraudCounts[window]));
+  }
+
+  /** Returns whether the fraud of all windows together has. */
+  boolean hasTotalGrownSinceFit() {
+    return hasGrown(LongStream.of(fraudCountsAtFit).sum(), LongStream.of(fraudCounts).sum());
+  }
+
+  private static boolean hasGrown(long countAtFit, long count) {
+    return count >= GROWTH_FACTOR * countAtFit + MIN_GROWTH;
   }
 }

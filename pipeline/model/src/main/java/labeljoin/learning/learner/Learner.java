@@ -124,6 +124,8 @@ public final class Learner {
   /** Whether the current round has no new prediction, so that a fit competes with no scoring. */
   private boolean idle;
 
+  private boolean isSampled;
+
   public Learner(PipelineConfig config) {
     this(
         config,
@@ -219,7 +221,8 @@ public final class Learner {
     sample.beginRound(cut, schema, sampleShift, chooseSampleScale());
     watch.beginRound(schema, cut.time());
     recentPredictionCount = computeRecentPredictionCount(cut, activity);
-    double coreShare = sampleShift == 0 ? LOW_TRAFFIC_CORE_SHARE : HIGH_TRAFFIC_CORE_SHARE;
+    isSampled = sampleShift > 0;
+    double coreShare = isSampled ? HIGH_TRAFFIC_CORE_SHARE : LOW_TRAFFIC_CORE_SHARE;
     workCredit =
         (long)
             Math.min(
@@ -293,7 +296,7 @@ public final class Learner {
     boolean refitted =
         hasMinimumData
             && (RetiredFeatures.isAnyRead(fitState.servingForest().inputs(), schema)
-                || (fitOutdated && (workCredit >= 0 || idle || fraudCounts.hasGrownSinceFit())))
+                || (fitOutdated && (workCredit >= 0 || idle || hasGrownSinceFit())))
             && fitForest();
     List<RoundResult.Table> tables = merchants.updateTables(cutTime);
     String refusalReason = hasMinimumData ? fitState.refusalReason() : shortage;
@@ -317,6 +320,14 @@ public final class Learner {
   /** Call it between rounds. It changes no state. */
   public RecentPayments collectRecentPayments() {
     return RecentPayments.collectPayments(sample);
+  }
+
+  /**
+   * Returns whether growth forces a fit beyond the budget. A sampled fit takes many seconds, so a
+   * window that has just begun to close would cause one after another.
+   */
+  private boolean hasGrownSinceFit() {
+    return isSampled ? fraudCounts.hasTotalGrownSinceFit() : fraudCounts.hasGrownSinceFit();
   }
 
   /** Returns whether a new forest passed the gate. */
