@@ -29,6 +29,9 @@ the initial one, and the threshold that it is compared with is translated, so a 
 
 A scorer that has missed a change must not answer 400. It confirms its state with another zone before it refuses an expired time, an unknown source or an unknown window.
 
+config-2 stays open after a second reading. Erasing by elapsed time instead of the expiry time is not enough: while that time stands still, a row within one `dedupe_window` before it must keep its id, or a retry would become a new prediction.
+So it needs a rewrite that drops only such a row's features, with a second mark in each file, and the same for attempts, cold objects and the trainer's checkpoints.
+
 ## Windows
 
 | Option | Verdict |
