@@ -33,7 +33,7 @@ public final class AggregateService extends BatchSender {
   private final ReadCounts readCounts;
   private final LongConsumer readCounter;
   private final LongConsumer unansweredCounter;
-  private final LongConsumer hedgeCounter;
+  private final SlotCaller.CallMetrics callMetrics;
   private final long startMillis;
 
   /** These two are used on the loop. The id is 0 until the first batch. */
@@ -63,12 +63,7 @@ public final class AggregateService extends BatchSender {
             .addCounter(
                 "aggregate_unanswered_reads_total",
                 "Those reads that two copies did not answer in time, so their values are missing.");
-    hedgeCounter =
-        context
-            .getMetrics()
-            .addCounter(
-                "aggregate_hedged_calls_total",
-                "Further calls to copies of aggregates, since another was late, behind or down.");
+    callMetrics = SlotCaller.CallMetrics.register(context.getMetrics());
   }
 
   /** Starts to run this scorer's copies. They fail and restart as a role. */
@@ -153,7 +148,7 @@ public final class AggregateService extends BatchSender {
       callersBySlotId.keySet().retainAll(routing.slots().stream().map(Slot::id).toList());
       int zoneIndex =
           LayoutPlanner.listZones(context.getCluster()).indexOf(context.getSelf().zone());
-      caller = new SlotCaller(context, loop, view, slot, zoneIndex, () -> hedgeCounter.accept(1));
+      caller = new SlotCaller(context, loop, view, slot, zoneIndex, callMetrics);
       callersBySlotId.put(slot.id(), caller);
     }
     return caller;

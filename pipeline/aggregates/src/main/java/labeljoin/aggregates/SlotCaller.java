@@ -4,6 +4,8 @@ import static labeljoin.aggregates.CopyRoles.COPY_COUNT;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
@@ -14,6 +16,7 @@ import labeljoin.aggregates.placement.PlacementView;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.format.Codec;
 import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.runtime.Metrics;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -35,29 +38,40 @@ final class SlotCaller {
 
   private static final int SMOOTHING_CALL_COUNT = 32;
 
+  /** The metrics of all slots. */
+  record CallMetrics(DoubleConsumer latencySeconds, LongConsumer hedgeCount) {
+    static CallMetrics register(Metrics metrics) {
+      return new CallMetrics(
+          metrics.addHistogram(
+              "aggregate_call_seconds", "The time until two copies of aggregates answer a batch."),
+          metrics.addCounter(
+              "aggregate_hedged_calls_total",
+              "Further calls to copies of aggregates, since another was late, behind or down."));
+    }
+  }
+
   private final NodeContext context;
   private final EventLoop loop;
   private final PlacementView view;
   private final Slot slot;
   private final CopyRoles roles;
-  private final Runnable onHedge;
+  private final CallMetrics metrics;
   private final long deadlineMillis;
   private long meanLatencyMicros;
   private boolean hasOutage;
 
-  /** {@code onHedge} is called for each further read. */
   SlotCaller(
       NodeContext context,
       EventLoop loop,
       PlacementView view,
       Slot slot,
       int zoneIndex,
-      Runnable onHedge) {
+      CallMetrics metrics) {
     this.context = context;
     this.loop = loop;
     this.view = view;
     this.slot = slot;
-    this.onHedge = onHedge;
+    this.metrics = metrics;
     roles = new CopyRoles(context.getClock(), zoneIndex);
     deadlineMillis = context.getLimits().aggregates().deadlineMillis();
   }
@@ -138,7 +152,7 @@ final class SlotCaller {
       if (!result.isDone()
           && ((askedMask | failedMask) & 1 << index) == 0
           && fullAnswers[index] == null) {
-        onHedge.run();
+        metrics.hedgeCount.accept(1);
         askCopy(index);
       }
     }
@@ -203,8 +217,11 @@ final class SlotCaller {
     private void finishQuorum(Answers first, Answers second, int silentIndex) {
       hasQuorum = true;
       hasOutage = false;
-      long latencyMicros = Math.min(getNowMicros() - startMicros, 2 * getHedgeDelayMicros());
-      meanLatencyMicros += (latencyMicros - meanLatencyMicros) / SMOOTHING_CALL_COUNT;
+      long latencyMicros = getNowMicros() - startMicros;
+      metrics.latencySeconds.accept(latencyMicros / 1e6);
+      meanLatencyMicros +=
+          (Math.min(latencyMicros, 2 * getHedgeDelayMicros()) - meanLatencyMicros)
+              / SMOOTHING_CALL_COUNT;
       if (silentIndex != standbyIndex && !batch.sections().isEmpty()) {
         roles.recordSilent(silentIndex);
       }
