@@ -33,7 +33,7 @@ final class SlotCaller {
   /** Applies while the last batch got no two answers, so that scoring keeps its bound. */
   private static final long OUTAGE_DEADLINE_MILLIS = 10;
 
-  /** A call is late after twice the mean latency and this. */
+  /** A call is late after the mean latency, four mean deviations as in TCP, and this. */
   private static final long HEDGE_MARGIN_MICROS = 1500;
 
   private static final int SMOOTHING_CALL_COUNT = 32;
@@ -58,6 +58,7 @@ final class SlotCaller {
   private final CallMetrics metrics;
   private final long deadlineMillis;
   private long meanLatencyMicros;
+  private long meanDeviationMicros;
   private boolean hasOutage;
 
   SlotCaller(
@@ -86,7 +87,17 @@ final class SlotCaller {
   }
 
   private long getHedgeDelayMicros() {
-    return Math.min(2 * meanLatencyMicros + HEDGE_MARGIN_MICROS, 1000 * deadlineMillis / 4);
+    return Math.min(
+        meanLatencyMicros + 4 * meanDeviationMicros + HEDGE_MARGIN_MICROS,
+        1000 * deadlineMillis / 2);
+  }
+
+  private void recordLatency(long latencyMicros) {
+    metrics.latencySeconds.accept(latencyMicros / 1e6);
+    // One stall must not delay the hedges after it.
+    long errorMicros = Math.min(latencyMicros, 2 * getHedgeDelayMicros()) - meanLatencyMicros;
+    meanLatencyMicros += errorMicros / SMOOTHING_CALL_COUNT;
+    meanDeviationMicros += (Math.abs(errorMicros) - meanDeviationMicros) / SMOOTHING_CALL_COUNT;
   }
 
   private long getNowMicros() {
@@ -217,11 +228,7 @@ final class SlotCaller {
     private void finishQuorum(Answers first, Answers second, int silentIndex) {
       hasQuorum = true;
       hasOutage = false;
-      long latencyMicros = getNowMicros() - startMicros;
-      metrics.latencySeconds.accept(latencyMicros / 1e6);
-      meanLatencyMicros +=
-          (Math.min(latencyMicros, 2 * getHedgeDelayMicros()) - meanLatencyMicros)
-              / SMOOTHING_CALL_COUNT;
+      recordLatency(getNowMicros() - startMicros);
       if (silentIndex != standbyIndex && !batch.sections().isEmpty()) {
         roles.recordSilent(silentIndex);
       }
