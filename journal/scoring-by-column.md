@@ -1,6 +1,6 @@
 # Scoring forests
 
-The first three sections describe the bit masks of 0.3. [Heaps](#heaps) replaced them.
+The first three sections describe the bit masks of 0.3. They now serve only large batches of small trees, and [heaps](#heaps) the rest.
 
 ## Problem
 
@@ -97,8 +97,10 @@ For 4 rows it gained nothing (36 against 32), and for one row it lost (91 agains
 |---|---|---|---|---|---|
 | Masks (commit 4ee20148) | 7.8, 8.5 | 6.8, 6.8 | 3.1, 3.3 | 2.6, 2.8 | 2.3, 2.3 |
 | Heaps | 3.8, 3.5 | 3.1, 3.8 | 3.0, 3.0 | 3.2, 2.9 | 4.6, 3.0 |
+| Masks on the heaps' keys and ranks (one run) | 21.3 | 6.3 | 3.0 | 2.3 | 2.0 |
 
-Small trees in full batches suit the masks, by 0.7 µs. A poll of gateways has about 13 rows, where they are equal, and fewer with more scorers. One algorithm was kept. `KeyReader` gained 0.3 µs here.
+At first the heaps replaced the masks. That cost full batches 0.7 µs, and the highest rates have full batches. So `MaskedForest` keeps the masks, on the new keys, and a batch takes whichever is less work: the masks from 19 rows on for this model,
+and never for the network workload's. `KeyReader` gained 0.3 µs here.
 
 ### What stands in the way now
 

@@ -27,6 +27,9 @@ final class DecisionNode {
   /** The number of splits on the longest path to a leaf. */
   final int depth;
 
+  /** The number of paths to a leaf, up to 2 to the power of 29. */
+  final int pathCount;
+
   private final @Nullable DecisionNode firstChild;
   private final @Nullable DecisionNode secondChild;
 
@@ -35,6 +38,7 @@ final class DecisionNode {
     this.value = value;
     rangeStarts = LongArrays.EMPTY_ARRAY;
     depth = 0;
+    pathCount = 1;
     firstChild = null;
     secondChild = null;
   }
@@ -45,6 +49,7 @@ final class DecisionNode {
     value = 0;
     this.rangeStarts = rangeStarts;
     depth = 1 + Math.max(first.depth, second.depth);
+    pathCount = Math.min(1 << 29, first.pathCount + second.pathCount);
     firstChild = first;
     secondChild = second;
   }

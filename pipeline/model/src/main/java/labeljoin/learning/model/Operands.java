@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntBiFunction;
 import labeljoin.core.record.PredictionRecord;
 
 /**
@@ -88,8 +89,7 @@ final class Operands {
 
   /** Both arrays have at least {@link #getCount} elements, and {@code keys} is a buffer. */
   void computeOperands(PredictionRecord record, long[] keys, int[] operands) {
-    keyReader.readKeys(record, keys);
-    search.findRanks(keys, operands);
+    computeRanks(record, keys, operands);
     for (SetTable table : setTables) {
       int start = operands[table.group] * table.width;
       System.arraycopy(table.operands, start, operands, table.firstIndex, table.width);
@@ -102,6 +102,12 @@ final class Operands {
       operands[missingAboveIndexes[pair + 1]] =
           keys[group] == Input.MISSING ? MAX_RANK << RANK_SHIFT : operands[group];
     }
+  }
+
+  /** Sets element i of {@code ranks} to the index of group i's last bound up to the record's key. */
+  void computeRanks(PredictionRecord record, long[] keys, int[] ranks) {
+    keyReader.readKeys(record, keys);
+    search.findRanks(keys, ranks);
   }
 
   private static boolean isThresholdWithMissingAbove(DecisionNode split) {
@@ -145,6 +151,30 @@ final class Operands {
       return words.getInt(split);
     }
 
+    /** Returns where each group starts among the bounds of all groups, and then their number. */
+    int[] listBoundStarts() {
+      int[] starts = new int[groups.size() + 1];
+      for (int index = 0; index < groups.size(); index++) {
+        starts[index + 1] = starts[index] + groups.get(index).bounds.length;
+      }
+      return starts;
+    }
+
+    /** Returns a function from a split and a range of it to that range's start among all bounds. */
+    ToIntBiFunction<DecisionNode, Integer> indexBounds() {
+      int[] starts = listBoundStarts();
+      Object2IntMap<DecisionNode> groupsBySplit = new Object2IntOpenHashMap<>(words.size());
+      for (int index = 0; index < groups.size(); index++) {
+        for (DecisionNode split : groups.get(index).splits) {
+          groupsBySplit.put(split, index);
+        }
+      }
+      return (split, range) -> {
+        int group = groupsBySplit.getInt(split);
+        return starts[group] + Arrays.binarySearch(groups.get(group).bounds, split.rangeStarts[range]);
+      };
+    }
+
     Operands build() {
       return new Operands(this);
     }
@@ -154,13 +184,12 @@ final class Operands {
       if (splits.isEmpty()) {
         return;
       }
-      LongSet starts = LongOpenHashSet.of(Input.MISSING);
+      LongSet starts = new LongOpenHashSet();
       for (DecisionNode split : splits) {
-        int first = isThresholdWithMissingAbove(split) ? 2 : 1;
-        for (int range = first; range < split.rangeStarts.length; range++) {
-          starts.add(split.rangeStarts[range]);
-        }
-      }
+ for (long start : split.rangeStarts) {
+ starts.add(start);
+}
+}
       if (isThreshold(splits.getFirst())
           ? starts.size() - 1 > MAX_RANK
           : splits.size() > MAX_SETS_PER_GROUP) {

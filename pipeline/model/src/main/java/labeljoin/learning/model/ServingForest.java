@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Forest} at the present time, laid out for scoring. It returns the same bits as {@link
@@ -21,7 +22,7 @@ import labeljoin.core.record.PredictionRecord;
  *
  * <p>Each record becomes {@link Operands}. The trees of a block then descend together, one level at
  * a time, in a {@link TreeHeap}. All rows pass one block before the next, so that it stays in the
- * cache. A path that is longer than the block's heap goes on in a heap of subtrees.
+ * cache. A path that is longer than the block's heap goes on in a heap of subtrees. A large batch of small trees takes a {@link MaskedForest} instead.
  */
 final class ServingForest {
   private static final int MAX_ROW_COUNT = Model.MAX_BATCH_SIZE;
@@ -48,6 +49,7 @@ final class ServingForest {
 
   /** Holds nothing between calls. */
   private static final class Buffers {
+    final MaskedForest.Buffers masks = new MaskedForest.Buffers();
     final int[] positions = new int[MAX_BLOCK_TREE_COUNT];
     final int[] leaves = new int[MAX_BLOCK_TREE_COUNT];
     final int[] pendingTrees = new int[MAX_BLOCK_TREE_COUNT];
@@ -64,6 +66,7 @@ final class ServingForest {
 
   private final Forest forest;
   private final Operands operands;
+  private final @Nullable MaskedForest masked;
   private final Block[] blocks;
   private final TreeHeap subtrees;
   private final float[] additiveValues;
@@ -71,8 +74,10 @@ final class ServingForest {
   ServingForest(Forest forest) {
     this.forest = forest;
     List<DecisionNode> trees = DecisionNode.convertTrees(forest);
-    Operands.Builder splits = new Operands.Builder(forest.inputs(), listSplits(trees));
+    List<DecisionNode> allSplits = listSplits(trees);
+    Operands.Builder splits = new Operands.Builder(forest.inputs(), allSplits);
     operands = splits.build();
+    masked = MaskedForest.create(trees, allSplits, operands, splits);
     LeafEncoder leaves = new LeafEncoder();
     List<Block> allBlocks = new ArrayList<>();
     for (int start = 0, end = 0; start < trees.size(); start = end) {
@@ -118,10 +123,14 @@ final class ServingForest {
       buffers.keys = new long[length];
       buffers.operandsByRow = new int[MAX_ROW_COUNT][length];
     }
+    Arrays.fill(margins, 0, rowCount, forest.intercept());
+    if (masked != null && rowCount >= masked.minRowCount) {
+      masked.addTrees(records, rowCount, buffers.keys, buffers.operandsByRow[0], buffers.masks, margins);
+      return;
+    }
     for (int row = 0; row < rowCount; row++) {
       operands.computeOperands(records[row], buffers.keys, buffers.operandsByRow[row]);
     }
-    Arrays.fill(margins, 0, rowCount, forest.intercept());
     for (Block block : blocks) {
       if (rowCount >= MIN_PREFETCH_ROW_COUNT) {
         buffers.prefetchSum += block.heap.prefetch();
