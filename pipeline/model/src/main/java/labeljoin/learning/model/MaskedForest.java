@@ -75,14 +75,18 @@ final class MaskedForest {
     ToIntBiFunction<DecisionNode, Integer> findBound = splits.indexBounds();
     IntArrayList words = new IntArrayList();
     FloatArrayList allValues = new FloatArrayList();
-    trees = roots.stream().map(root -> addTree(root, findBound, words, allValues)).toArray(Tree[]::new);
+    trees =
+        roots.stream().map(root -> addTree(root, findBound, words, allValues)).toArray(Tree[]::new);
     splitWords = words.toIntArray();
     values = allValues.toFloatArray();
   }
 
   /** Returns null if masks cannot score these trees, or would be slower for every batch. */
   static @Nullable MaskedForest create(
-      List<DecisionNode> roots, List<DecisionNode> allSplits, Operands operands, Operands.Builder splits) {
+      List<DecisionNode> roots,
+      List<DecisionNode> allSplits,
+      Operands operands,
+      Operands.Builder splits) {
     if (roots.stream().anyMatch(root -> root.pathCount > MAX_LEAF_COUNT)
         || allSplits.stream().anyMatch(split -> split.rangeStarts.length > 3)) {
       return null;
@@ -116,7 +120,9 @@ final class MaskedForest {
         int border = start + node.getChild(0).pathCount;
         words.add(findBound.applyAsInt(node, 1));
         words.add(
-            node.rangeStarts.length > 2 ? findBound.applyAsInt(node, 2) : boundStarts[boundStarts.length - 1]);
+            node.rangeStarts.length > 2
+                ? findBound.applyAsInt(node, 2)
+                : boundStarts[boundStarts.length - 1]);
         words.add(((((start + node.pathCount) << BORDER_BITS) | start) << BORDER_BITS) | border);
         queue.add(new Subtree(node.getChild(0), start));
         queue.add(new Subtree(node.getChild(1), border));
@@ -127,7 +133,12 @@ final class MaskedForest {
 
   /** Applies the trees to {@code margins}. {@code keys} and {@code ranks} are buffers. */
   void addTrees(
-      PredictionRecord[] records, int rowCount, long[] keys, int[] ranks, Buffers buffers, double[] margins) {
+      PredictionRecord[] records,
+      int rowCount,
+      long[] keys,
+      int[] ranks,
+      Buffers buffers,
+      double[] margins) {
     int groupCount = boundStarts.length - 1;
     if (buffers.boundMasks.length <= boundStarts[groupCount]) {
       buffers.boundMasks = new long[boundStarts[groupCount] + 1];

@@ -104,7 +104,9 @@ final class Operands {
     }
   }
 
-  /** Sets element i of {@code ranks} to the index of group i's last bound up to the record's key. */
+  /**
+   * Sets element i of {@code ranks} to the index of group i's last bound up to the record's key.
+   */
   void computeRanks(PredictionRecord record, long[] keys, int[] ranks) {
     keyReader.readKeys(record, keys);
     search.findRanks(keys, ranks);
@@ -171,7 +173,8 @@ final class Operands {
       }
       return (split, range) -> {
         int group = groupsBySplit.getInt(split);
-        return starts[group] + Arrays.binarySearch(groups.get(group).bounds, split.rangeStarts[range]);
+        return starts[group]
+            + Arrays.binarySearch(groups.get(group).bounds, split.rangeStarts[range]);
       };
     }
 
@@ -186,10 +189,10 @@ final class Operands {
       }
       LongSet starts = new LongOpenHashSet();
       for (DecisionNode split : splits) {
- for (long start : split.rangeStarts) {
- starts.add(start);
-}
-}
+        for (long start : split.rangeStarts) {
+          starts.add(start);
+        }
+      }
       if (isThreshold(splits.getFirst())
           ? starts.size() - 1 > MAX_RANK
           : splits.size() > MAX_SETS_PER_GROUP) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each record becomes {@link Operands}. The trees of a block then descend together, one level at
  * a time, in a {@link TreeHeap}. All rows pass one block before the next, so that it stays in the
- * cache. A path that is longer than the block's heap goes on in a heap of subtrees. A large batch of small trees takes a {@link MaskedForest} instead.
+ * cache. A path that is longer than the block's heap goes on in a heap of subtrees. A large batch
+ * of small trees takes a {@link MaskedForest} instead.
  */
 final class ServingForest {
   private static final int MAX_ROW_COUNT = Model.MAX_BATCH_SIZE;
@@ -125,7 +126,8 @@ final class ServingForest {
     }
     Arrays.fill(margins, 0, rowCount, forest.intercept());
     if (masked != null && rowCount >= masked.minRowCount) {
-      masked.addTrees(records, rowCount, buffers.keys, buffers.operandsByRow[0], buffers.masks, margins);
+      masked.addTrees(
+          records, rowCount, buffers.keys, buffers.operandsByRow[0], buffers.masks, margins);
       return;
     }
     for (int row = 0; row < rowCount; row++) {
