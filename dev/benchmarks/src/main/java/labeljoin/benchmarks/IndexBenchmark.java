@@ -22,6 +22,7 @@ import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.benchmarks.IndexTraffic.KeyClass;
+import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
@@ -31,9 +32,10 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Measures one copy of the aggregates on real files, with the keys of the network workload. It
- * loads 4 payments a card over 30 days. It then answers payments whose event times advance at
- * 80,000 a second, as fast as it can, and stores the join's row of each 2 s of event time later. 2%
- * of the requests are repeated at once, and 0.5% up to 30 s later.
+ * loads 4 payments a card over 30 days. It then takes payments whose event times advance at 80,000
+ * a second, as fast as it can. As each of three copies does, it answers a third of them, only stores
+ * the others, and stores the join's row of each 2 s of event time later. 2% of the requests are
+ * repeated at once, and 0.5% up to 30 s later.
  *
  * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}.
  */
@@ -44,6 +46,11 @@ public final class IndexBenchmark {
   private static final int PAYMENTS_PER_MILLISECOND = 80;
   private static final int JOIN_DELAY_MILLIS = 2000;
   private static final int CUT_PERIOD_MILLIS = 500;
+  private static final int COPY_COUNT = 3;
+
+  /** What a second copy answers for a key that it has not read. */
+  private static final byte OMITTED_ANSWER = 2;
+
   private static final int REPORT_COUNT = 4;
   private static final int CLASS_COUNT = KeyClass.values().length;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -135,25 +142,32 @@ public final class IndexBenchmark {
     long startOtherNanos = readOtherThreadsNanos();
     long[] answerNanos = new long[CLASS_COUNT];
     long[] keyCounts = new long[CLASS_COUNT];
+    long standbyNanos = 0;
     long joinNanos = 0;
     long mergeNanos = 0;
     long answerBytes = 0;
     long allocatedBytes = 0;
     Histogram tickMicros = new Histogram(2);
     for (long count = 0; count < paymentCount; count += PAYMENTS_PER_MILLISECOND) {
-      drawTick(keyCounts);
+      boolean isRead = count / PAYMENTS_PER_MILLISECOND % COPY_COUNT == 0;
+      drawTick(isRead ? keyCounts : new long[CLASS_COUNT]);
       allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
       long tickNanos = 0;
       for (int keyClass = 0; keyClass < CLASS_COUNT; keyClass++) {
         byte[] batch = drainBytes(requests[keyClass]);
         long startNanos = System.nanoTime();
-        byte[] answers = answerBatch(batch);
-        long endNanos = System.nanoTime();
-        answerNanos[keyClass] += endNanos - startNanos;
-        tickNanos += endNanos - startNanos;
-        answerBytes += answers.length;
-        mergeAnswers(batch, answers);
-        mergeNanos += System.nanoTime() - endNanos;
+        if (isRead) {
+          byte[] answers = answerBatch(batch);
+          long endNanos = System.nanoTime();
+          answerNanos[keyClass] += endNanos - startNanos;
+          answerBytes += answers.length;
+          mergeAnswers(batch, answers);
+          mergeNanos += System.nanoTime() - endNanos;
+        } else {
+          index.storeRequests(batch);
+          standbyNanos += System.nanoTime() - startNanos;
+        }
+        tickNanos += System.nanoTime() - startNanos;
       }
       long startNanos = System.nanoTime();
       if (joinBatches.size() > JOIN_DELAY_MILLIS) {
@@ -166,13 +180,14 @@ public final class IndexBenchmark {
     }
     long otherNanos = readOtherThreadsNanos() - startOtherNanos;
     long answerSum = Arrays.stream(answerNanos).sum();
-    double divisor = 1e3 * paymentCount;
+    double divisor = 1e3 * paymentCount / COPY_COUNT;
     System.out.printf(
         Locale.ROOT,
-        "us a payment: %.2f = answers %.2f + join's rows %.2f + other threads %.2f;"
-            + " scorer's merge %.2f%n  us a key:",
-        (answerSum + joinNanos + otherNanos) / divisor,
+        "us a payment in 3 copies: %.1f = answers %.1f + other requests %.1f + join's rows %.1f"
+            + " + other threads %.1f + scorer %.1f%n  us an answered key:",
+        (answerSum + standbyNanos + joinNanos + otherNanos + mergeNanos) / divisor,
         answerSum / divisor,
+        standbyNanos / divisor,
         joinNanos / divisor,
         otherNanos / divisor,
         mergeNanos / divisor);
@@ -187,7 +202,7 @@ public final class IndexBenchmark {
         Locale.ROOT,
         "%n  B a payment: answers %d, allocated %d; us a tick: p50 %d, p99.9 %d, max %d;"
             + " MB: memory %d, disk %d, written %d%n",
-        answerBytes / paymentCount,
+        COPY_COUNT * answerBytes / paymentCount,
         allocatedBytes / paymentCount,
         tickMicros.getValueAtPercentile(50),
         tickMicros.getValueAtPercentile(99.9),
@@ -230,7 +245,9 @@ public final class IndexBenchmark {
 
   private void mergeAnswers(byte[] batch, byte[] answers) {
     ByteReader newer = new ByteReader(answers);
-    ByteReader older = new ByteReader(answers);
+    byte[] omittedAnswers = new byte[batch.length / KeyRows.KEY_BYTES];
+    Arrays.fill(omittedAnswers, OMITTED_ANSWER);
+    ByteReader older = new ByteReader(omittedAnswers);
     for (ByteReader reader = new ByteReader(batch); reader.getRemaining() > 0; ) {
       merger.setNextValues(traffic.getRecord(), reader, newer, older);
     }
