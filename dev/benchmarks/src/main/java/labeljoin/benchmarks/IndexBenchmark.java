@@ -33,9 +33,9 @@ import org.HdrHistogram.Histogram;
 /**
  * Measures one copy of the aggregates on real files, with the keys of the network workload. It
  * loads 4 payments a card over 30 days. It then takes payments whose event times advance at 80,000
- * a second, as fast as it can. As each of three copies does, it answers a third of them, only stores
- * the others, and stores the join's row of each 2 s of event time later. 2% of the requests are
- * repeated at once, and 0.5% up to 30 s later.
+ * a second, as fast as it can. As each of three copies does, it answers a third of them, only
+ * stores the others, and stores the join's row of each 2 s of event time later. 2% of the requests
+ * are repeated at once, and 0.5% up to 30 s later.
  *
  * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}.
  */

@@ -235,6 +235,15 @@ final class Memtable {
   }
 
   private final class Cursor extends EntryCursor {
+    private static final int PREFETCHED_KEY_COUNT = 32;
+    private static final int TYPICAL_RECORD_BYTES = 60;
+
+    private final int[] previousAddresses = new int[PREFETCHED_KEY_COUNT];
+
+    /** It keeps the compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int loadedSum;
+
     private int[] addresses = new int[0];
     private long[] lows = new long[0];
     private int count;
@@ -249,6 +258,9 @@ final class Memtable {
         }
         sortSegment(segments[nextSegmentIndex++]);
       }
+      if (index % PREFETCHED_KEY_COUNT == 0) {
+        prefetchRecords(index, Math.min(count, index + PREFETCHED_KEY_COUNT));
+      }
       low = lows[index];
       high = readLong(addresses[index], HIGH);
       return true;
@@ -257,6 +269,23 @@ final class Memtable {
     @Override
     boolean prependValue(ValueBuffer value) {
       return prependRecords(addresses[index], value);
+    }
+
+    /** Most keys have two records: one from a scorer, and one from the join. */
+    private void prefetchRecords(int fromIndex, int toIndex) {
+      for (int position = fromIndex; position < toIndex; position++) {
+        previousAddresses[position - fromIndex] = readInt(addresses[position], PREVIOUS);
+      }
+      for (int position = fromIndex; position < toIndex; position++) {
+        int previous = previousAddresses[position - fromIndex];
+        loadedSum += touchEnd(addresses[position]) + (previous == 0 ? 0 : touchEnd(previous));
+      }
+    }
+
+    private int touchEnd(int address) {
+      byte[] chunk = getChunk(address);
+      return chunk[getOffset(address) + PREVIOUS]
+          + chunk[Math.min(chunk.length - 1, getOffset(address) + TYPICAL_RECORD_BYTES)];
     }
 
     private void sortSegment(long[] slots) {
