@@ -38,6 +38,7 @@ final class IndexMaintenance {
   private final SweepPeriod period;
   private long lastFlushMillis;
   private long lastSweepMillis;
+  private boolean isVisitingTrees;
   private volatile long memoryBytes;
 
   IndexMaintenance(
@@ -52,16 +53,16 @@ final class IndexMaintenance {
   }
 
   void start() {
-    loop.scheduleMillis(TICK_MILLIS, this::runStep);
+    loop.repeatMillis(TICK_MILLIS, this::runTick);
   }
 
-  /** Returns that of the index at the last step. Any thread may call it. */
+  /** Returns that of the index at the last tick. Any thread may call it. */
   long getMemoryBytes() {
     return memoryBytes;
   }
 
-  private void runStep() {
-    store.adoptCompactions();
+  private void runTick() {
+    store.runTick();
     long nowMillis = clock.getMonotonicMillis();
     boolean isSweepDue = isSweepDue(nowMillis - lastSweepMillis);
     if ((isSweepDue || nowMillis - lastFlushMillis >= FLUSH_PERIOD_MILLIS)
@@ -69,12 +70,21 @@ final class IndexMaintenance {
       lastFlushMillis = nowMillis;
       lastSweepMillis = isSweepDue ? nowMillis : lastSweepMillis;
     }
+    memoryBytes = index.getMemoryBytes();
+    if (!isVisitingTrees) {
+      visitTrees();
+    }
+  }
+
+  private void visitTrees() {
     int treeCount = 0;
     while (treeCount < TREES_PER_STEP && index.visitReportedKey()) {
       treeCount++;
     }
-    memoryBytes = index.getMemoryBytes();
-    loop.scheduleMillis(treeCount == TREES_PER_STEP ? 1 : TICK_MILLIS, this::runStep);
+    isVisitingTrees = treeCount == TREES_PER_STEP;
+    if (isVisitingTrees) {
+      loop.scheduleMillis(1, this::visitTrees);
+    }
   }
 
   private boolean isSweepDue(long wallMillis) {

@@ -2,16 +2,22 @@ package labeljoin.aggregates.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import labeljoin.aggregates.store.StoreFiles.Content;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a store's memtables to runs, and merges the runs. Thread-safe. The work is done in the
  * background, and by the store's owner when the background has fallen behind.
+ *
+ * <p>The background runs only the steps that the owner has granted, in proportion to its writes. At
+ * full speed, a merge would saturate the disk, and the log's syncs would wait.
  */
 final class Compactor {
   /** A read costs about as much CPU time as merging this many bytes. */
@@ -23,7 +29,13 @@ final class Compactor {
   private static final int MAX_RUN_COUNT = 32;
   private static final int MIN_KEYS_PER_BUCKET = 4;
   private static final int MAX_KEYS_PER_BUCKET = 128;
-  private static final long STEP_BYTES = 1 << 20;
+  static final long STEP_BYTES = 512 << 10;
+  private static final int MAX_GRANTED_STEP_COUNT = 8;
+
+  /** From this many runs on, steps are twice as long, and again for each further four runs. */
+  private static final int URGENT_RUN_COUNT = 20;
+
+  private static final int MAX_STEP_SHIFT = 3;
 
   /** A frozen memtable, with the metadata and the reducer as of its last write. */
   record Flush(Memtable memtable, byte[] metadata, Reducer reducer, boolean mergesAllRuns) {}
@@ -34,14 +46,17 @@ final class Compactor {
   private final StoreFiles files;
   private final Executor background;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final AtomicInteger grantedStepCount = new AtomicInteger();
 
   /** Runs that have left the state, which the owner may still be reading. */
   private final Queue<Run> obsoleteRuns = new ConcurrentLinkedQueue<>();
 
   private volatile State state;
   private volatile @Nullable Flush pendingFlush;
+  private volatile boolean isIdle = true;
   private volatile long maxDirectoryBytes = Long.MAX_VALUE;
   private @Nullable Reducer reducer;
+  private @Nullable Merge flushMerge;
   private @Nullable Merge merge;
   private List<Run> mergedRuns = List.of();
   private boolean isFullMergeDue;
@@ -83,20 +98,26 @@ final class Compactor {
   /** The previous flush must have finished. */
   void startFlush(Flush flush) {
     pendingFlush = flush;
-    scheduleStep();
+    grantSteps(MAX_GRANTED_STEP_COUNT / 2);
+  }
+
+  void grantSteps(int count) {
+    grantedStepCount.updateAndGet(granted -> Math.min(MAX_GRANTED_STEP_COUNT, granted + count));
+    if (pendingFlush != null || !isIdle) {
+      scheduleStep();
+    }
   }
 
   /** Finishes the pending flush on the calling thread, and the merges that are overdue. */
   synchronized void catchUp() {
-    flushMemtable();
+    runFlushStep(Long.MAX_VALUE);
     while (hasTooManyRuns() && runMergeStep()) {}
   }
 
   /** Ends all work, and closes the runs. The state is then empty. */
   synchronized void closeRuns() {
-    if (merge != null) {
-      merge.writer.close();
-    }
+    Stream.of(flushMerge, merge).filter(Objects::nonNull).forEach(open -> open.writer.close());
+    flushMerge = null;
     merge = null;
     reducer = null;
     pendingFlush = null;
@@ -121,34 +142,47 @@ final class Compactor {
     while (hasNextStep) {
       hasNextStep = false;
       isScheduled.set(false);
-      if (runStep()) {
+      if (grantedStepCount.get() > 0 && runStep() && grantedStepCount.decrementAndGet() > 0) {
         scheduleStep();
       }
     }
     isInStep = false;
   }
 
+  /** Returns false if there was no work. */
   private synchronized boolean runStep() {
-    flushMemtable();
-    return runMergeStep();
+    isIdle = !runFlushStep(STEP_BYTES) && !runMergeStep();
+    return !isIdle;
   }
 
-  private void flushMemtable() {
+  /** Returns false if no flush was pending. */
+  private boolean runFlushStep(long maxBytes) {
     Flush flush = pendingFlush;
     if (flush == null) {
-      return;
+      return false;
     }
+    Memtable memtable = flush.memtable;
+    if (flushMerge == null && !memtable.isEmpty()) {
+      RunWriter writer =
+          createWriter(memtable.getKeyCount(), memtable.getUsedBytes() / 2, getRuns());
+      flushMerge =
+          new Merge(List.of(memtable.openCursor()), writer, flush.reducer, getRuns().isEmpty());
+    }
+    if (flushMerge == null || !flushMerge.mergeEntries(maxBytes)) {
+      finishFlush(flush);
+    }
+    return true;
+  }
+
+  private void finishFlush(Flush flush) {
     Content content = state.content;
     List<Run> runs = new ArrayList<>(content.runs());
     boolean isFull = runs.isEmpty();
-    if (!flush.memtable.isEmpty()) {
-      try (RunWriter writer =
-          createWriter(flush.memtable.getKeyCount(), flush.memtable.getUsedBytes() / 2, runs)) {
-        new Merge(List.of(flush.memtable.openCursor()), writer, flush.reducer, isFull)
-            .mergeEntries(Long.MAX_VALUE);
-        addRun(runs, 0, writer);
-      }
+    if (flushMerge != null) {
+      addRun(runs, 0, flushMerge.writer);
+      flushMerge = null;
     }
+    isIdle = false;
     reducer = flush.reducer;
     isFullMergeDue |= flush.mergesAllRuns && !isFull && !(merge != null && merge.isFull);
     long fullMergeTime = isFull ? flush.reducer.getTime() : content.fullMergeTime();
@@ -165,7 +199,10 @@ final class Compactor {
     }
     if (merge == null) {
       return false;
-    } else if (!merge.mergeEntries(STEP_BYTES)) {
+    }
+    int shift =
+        Math.clamp(Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 4) + 1, 0, MAX_STEP_SHIFT);
+    if (!merge.mergeEntries(STEP_BYTES << shift)) {
       finishMerge(merge);
     }
     return true;

@@ -23,6 +23,11 @@ public final class HashStore implements AutoCloseable {
   private static final long MIN_MEMTABLE_BYTES = 32 << 10;
   private static final long MAX_MEMTABLE_BYTES = 256 << 20;
 
+  /** Compactions may read three bytes for each that is written. */
+  private static final long RECORD_BYTES_PER_STEP = Compactor.STEP_BYTES / 3;
+
+  private static final int MIN_STEPS_PER_TICK = 2;
+
   private final StoreFiles files;
   private final Executor background;
   private final Compactor compactor;
@@ -45,6 +50,11 @@ public final class HashStore implements AutoCloseable {
   private Run[] runs = new Run[0];
 
   private long otherBytes;
+
+  /** The bytes of the memtable's records for which the compactor has got its steps. */
+  private long pacedRecordBytes;
+
+  private int recentStepCount;
   private volatile boolean isClosed;
 
   /** Opens or creates the store that owns {@code directory}. Its tasks block on the disk. */
@@ -146,6 +156,13 @@ public final class HashStore implements AutoCloseable {
    * previous one is not yet flushed, it blocks on the disk.
    */
   public void endWriteGroup() {
+    if (memtable.getRecordBytes() - pacedRecordBytes >= RECORD_BYTES_PER_STEP) {
+      int stepCount =
+          (int) ((memtable.getRecordBytes() - pacedRecordBytes) / RECORD_BYTES_PER_STEP);
+      pacedRecordBytes += stepCount * RECORD_BYTES_PER_STEP;
+      recentStepCount += stepCount;
+      compactor.grantSteps(stepCount);
+    }
     if (memtable.getUsedBytes() >= maxMemtableBytes) {
       adoptCompactions();
       if (isFlushing || compactor.hasTooManyRuns()) {
@@ -174,11 +191,19 @@ public final class HashStore implements AutoCloseable {
     memtable = otherMemtable;
     otherMemtable = frozen;
     isFlushing = true;
+    pacedRecordBytes = 0;
     hasUnflushedMetadata = false;
     adoptState(state);
     Reducer reducer = Objects.requireNonNull(reducerFactory).get();
     compactor.startFlush(new Compactor.Flush(frozen, metadata, reducer, mergesAllRuns));
     return true;
+  }
+
+  /** Lets compactions advance by at least a megabyte since the last call. Call it periodically. */
+  public void runTick() {
+    adoptCompactions();
+    compactor.grantSteps(Math.max(0, MIN_STEPS_PER_TICK - recentStepCount));
+    recentStepCount = 0;
   }
 
   /** Switches to the runs that the background has written, and releases what they replace. */
@@ -241,6 +266,7 @@ public final class HashStore implements AutoCloseable {
     memtable = new Memtable();
     otherMemtable = new Memtable();
     isFlushing = false;
+    pacedRecordBytes = 0;
     metadata = new byte[0];
     adoptState(compactor.getState());
   }

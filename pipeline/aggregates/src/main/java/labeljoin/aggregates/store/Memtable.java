@@ -94,6 +94,10 @@ final class Memtable {
     return recordBytes == 0;
   }
 
+  long getRecordBytes() {
+    return recordBytes;
+  }
+
   /** Returns the size of the table and of the records. */
   long getUsedBytes() {
     return Long.BYTES * slotCount + recordBytes;

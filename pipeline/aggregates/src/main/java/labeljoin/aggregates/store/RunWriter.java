@@ -13,7 +13,7 @@ final class RunWriter implements AutoCloseable {
   private static final int WRITE_BYTES = 256 << 10;
 
   /** One long sync would delay those of the log. */
-  private static final long MAX_UNSYNCED_BYTES = 4 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 2 << 20;
 
   private final Disk disk;
   private final String path;

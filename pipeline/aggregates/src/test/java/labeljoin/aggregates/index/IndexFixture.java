@@ -23,7 +23,7 @@ final class IndexFixture {
   HashStore store;
   SeriesIndex index;
 
-  private final Disk disk = SimulatedDisk.createStandalone();
+  final Disk disk = SimulatedDisk.createStandalone();
   private final SeriesIndex.Shape shape;
   private final long slackMillis;
   private final AnswerMerger merger;

@@ -3,6 +3,7 @@ package labeljoin.aggregates.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import net.jqwik.api.Example;
@@ -160,6 +162,39 @@ class SeriesIndexPropertyTest {
     IntStream.range(0, 200).forEach(key -> checkValues(probes.get(key), values.get(key), 256));
   }
 
+  @Example
+  void anErasedAmountLeavesEveryFileOfASmallAndOfALargeKey() {
+    double amount = Math.PI;
+    for (int index = 0; index < 1000; index++) {
+      boolean isErased = index == 0 || index == 500;
+      String merchantId = index < 5 ? "small" : "large";
+      payments.add(new Payment("r" + index, merchantId, index, isErased ? amount : 1, 0, 0));
+      fixture.index.applyChange(createRows(payments.getLast(), 1));
+    }
+    fixture.sweepStore();
+    fixture.sweepStore();
+    assertThat(countStoredCopies(amount)).isGreaterThanOrEqualTo(2);
+    fixture.reopenIndex(MAX_MEMORY_BYTES);
+
+    erasePayment(payments.get(0), 2);
+    erasePayment(payments.get(500), 2);
+    fixture.sweepStore();
+    fixture.sweepStore();
+
+    assertThat(countStoredCopies(amount)).isZero();
+  }
+
+  private long countStoredCopies(double amount) {
+    long count = 0;
+    for (String name : fixture.disk.list("a")) {
+      byte[] content = fixture.disk.readAll("a/" + name);
+      for (int offset = 0; offset + Double.BYTES <= content.length; offset++) {
+        count += ByteReader.getLong(content, offset) == Double.doubleToLongBits(amount) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
   private static IndexFixture createFixture(SeriesIndex.Shape shape, long memoryBytes) {
     return new IndexFixture(SCHEMA, shape, SLACK_MILLIS, memoryBytes);
   }
@@ -185,23 +220,26 @@ class SeriesIndexPropertyTest {
   }
 
   private void checkValues(Payment payment, double[] allValues, int maxSmallKeyRowCount) {
+    long maxWindowMillis = WINDOWS_MILLIS[1] + WINDOWS_MILLIS[1] / 30;
+    List<Payment> nearby = selectOthers(payment, payments, maxWindowMillis, SLACK_MILLIS);
+    List<Payment> nearbyOrErased = new ArrayList<>(nearby);
+    nearbyOrErased.addAll(selectOthers(payment, erasedPayments, maxWindowMillis, SLACK_MILLIS));
     boolean isSmall =
-        selectOthers(payment, payments, WINDOWS_MILLIS[1], 0).size() <= maxSmallKeyRowCount;
+        selectOthers(payment, nearby, WINDOWS_MILLIS[1], 0).size() <= maxSmallKeyRowCount;
     for (int window = 0; window < WINDOWS_MILLIS.length; window++) {
       double[] values = Arrays.copyOfRange(allValues, 4 * window, 4 * window + 4);
       long windowMillis = WINDOWS_MILLIS[window];
-      List<Payment> exact = selectOthers(payment, payments, windowMillis, 0);
+      List<Payment> exact = selectOthers(payment, nearby, windowMillis, 0);
       double[] amounts = exact.stream().mapToDouble(Payment::amount).toArray();
       assertThat(values[0]).isEqualTo(exact.size());
       assertThat(values[1]).isEqualTo(DoubleStream.of(amounts).sum());
       assertThat(values[2])
           .isEqualTo(DoubleStream.of(amounts).max().orElse(Double.NEGATIVE_INFINITY));
-      List<Payment> tolerated = new ArrayList<>(exact);
-      for (List<Payment> list :
-          isSmall ? List.<List<Payment>>of() : List.of(payments, erasedPayments)) {
-        tolerated.addAll(
-            selectOthers(payment, list, windowMillis + windowMillis / 30, SLACK_MILLIS));
-      }
+      List<Payment> tolerated =
+          isSmall
+              ? exact
+              : selectOthers(
+                  payment, nearbyOrErased, windowMillis + windowMillis / 30, SLACK_MILLIS);
       double minCount = countCards(exact);
       assertThat(values[3])
           .isCloseTo(
@@ -211,16 +249,22 @@ class SeriesIndexPropertyTest {
   }
 
   private static double countCards(List<Payment> payments) {
-    return (double) payments.stream().mapToLong(Payment::card).distinct().count();
+    LongOpenHashSet cards = new LongOpenHashSet(payments.size());
+    payments.forEach(payment -> cards.add(payment.card));
+    return cards.size();
   }
 
   private static List<Payment> selectOthers(
       Payment payment, List<Payment> payments, long windowMillis, long laterMillis) {
-    return payments.stream()
-        .filter(other -> other.time > payment.time - windowMillis)
-        .filter(other -> other.time <= payment.time + laterMillis)
-        .filter(
-            other -> other.merchantId.equals(payment.merchantId) && !other.id.equals(payment.id))
-        .toList();
+    List<Payment> others = new ArrayList<>();
+    for (Payment other : payments) {
+      if (other.time > payment.time - windowMillis
+          && other.time <= payment.time + laterMillis
+          && other.merchantId.equals(payment.merchantId)
+          && !other.id.equals(payment.id)) {
+        others.add(other);
+      }
+    }
+    return others;
   }
 }

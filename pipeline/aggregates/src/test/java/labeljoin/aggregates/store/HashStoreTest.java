@@ -91,6 +91,22 @@ class HashStoreTest {
   }
 
   @Test
+  void aLargeFlushAdvancesOnlyAsItsOwnerAllows() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    store.setMaxMemoryBytes(64 << 20);
+    byte[] bytes = new byte[8000];
+    keys.forEach(key -> store.appendBytes(key.high, key.low, bytes, 0, bytes.length));
+
+    store.startFlush(false);
+    assertThat(store.getDiskBytes()).isZero();
+    for (int tick = 0; tick < 10; tick++) {
+      store.runTick();
+    }
+
+    assertThat(store.getDiskBytes()).isGreaterThan((long) bytes.length * keys.size());
+  }
+
+  @Test
   void anyFlippedBitIsDetectedAndTheStoreIsThenEmpty() {
     HashStore written = openStore(machine.start(), Runnable::run);
     writeValues(written, 300);
