@@ -39,18 +39,19 @@ public final class AnswerMerger {
   private final DistinctCounter[] counters;
 
   private final int[] firstCountedRows;
+
+  @SuppressWarnings("NullAway.Init") // Each request sets it, and a cluster may have no series.
   private Query query;
 
   public AnswerMerger(List<Series> allSeries, long dedupeWindowMillis) {
     this.dedupeWindowMillis = dedupeWindowMillis;
     queries = Query.createQueries(allSeries, dedupeWindowMillis);
-    query = queries[0];
     var unboundedLists = new SeriesIndex.Shape(Integer.MAX_VALUE, 0, 0);
     IndexRules rules = new IndexRules(allSeries, unboundedLists, dedupeWindowMillis, 0);
     newerLists = RowList.createLists(rules);
     olderLists = RowList.createLists(rules);
     firstCountedRows =
-        new int[allSeries.stream().mapToInt(Series::getDistinctCount).max().orElseThrow()];
+        new int[allSeries.stream().mapToInt(Series::getDistinctCount).max().orElse(0)];
     counters = new DistinctCounter[firstCountedRows.length];
     Arrays.setAll(counters, _ -> new DistinctCounter());
   }
