@@ -33,6 +33,7 @@ import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.ConnectionLimit;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.connection.ConnectionBalancer;
+import labeljoin.server.connection.TlsHandlers;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +162,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   protected void initChannel(Channel channel) {
     channels.add(channel);
     if (tls != null) {
-      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+      channel.pipeline().addLast(TlsHandlers.createHandler(tls.get(), channel.alloc()));
     }
     channel
         .pipeline()

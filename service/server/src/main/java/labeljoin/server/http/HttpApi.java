@@ -22,6 +22,7 @@ import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConnectionLimit;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.connection.ConnectionBalancer;
+import labeljoin.server.connection.TlsHandlers;
 import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +162,9 @@ public final class HttpApi extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     if (tls != null) {
-      channel.pipeline().addLast(new CloseNotifyDelay(), tls.get().newHandler(channel.alloc()));
+      channel
+          .pipeline()
+          .addLast(new CloseNotifyDelay(), TlsHandlers.createHandler(tls.get(), channel.alloc()));
     }
     HttpConnection connection =
         new HttpConnection(
