@@ -65,6 +65,11 @@ abstract class BatchSender implements Aggregates {
   }
 
   @Override
+  public final long getDeadlineMillis() {
+    return context.getLimits().aggregates().deadlineMillis();
+  }
+
+  @Override
   public final Batch createBatch() {
     return new RequestBatch(this);
   }

@@ -15,20 +15,15 @@ import labeljoin.core.runtime.Lease;
  * The requests of one event loop that wait for their aggregates. Not thread-safe.
  *
  * <p>Only a window of them is in progress, so the copies' queues stay far shorter than the
- * deadline. The others wait here, encoded, and those of bulk loads wait longest. If the backlog of
- * the rest lasts, new requests are shed: they get no values and cost the copies no read.
+ * deadline. The others wait here, encoded, and those of bulk loads wait longest. If a backlog
+ * lasts, new requests are shed: they get no values and cost the copies no read.
  */
 final class AggregateQueue {
   static final int WINDOW_REQUEST_COUNT = 512;
   private static final int MAX_BATCH_SIZE = 128;
 
-  /** A backlog is first taken for a burst or a stall, until a request has waited for this long. */
-  private static final long BURST_WAIT_MILLIS = 250;
-
-  /** Then this applies, until nothing has been shed for {@link #RECOVERY_MILLIS}. */
-  private static final long OVERLOAD_WAIT_MILLIS = 5;
-
-  private static final long RECOVERY_MILLIS = 1000;
+  /** The burst of callers that have asked to wait on overload may last this many deadlines. */
+  private static final int BULK_DEADLINE_COUNT = 5;
 
   /** A request in the window. It owns {@code record}. */
   record Request(PredictionRecord record, Version version, ScoreListener listener, int row) {}
@@ -40,22 +35,18 @@ final class AggregateQueue {
 
   private record Pending(Aggregates.Batch batch, List<Request> requests) {}
 
-  private record Waiting(long startMillis, Supplier<Request> decoder) {}
-
   private final Aggregates aggregates;
   private final Runnable flusher;
   private final Executor executor;
   private final Sink sink;
-  private final Clock clock;
   private final ArrayDeque<Pending> unsent = new ArrayDeque<>();
 
   /** Both are empty unless the window is full. */
-  private final ArrayDeque<Waiting> backlog = new ArrayDeque<>();
+  private final AggregateBacklog backlog;
 
-  private final ArrayDeque<Waiting> bulkBacklog = new ArrayDeque<>();
+  private final AggregateBacklog bulkBacklog;
   private int windowCount;
   private int shedCount;
-  private long overloadEndMillis = Long.MIN_VALUE;
 
   /** These two describe the last call that was started. */
   private boolean isBulkLoad;
@@ -67,7 +58,8 @@ final class AggregateQueue {
     flusher = aggregates.createFlusher();
     this.executor = executor;
     this.sink = sink;
-    this.clock = clock;
+    backlog = new AggregateBacklog(clock, aggregates.getDeadlineMillis());
+    bulkBacklog = new AggregateBacklog(clock, BULK_DEADLINE_COUNT * aggregates.getDeadlineMillis());
   }
 
   boolean isInUse() {
@@ -86,15 +78,7 @@ final class AggregateQueue {
    */
   void startCall(boolean isBulk, boolean isMemoryShort) {
     isBulkLoad = isBulk;
-    isShedding = false;
-    if (!isBulk && !backlog.isEmpty()) {
-      long nowMillis = clock.getMonotonicMillis();
-      boolean isOverloaded = isMemoryShort || nowMillis < overloadEndMillis;
-      isShedding =
-          nowMillis - backlog.getFirst().startMillis
-              > (isOverloaded ? OVERLOAD_WAIT_MILLIS : BURST_WAIT_MILLIS);
-      overloadEndMillis = isShedding ? nowMillis + RECOVERY_MILLIS : overloadEndMillis;
-    }
+    isShedding = !(isBulk ? bulkBacklog : backlog).tryAdmit(isMemoryShort);
   }
 
   boolean isWindowFull() {
@@ -120,7 +104,7 @@ final class AggregateQueue {
 
   /** Calls {@code decoder} once the window has room for its request. */
   void addToBacklog(Supplier<Request> decoder) {
-    (isBulkLoad ? bulkBacklog : backlog).addLast(new Waiting(clock.getMonotonicMillis(), decoder));
+    (isBulkLoad ? bulkBacklog : backlog).addRequest(decoder);
   }
 
   void sendBatches() {
@@ -150,9 +134,9 @@ final class AggregateQueue {
     sink.accept(pending.requests, pending.batch, lease);
   }
 
-  private void fillWindow(ArrayDeque<Waiting> source) {
+  private void fillWindow(AggregateBacklog source) {
     while (!source.isEmpty() && !isWindowFull()) {
-      addRequest(source.removeFirst().decoder.get());
+      addRequest(source.removeRequest());
     }
   }
 }

@@ -70,16 +70,33 @@ final class AggregateQueueTest {
   }
 
   @Test
-  void aBulkLoadIsNotShedAndDelaysOthersByAtMostTheWindow() {
-    for (int count = 0; count < 100; count++) {
+  void aBulkLoadWaitsAndDelaysOthersByAtMostTheWindow() {
+    for (int count = 0; count < 30; count++) {
       addCall(true, 10 * CAPACITY);
       runForMillis(5, CAPACITY / 2);
     }
     runForMillis(2000, CAPACITY / 2);
 
-    assertThat(answeredBulkCount).isEqualTo(1000 * CAPACITY);
+    assertThat(answeredBulkCount).isEqualTo(300 * CAPACITY);
     assertThat(copies.shedCount).isZero();
     assertThat(maxWaitMillis).isLessThan(2 * AggregateQueue.WINDOW_REQUEST_COUNT / CAPACITY);
+  }
+
+  @Test
+  void aLastingOverloadShedsTheExcessOfABulkLoadWithFewCallsInProgress() {
+    int sentCount = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      while (sentCount < 2 * CAPACITY * millis
+          && sentCount - answeredBulkCount - copies.shedCount < 100 * CAPACITY) {
+        addCall(true, CAPACITY);
+        sentCount += CAPACITY;
+        queue.sendBatches();
+      }
+      runForMillis(1, 0);
+    }
+
+    assertThat(answeredBulkCount).isGreaterThan(9500 * CAPACITY);
+    assertThat(copies.shedCount).isGreaterThan(9500 * CAPACITY);
   }
 
   private void resetCounts() {
@@ -135,6 +152,11 @@ final class AggregateQueueTest {
         credit -= sentBatches.element().requestCount;
         sentBatches.remove().result.complete(new Lease(clock, 0));
       }
+    }
+
+    @Override
+    public long getDeadlineMillis() {
+      return 200;
     }
 
     @Override

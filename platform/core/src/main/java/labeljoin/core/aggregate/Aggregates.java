@@ -29,6 +29,9 @@ public interface Aggregates {
   /** Returns whether requests get the aggregate at {@code featureIndex} of the schema. */
   boolean isComputed(int featureIndex);
 
+  /** Returns the time for which a batch waits for the copies. */
+  long getDeadlineMillis();
+
   Batch createBatch();
 
   /** Returns a task that one thread runs whenever it has submitted all batches that it has. */
