@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.ScoreReply;
@@ -41,6 +43,24 @@ class AggregateFaultTest {
       machines.forEach(machine -> fixture.cluster.start(machine.getId()));
       fixture.waitUntilReplicated();
     }
+
+    assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  @Test
+  void aCopyWithDamagedFilesIsRebuiltWhileItsRoleRuns() {
+    startCluster(1, 3);
+    SimulatedDisk disk = listMachines(_ -> true).getFirst().getDisk();
+    Supplier<List<String>> listRuns =
+        () -> disk.listPaths().stream().filter(path -> path.matches("aggregates/.*run")).toList();
+    simulator.waitUntil("a run is written", () -> !listRuns.get().isEmpty(), TIMEOUT_MILLIS);
+    simulator.runForMillis(1000);
+
+    for (int count = 0; count < 20; count++) {
+      listRuns.get().forEach(disk::flipBit);
+    }
+    simulator.waitUntil("the copy is cleared", () -> listRuns.get().isEmpty(), TIMEOUT_MILLIS);
+    fixture.waitUntilReplicated();
 
     assertThat(traffic.checkRecords()).isEmpty();
   }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
@@ -240,10 +241,14 @@ public final class CopyHost {
     List<Series> allSeries =
         Series.listSeries(
             assignment.layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
+    ScopedLoop scope = assignment.scope;
+    Consumer<String> onDamage =
+        reason -> scope.execute(() -> rebuildCopy(assignment, shardStores, reason));
     List<CopyShard> shards = new ArrayList<>();
     for (HashStore store : shardStores) {
       shards.add(
-          new CopyShard(copyContext, assignment.shardLoops.get(shards.size()), allSeries, store));
+          new CopyShard(
+              copyContext, assignment.shardLoops.get(shards.size()), allSeries, store, onDamage));
     }
     SlotCopy copy =
         new SlotCopy(
@@ -252,16 +257,15 @@ public final class CopyHost {
             assignment.layout,
             assignment.slot,
             shards,
-            () -> rebuildCopy(assignment, shardStores));
+            () -> rebuildCopy(assignment, shardStores, "whose cut is unknown"));
     assignment.copy = copy;
     configureCopy(assignment, view.getPlacement());
     copy.start();
     copy.followCut(getJoinedCut());
   }
 
-  private void rebuildCopy(Assignment assignment, List<HashStore> shardStores) {
-    LOG.info(
-        "rebuilding slot {} of the aggregates, whose cut is unknown", assignment.slot.formatName());
+  private void rebuildCopy(Assignment assignment, List<HashStore> shardStores, String reason) {
+    LOG.info("rebuilding slot {} of the aggregates, {}", assignment.slot.formatName(), reason);
     assignment.stopCopy();
     assignment.scope = new ScopedLoop(loop);
     assignment.scope.onComplete(

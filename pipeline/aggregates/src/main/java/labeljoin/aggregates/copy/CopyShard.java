@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
 import labeljoin.aggregates.index.SeriesIndex;
+import labeljoin.aggregates.store.DamagedStoreException;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
@@ -55,12 +56,18 @@ final class CopyShard {
   private final byte @Nullable [] initialMetadata;
   private volatile long recentKeyBytes;
 
-  CopyShard(CopyContext copyContext, EventLoop thread, List<Series> allSeries, HashStore store) {
+  /** {@code onDamage} gets the reason, on {@code thread}. The shard then does nothing more. */
+  CopyShard(
+      CopyContext copyContext,
+      EventLoop thread,
+      List<Series> allSeries,
+      HashStore store,
+      Consumer<String> onDamage) {
     NodeContext context = copyContext.node();
     this.store = store;
     clock = context.getClock();
     this.thread = thread;
-    loop = new ScopedLoop(thread);
+    loop = new ScopedLoop(new DamageGuard(thread, failure -> handleDamage(failure, onDamage)));
     index =
         new SeriesIndex(
             store,
@@ -87,6 +94,11 @@ final class CopyShard {
             new IndexMaintenance.SweepPeriod(
                 windowMillis / SWEEPS_PER_WINDOW, maxSweepPeriodMillis, MIN_SWEEP_PERIOD_MILLIS));
     maintenance.start();
+  }
+
+  private void handleDamage(DamagedStoreException failure, Consumer<String> onDamage) {
+    loop.close();
+    onDamage.accept("whose store is damaged: " + failure.getMessage());
   }
 
   long getMemoryBytes() {

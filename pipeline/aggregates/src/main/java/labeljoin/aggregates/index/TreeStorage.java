@@ -3,6 +3,7 @@ package labeljoin.aggregates.index;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import labeljoin.aggregates.store.ColdReadException;
+import labeljoin.aggregates.store.DamagedStoreException;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.Rows;
@@ -55,7 +56,7 @@ final class TreeStorage {
   Page readChild(SeriesKey key, long number) {
     ValueBuffer value = store.readValue(key.high(), getChildLow(key, number), mayBlock);
     if (value.getLength() == 0) {
-      throw store.markDamaged(
+      throw new DamagedStoreException(
           new CorruptDataException("page " + number + " of " + key + " is missing"));
     }
     return Page.readPart(Parts.openValue(value), pageRows);

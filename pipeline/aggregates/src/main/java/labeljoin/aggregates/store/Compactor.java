@@ -53,6 +53,7 @@ final class Compactor {
 
   private volatile State state;
   private volatile @Nullable Flush pendingFlush;
+  private volatile @Nullable DamagedStoreException damage;
   private volatile boolean isIdle = true;
   private volatile long maxDirectoryBytes = Long.MAX_VALUE;
   private @Nullable Reducer reducer;
@@ -76,6 +77,14 @@ final class Compactor {
 
   State getState() {
     return state;
+  }
+
+  /** Throws if a merge has found damage. */
+  void checkRuns() {
+    DamagedStoreException found = damage;
+    if (found != null) {
+      throw found;
+    }
   }
 
   boolean hasTooManyRuns() {
@@ -120,6 +129,7 @@ final class Compactor {
     flushMerge = null;
     merge = null;
     reducer = null;
+    damage = null;
     pendingFlush = null;
     getRuns().forEach(Run::close);
     obsoleteRuns.forEach(Run::close);
@@ -194,6 +204,15 @@ final class Compactor {
 
   /** Returns false if there was nothing to merge. */
   private boolean runMergeStep() {
+    try {
+      return damage == null && continueMerge();
+    } catch (DamagedStoreException e) {
+      damage = e;
+      return false;
+    }
+  }
+
+  private boolean continueMerge() {
     if (merge == null) {
       merge = startMerge();
     }
@@ -219,7 +238,7 @@ final class Compactor {
     long maxKeyCount = mergedRuns.stream().mapToLong(run -> run.summary.entryCount()).sum();
     long maxBytes = mergedRuns.stream().mapToLong(run -> run.summary.byteCount()).sum();
     return new Merge(
-        mergedRuns.stream().map(run -> run.openCursor(files)).toList(),
+        mergedRuns.stream().map(Run::openCursor).toList(),
         createWriter(maxKeyCount, maxBytes, runs.subList(count, runs.size())),
         reducer,
         count == runs.size());

@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  * write appends to a value or replaces it, and never reads the disk. The {@code low} halves of the
  * keys must be uniformly distributed.
  *
- * <p>A crash keeps the writes up to some flush. A failed read throws {@link UncheckedIOException}
- * or {@link CorruptDataException}, and the store is empty when it is next opened. One thread, its
- * owner, uses it at a time.
+ * <p>A crash keeps the writes up to some flush. A read, or a tick after a failed merge, may throw
+ * {@link DamagedStoreException}. One thread, its owner, uses it at a time.
  */
 public final class HashStore implements AutoCloseable {
   private static final long MIN_MEMTABLE_BYTES = 32 << 10;
@@ -55,7 +54,6 @@ public final class HashStore implements AutoCloseable {
   private long pacedRecordBytes;
 
   private int recentStepCount;
-  private volatile boolean isClosed;
 
   /** Opens or creates the store that owns {@code directory}. Its tasks block on the disk. */
   public HashStore(Disk disk, String directory, Executor background) {
@@ -100,15 +98,10 @@ public final class HashStore implements AutoCloseable {
       try {
         readRuns(high, low, mayBlock);
       } catch (CorruptDataException | UncheckedIOException e) {
-        throw markDamaged(e);
+        throw new DamagedStoreException(e);
       }
     }
     return value;
-  }
-
-  /** Makes the store empty when it is next opened, and returns {@code failure}. */
-  public RuntimeException markDamaged(RuntimeException failure) {
-    return isClosed ? failure : files.markDamaged(failure);
   }
 
   private void readRuns(long high, long low, boolean mayBlock) {
@@ -167,6 +160,7 @@ public final class HashStore implements AutoCloseable {
       adoptCompactions();
       if (isFlushing || compactor.hasTooManyRuns()) {
         compactor.catchUp();
+        compactor.checkRuns();
       }
       startFlush(false);
     }
@@ -201,6 +195,7 @@ public final class HashStore implements AutoCloseable {
 
   /** Lets compactions advance by at least a megabyte since the last call. Call it periodically. */
   public void runTick() {
+    compactor.checkRuns();
     adoptCompactions();
     compactor.grantSteps(Math.max(0, MIN_STEPS_PER_TICK - recentStepCount));
     recentStepCount = 0;
@@ -274,7 +269,6 @@ public final class HashStore implements AutoCloseable {
   /** Discards the writes since the last flush. Any thread may call it, once the owner has ended. */
   @Override
   public void close() {
-    isClosed = true;
     compactor.closeRuns();
   }
 }

@@ -90,9 +90,8 @@ final class Run implements AutoCloseable {
     return (long) RunDirectory.BUCKET_BYTES * summary.bucketCount;
   }
 
-  /** A failed read marks {@code files} as damaged. */
-  EntryCursor openCursor(StoreFiles files) {
-    return new Cursor(files);
+  EntryCursor openCursor() {
+    return new Cursor();
   }
 
   @Override
@@ -102,15 +101,10 @@ final class Run implements AutoCloseable {
 
   private final class Cursor extends EntryCursor {
     private final BucketReader reader = new BucketReader();
-    private final StoreFiles files;
     private int nextBucket;
     private long position;
     private long bufferStart;
     private long bufferEnd;
-
-    Cursor(StoreFiles files) {
-      this.files = files;
-    }
 
     @Override
     boolean advance() {
@@ -121,7 +115,7 @@ final class Run implements AutoCloseable {
         try {
           openBucket(directory.getEndPosition(nextBucket++));
         } catch (CorruptDataException | UncheckedIOException e) {
-          throw files.markDamaged(e);
+          throw new DamagedStoreException(e);
         }
       }
       high = reader.high;

@@ -16,7 +16,6 @@ record StoreFiles(Disk disk, String directory) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
   private static final Envelope ENVELOPE = new Envelope("LJAM", 1);
   private static final String MANIFEST = "manifest";
-  private static final String DAMAGE_MARKER = "damaged";
 
   /**
    * The durable content of a store.
@@ -33,8 +32,7 @@ record StoreFiles(Disk disk, String directory) {
   /** Deletes the files that the manifest does not list, or all if any is damaged. */
   Content openContent() {
     List<String> names = disk.list(directory);
-    Content content =
-        names.contains(MANIFEST) && !names.contains(DAMAGE_MARKER) ? readContent() : Content.EMPTY;
+    Content content = names.contains(MANIFEST) ? readContent() : Content.EMPTY;
     if (content.equals(Content.EMPTY)) {
       deleteFiles();
       return content;
@@ -67,16 +65,6 @@ record StoreFiles(Disk disk, String directory) {
     disk.writeAtomically(
         getPath(MANIFEST),
         ENVELOPE.encode(new Manifest(runs, content.metadata, content.fullMergeTime)));
-  }
-
-  /** Makes the store empty when it is next opened, since the read could fail forever. */
-  RuntimeException markDamaged(RuntimeException readFailure) {
-    try {
-      disk.create(getPath(DAMAGE_MARKER)).close();
-    } catch (UncheckedIOException e) {
-      readFailure.addSuppressed(e);
-    }
-    return readFailure;
   }
 
   /** The manifest goes first and durably, so that it never names a later run of the same number. */

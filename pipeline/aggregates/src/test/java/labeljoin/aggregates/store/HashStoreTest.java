@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
@@ -107,7 +106,7 @@ class HashStoreTest {
   }
 
   @Test
-  void anyFlippedBitIsDetectedAndTheStoreIsThenEmpty() {
+  void anyFlippedBitIsDetected() {
     HashStore written = openStore(machine.start(), Runnable::run);
     writeValues(written, 300);
     written.startFlush(true);
@@ -121,7 +120,8 @@ class HashStoreTest {
       SimulatedProcess process = machine.start();
       HashStore store = openStore(process, Runnable::run);
       if (readWriteCount(store) > 0) {
-        assertThatThrownBy(() -> checkValues(store)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> checkValues(store)).isInstanceOf(DamagedStoreException.class);
+        store.clear();
       }
 
       assertThat(readWriteCount(openStore(process, Runnable::run))).isZero();
@@ -130,17 +130,22 @@ class HashStoreTest {
   }
 
   @Test
-  void aFailedReadOfAMergeMakesTheStoreEmpty() {
+  void aTickReportsAFailedReadOfAMerge() {
     SimulatedProcess process = machine.start();
     HashStore store = openStore(process, Runnable::run);
     writeValues(store, 300);
     store.startFlush(false);
     machine.getDisk().setUnreadable(path -> path.endsWith(".run"));
 
-    assertThatThrownBy(() -> store.startFlush(true)).isInstanceOf(UncheckedIOException.class);
+    store.startFlush(true);
 
+    assertThatThrownBy(store::runTick).isInstanceOf(DamagedStoreException.class);
+    store.clear();
+    writes.clear();
     machine.getDisk().setUnreadable(_ -> false);
-    assertThat(readWriteCount(openStore(process, Runnable::run))).isZero();
+    writeValues(store, 3000);
+    store.runTick();
+    checkValues(store);
   }
 
   @Test
