@@ -26,3 +26,11 @@ The late counts do not separate the delays. The hedged shares do.
   burst of 1,000 a thread; a failed node needs about 220 hedges at 40,000/s (an estimate: its share of 17 ms).
 - **The Java client: still 8 ms.** Its threshold already rises to twice the recent latency, and a request has waited up to one batch interval before its timer starts.
   In batches at 40,000/s it hedged 0.5% during a label replay, and 4% in runs with a kill, the cold node's batches included. Other delays were not measured for it.
+
+## Following the latency
+
+On separate machines the gateways' fixed 12 ms was below the median. Both clients now use `HedgeDelay`: twice the recent latency, with those values as the minimum. A reply counts from its own
+transmission, so a silent scorer does not raise the delay. Its gain was not measured alone.
+
+With a third zone 60 ms away, the gateways' p99 was 67 to 69 ms in four runs, since a third of the calls needed a hedge. Routing around that scorer gave 19 ms in one run: its 3% of probes each waited
+for the hedge delay. Hedging a probe at once gave 9.7 to 11.5 ms in three, which is the p99 without the distant zone.

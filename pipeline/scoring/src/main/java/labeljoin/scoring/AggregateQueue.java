@@ -35,6 +35,15 @@ final class AggregateQueue {
 
   private record Pending(Aggregates.Batch batch, List<Request> requests) {}
 
+  /** The batches that were sent together. */
+  private static final class Round {
+    int remainingBatchCount;
+
+    Round(int batchCount) {
+      remainingBatchCount = batchCount;
+    }
+  }
+
   private final Aggregates aggregates;
   private final Runnable flusher;
   private final Executor executor;
@@ -47,6 +56,7 @@ final class AggregateQueue {
   private final AggregateBacklog bulkBacklog;
   private int windowCount;
   private int shedCount;
+  private boolean hasEndedRound;
 
   /** These two describe the last call that was started. */
   private boolean isBulkLoad;
@@ -69,6 +79,16 @@ final class AggregateQueue {
   /** Returns whether no request waits for its aggregates. */
   boolean isEmpty() {
     return windowCount == 0;
+  }
+
+  /**
+   * Returns whether the queue is empty, or the batches that were sent together have all been
+   * answered since the last call. With a round trip of over a tick, it is never empty.
+   */
+  boolean takeEndOfRound() {
+    boolean isEnd = hasEndedRound || isEmpty();
+    hasEndedRound = false;
+    return isEnd;
   }
 
   /**
@@ -109,11 +129,12 @@ final class AggregateQueue {
 
   void sendBatches() {
     if (!unsent.isEmpty()) {
+      Round round = new Round(unsent.size());
       for (Pending pending : unsent) {
         pending
             .batch
             .submit()
-            .thenAccept(lease -> executor.execute(() -> finishBatch(pending, lease)));
+            .thenAccept(lease -> executor.execute(() -> finishBatch(pending, round, lease)));
       }
       unsent.clear();
       flusher.run();
@@ -124,7 +145,8 @@ final class AggregateQueue {
     }
   }
 
-  private void finishBatch(Pending pending, Lease lease) {
+  private void finishBatch(Pending pending, Round round, Lease lease) {
+    hasEndedRound |= --round.remainingBatchCount == 0;
     windowCount -= pending.requests.size();
     if (!backlog.isEmpty() || !bulkBacklog.isEmpty()) {
       fillWindow(backlog);

@@ -523,7 +523,7 @@ public final class BatchScorer {
     if (scoredRows.getCount() > 0) {
       startAppend();
     }
-    if (hasAppended && (awaitingAggregates == null || awaitingAggregates.isEmpty())) {
+    if (hasAppended && (awaitingAggregates == null || awaitingAggregates.takeEndOfRound())) {
       hasAppended = false;
       logProducer.finishTick();
     }

@@ -70,6 +70,20 @@ final class AggregateQueueTest {
   }
 
   @Test
+  void aRoundEndsWithItsLastBatchWhileALaterOneIsInProgress() {
+    addCall(false, 2 * CAPACITY);
+    queue.sendBatches();
+    addCall(false, 2 * CAPACITY);
+    queue.sendBatches();
+
+    copies.sentBatches.remove().result.complete(new Lease(clock, 0));
+    assertThat(queue.takeEndOfRound()).isFalse();
+    copies.sentBatches.remove().result.complete(new Lease(clock, 0));
+    assertThat(queue.takeEndOfRound()).isTrue();
+    assertThat(queue.takeEndOfRound()).isFalse();
+  }
+
+  @Test
   void aBulkLoadWaitsAndDelaysOthersByAtMostTheWindow() {
     for (int count = 0; count < 30; count++) {
       addCall(true, 10 * CAPACITY);
