@@ -23,4 +23,6 @@ All runs have `bench --connections 200` and three nodes on one 8-core VM, at 40,
 
 ## What remains
 
+[commit-path.md](commit-path.md) continues from here.
+
 A node wakes `log-commit` 3.8 times per commit and `peer-scoring` 4 times per tick. One `recv` and one `send` per call, with the loopback delivery, are half of the `client` threads.
