@@ -27,3 +27,22 @@ A client does not know when another's payments were acknowledged, so those only 
 
 `NetworkAuditTest` feeds the audit values from a naive reading of the requests, and then changes one at a time. One of its first cases was wrong: it expected a count that was one too high to fail early in a burst, but that key becomes large,
 and may then include later payments.
+
+## Where the time goes
+
+Three nodes and the driver shared four saturated cores of a busy VM, so no run held its rate's latency. Single runs at commit b81f89ad and shortly before, in µs a payment. Every audit passed, and no value was missing.
+
+| Thread | 10,000/s, 1 million cards | 12,000/s, `--no-aggregates` |
+|---|---|---|
+| `aggregates`; their compaction | 74, a third of it in the kernel; 17 | |
+| `client` | 67, of which the model 22 | 57 |
+| `peer-scoring` | 49, over half in the kernel | 30 |
+| `log-commit` | 23 | 17 |
+| The join's threads | 30 | 18 |
+| Compilers | 15 | 22 |
+| `learner` | 8 | 10 |
+| **All nodes** | **306** | **173** |
+| The driver | 61 | 58 |
+
+At these rates most of that is the fixed cost of each tick, and of the driver's wake-ups. Neither the learner nor the monitors of scores and features stood out with 200 inputs. The generator takes 2.5 µs for a payment's values, and 0.9 µs in the
+reference workload, which is 0.2 and 0.4 cores at 80,000 and 400,000/s. So it was left as it is. Only a run at full size can show what limits the rate.

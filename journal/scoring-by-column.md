@@ -89,7 +89,7 @@ Reading a block's cache lines in order before a batch descends it lets the hardw
 | Heaps | 35, 33 | 29, 19 | 24, 24 |
 | Heaps, read in order first | 17, 21 | 14, 15 | 13, 13 |
 
-For 4 rows it gained nothing (36 against 32), and for one row it lost (91 against 75), so it starts at 8.
+For 4 rows it gained nothing (36 against 32), and for one row it lost (91 against 75), so it starts at 8. Doing the same for the bounds of `RankSearch` gained nothing in three pairs of runs: 24 to 32 against 21 to 28 at 8 rows.
 
 ### The cost for the learned model
 
@@ -102,7 +102,22 @@ For 4 rows it gained nothing (36 against 32), and for one row it lost (91 agains
 At first the heaps replaced the masks. That cost full batches 0.7 µs, and the highest rates have full batches. So `MaskedForest` keeps the masks, on the new keys, and a batch takes whichever is less work: the masks from 19 rows on for this model,
 and never for the network workload's. `KeyReader` gained 0.3 µs here.
 
+### Result
+
+Three alternating runs of commit 4ee20148 and the final code, on one core each; the range of their medians.
+
+| | 1 row | 4 | 16 | 32 | 64 |
+|---|---|---|---|---|---|
+| 500 trees, warm: before | 67 to 75 | 74 to 78 | 51 to 58 | 45 to 77 | 43 to 59 |
+| After | 12.7 to 13.4 | 12.0 to 12.4 | 11.6 to 12.7 | 11.2 to 15.3 | 11.0 to 12.7 |
+| 500 trees, cold: before | 244 to 258 | 197 to 198 | 98 to 127 | 71 to 82 | 53 to 61 |
+| After | 31 to 41 | 28 to 34 | 17 to 18 | 16 to 21 | 13 to 14 |
+| Learned model, warm: before | 7.8 to 10.4 | 6.9 to 7.0 | 3.2 to 4.8 | 2.7 to 3.1 | 2.4 to 2.6 |
+| After | 3.3 to 5.3 | 2.9 to 3.1 | 2.8 to 3.0 | 2.1 to 2.3 | 1.8 to 2.1 |
+
+Loading the 500 trees takes 0.5 to 0.8 s of CPU in a new JVM, where it took 0.3 to 0.5.
+
 ### What stands in the way now
 
 Of 10.5 µs with warm caches, a profile gives 5.3 to the descent, 1.0 to the sum, 1.7 to the ranks and 2.2 to reading the record. That is twice the floor. The descent has about ten instructions a step where C has four: Java has no add
-with carry, checks a bound, and shifts for the sets. With fewer than 8 rows a batch, memory latency dominates instead. The Vector API was not tried; a step would need two gathers.
+with carry, checks a bound, and shifts for the sets. In small batches memory latency dominates instead: nodes at 10,000/s still spent 22 to 29 µs a row. The Vector API was not tried; a step would need two gathers.

@@ -33,7 +33,7 @@ import labeljoin.workload.traffic.TrafficGenerator;
  * version that was learned from the reference workload.
  */
 public final class ForestBenchmark {
-  private static final int[] BATCH_SIZES = {1, 4, 16, 32, 64};
+  private static final int[] BATCH_SIZES = {1, 4, 8, 16, 32, 64};
   private static final int REFERENCE_ROW_COUNT = 4096;
   private static final int PASS_COUNT = 5;
   private static final int COPY_COUNT = 32;
