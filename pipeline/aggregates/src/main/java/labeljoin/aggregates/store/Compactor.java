@@ -1,5 +1,6 @@
 package labeljoin.aggregates.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +51,9 @@ final class Compactor {
 
   /** Runs that have left the state, which the owner may still be reading. */
   private final Queue<Run> obsoleteRuns = new ConcurrentLinkedQueue<>();
+
+  /** The large ones among them, whose files are freed in steps once they are closed. */
+  private final Queue<Run> shrinkingRuns = new ArrayDeque<>();
 
   private volatile State state;
   private volatile @Nullable Flush pendingFlush;
@@ -134,6 +138,7 @@ final class Compactor {
     getRuns().forEach(Run::close);
     obsoleteRuns.forEach(Run::close);
     obsoleteRuns.clear();
+    shrinkingRuns.clear();
     state = new State(Content.EMPTY, 0);
   }
 
@@ -161,8 +166,24 @@ final class Compactor {
 
   /** Returns false if there was no work. */
   private synchronized boolean runStep() {
-    isIdle = !runFlushStep(STEP_BYTES) && !runMergeStep();
+    shrinkObsoleteRun();
+    isIdle = !runFlushStep(STEP_BYTES) && !runMergeStep() && shrinkingRuns.isEmpty();
     return !isIdle;
+  }
+
+  /** It frees twice as much as a step writes. */
+  private void shrinkObsoleteRun() {
+    Run run = shrinkingRuns.peek();
+    if (run != null
+        && run.isClosed()
+        && files.shrinkFile(Run.formatName(run.summary.number()), 2 * getStepBytes())) {
+      shrinkingRuns.remove();
+    }
+  }
+
+  private long getStepBytes() {
+    int shift = Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 4) + 1;
+    return STEP_BYTES << Math.clamp(shift, 0, MAX_STEP_SHIFT);
   }
 
   /** Returns false if no flush was pending. */
@@ -174,7 +195,7 @@ final class Compactor {
     Memtable memtable = flush.memtable;
     if (flushMerge == null && !memtable.isEmpty()) {
       RunWriter writer =
-          createWriter(memtable.getKeyCount(), memtable.getUsedBytes() / 2, getRuns());
+          createWriter(memtable.getKeyCount(), memtable.getUsedBytes() / 3 * 2, getRuns());
       flushMerge =
           new Merge(List.of(memtable.openCursor()), writer, flush.reducer, getRuns().isEmpty());
     }
@@ -219,9 +240,7 @@ final class Compactor {
     if (merge == null) {
       return false;
     }
-    int shift =
-        Math.clamp(Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 4) + 1, 0, MAX_STEP_SHIFT);
-    if (!merge.mergeEntries(STEP_BYTES << shift)) {
+    if (!merge.mergeEntries(getStepBytes())) {
       finishMerge(merge);
     }
     return true;
@@ -276,7 +295,13 @@ final class Compactor {
     files.writeManifest(merged);
     state = new State(merged, state.flushCount);
     obsoleteRuns.addAll(mergedRuns);
-    mergedRuns.forEach(run -> files.deleteFile(Run.formatName(run.summary.number())));
+    for (Run run : mergedRuns) {
+      if (run.summary.byteCount() > files.maxRecycledBytes()) {
+        shrinkingRuns.add(run);
+      } else {
+        files.deleteFile(Run.formatName(run.summary.number()));
+      }
+    }
     mergedRuns = List.of();
   }
 
@@ -295,12 +320,7 @@ final class Compactor {
             freeBytes / 2 / RunDirectory.BUCKET_BYTES,
             1 + maxKeyCount / MAX_KEYS_PER_BUCKET,
             1 + maxKeyCount / MIN_KEYS_PER_BUCKET);
-    return new RunWriter(
-        files.disk(),
-        files.directory(),
-        ++lastFileNumber,
-        Math.toIntExact(bucketCount),
-        expectedBytes);
+    return new RunWriter(files, ++lastFileNumber, Math.toIntExact(bucketCount), expectedBytes);
   }
 
   private List<Run> getRuns() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@link DamagedStoreException}. One thread, its owner, uses it at a time.
  */
 public final class HashStore implements AutoCloseable {
+  private static final long MAX_RECYCLED_BYTES = 128 << 20;
   private static final long MIN_MEMTABLE_BYTES = 32 << 10;
   private static final long MAX_MEMTABLE_BYTES = 256 << 20;
 
@@ -57,7 +58,11 @@ public final class HashStore implements AutoCloseable {
 
   /** Opens or creates the store that owns {@code directory}. Its tasks block on the disk. */
   public HashStore(Disk disk, String directory, Executor background) {
-    files = new StoreFiles(disk, directory);
+    this(new StoreFiles(disk, directory, MAX_RECYCLED_BYTES), background);
+  }
+
+  HashStore(StoreFiles files, Executor background) {
+    this.files = files;
     this.background = background;
     compactor = new Compactor(files, background);
     state = compactor.getState();

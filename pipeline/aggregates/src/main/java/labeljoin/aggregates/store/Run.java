@@ -33,6 +33,8 @@ final class Run implements AutoCloseable {
   /** The reads that a merge with the newer runs would have saved. One thread writes it. */
   private final AtomicLong extraReadCount = new AtomicLong();
 
+  private volatile boolean isClosed;
+
   Run(Summary summary, RunDirectory directory, DiskFile file) {
     this.summary = summary;
     this.directory = directory;
@@ -94,9 +96,14 @@ final class Run implements AutoCloseable {
     return new Cursor();
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   @Override
   public void close() {
     file.close();
+    isClosed = true;
   }
 
   private final class Cursor extends EntryCursor {

@@ -13,7 +13,9 @@ final class RunWriter implements AutoCloseable {
   private static final int WRITE_BYTES = 256 << 10;
 
   /** One long sync would delay those of the log. */
-  private static final long MAX_UNSYNCED_BYTES = 2 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 1 << 20;
+
+  private static final long MAX_TRUNCATED_BYTES = 4 << 20;
 
   private final Disk disk;
   private final String path;
@@ -29,12 +31,15 @@ final class RunWriter implements AutoCloseable {
   private int bucketOffset;
   private long filter;
 
-  RunWriter(Disk disk, String storeDirectory, long number, int bucketCount, long expectedBytes) {
-    this.disk = disk;
+  RunWriter(StoreFiles files, long number, int bucketCount, long expectedBytes) {
+    disk = files.disk();
     this.number = number;
-    path = storeDirectory + "/" + Run.formatName(number);
+    path = files.getPath(Run.formatName(number));
     directory = new RunDirectory(bucketCount);
-    file = disk.createForOverwrite(path, expectedBytes);
+    file =
+        expectedBytes > files.maxRecycledBytes()
+            ? disk.create(path)
+            : disk.createForOverwrite(path, expectedBytes);
   }
 
   void addEntry(long high, long low, byte[] source, int offset, int length, boolean replaces) {
@@ -64,7 +69,9 @@ final class RunWriter implements AutoCloseable {
       writeFullBlocks();
     }
     file.write(writtenBytes, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize()));
-    file.truncate(writtenBytes + buffer.getSize());
+    for (long end = writtenBytes + buffer.getSize(); file.getSize() > end; ) {
+      file.truncate(Math.max(end, file.getSize() - MAX_TRUNCATED_BYTES));
+    }
     file.sync();
     close();
     return new Run(

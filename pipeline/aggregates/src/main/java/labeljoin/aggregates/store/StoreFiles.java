@@ -8,11 +8,18 @@ import java.util.stream.Collectors;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Disk;
+import labeljoin.core.runtime.DiskFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory of a store: its runs, and the manifest that lists them. */
-record StoreFiles(Disk disk, String directory) {
+/**
+ * The directory of a store: its runs, and the manifest that lists them.
+ *
+ * @param maxRecycledBytes freeing blocks occupies the device, and the log's syncs wait. The disk
+ *     reuses deleted files or frees them slowly, up to a limit that larger runs would exceed. So
+ *     the store frees those in steps itself. See journal/disk-contention.md
+ */
+record StoreFiles(Disk disk, String directory, long maxRecycledBytes) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
   private static final Envelope ENVELOPE = new Envelope("LJAM", 1);
   private static final String MANIFEST = "manifest";
@@ -76,11 +83,25 @@ record StoreFiles(Disk disk, String directory) {
     disk.list(directory).forEach(this::deleteFile);
   }
 
+  /**
+   * Frees the last {@code byteCount} bytes of a file, and returns whether it has deleted the rest.
+   */
+  boolean shrinkFile(String name, long byteCount) {
+    try (DiskFile file = disk.open(getPath(name))) {
+      if (file.getSize() > byteCount) {
+        file.truncate(file.getSize() - byteCount);
+        return false;
+      }
+    }
+    deleteFile(name);
+    return true;
+  }
+
   void deleteFile(String name) {
     disk.delete(getPath(name));
   }
 
-  private String getPath(String name) {
+  String getPath(String name) {
     return directory + "/" + name;
   }
 }

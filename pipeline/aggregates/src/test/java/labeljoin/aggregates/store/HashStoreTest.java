@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a store with a map, through compactions, power losses and damage. */
 class HashStoreTest {
+  private static final int MAX_RECYCLED_BYTES = 256 << 10;
   private static final Reducer KEEPS_VALUES =
       new Reducer() {
         @Override
@@ -106,6 +107,30 @@ class HashStoreTest {
   }
 
   @Test
+  void aLargeRunIsFreedInStepsAfterItsMerge() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    store.setMaxMemoryBytes(64 << 20);
+    byte[] bytes = new byte[10_000];
+    keys.forEach(key -> store.appendBytes(key.high, key.low, bytes, 0, bytes.length));
+    store.startFlush(false);
+    while (store.getDiskBytes() == 0) {
+      store.runTick();
+    }
+    store.startFlush(true);
+    List<Long> sizes = new ArrayList<>();
+
+    for (int tick = 0; tick < 30; tick++) {
+      store.runTick();
+      sizes.add(machine.getDisk().getUsedBytes());
+    }
+
+    for (int tick = 1; tick < sizes.size(); tick++) {
+      assertThat(sizes.get(tick - 1) - sizes.get(tick)).isLessThanOrEqualTo(2 << 20);
+    }
+    assertThat(machine.getDisk().listPaths()).containsExactly("store/2.run", "store/manifest");
+  }
+
+  @Test
   void anyFlippedBitIsDetected() {
     HashStore written = openStore(machine.start(), Runnable::run);
     writeValues(written, 300);
@@ -184,7 +209,8 @@ class HashStoreTest {
   }
 
   private static HashStore openStore(SimulatedProcess process, Executor background) {
-    HashStore store = new HashStore(process.getDisk(), "store", background);
+    HashStore store =
+        new HashStore(new StoreFiles(process.getDisk(), "store", MAX_RECYCLED_BYTES), background);
     store.setReducerFactory(() -> KEEPS_VALUES);
     store.setMaxMemoryBytes(200 << 10);
     return store;

@@ -126,7 +126,9 @@ final class SpaceReclaimer {
     // Otherwise a power loss could bring the deleted name back, with other content.
     syncDirectory.run();
     try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
-      channel.truncate(size);
+      while (channel.size() > size) {
+        channel.truncate(Math.max(size, channel.size() - STEP_BYTES));
+      }
     }
     return true;
   }
