@@ -41,3 +41,5 @@ alternating runs on a loaded 32-core VM:
 
 The cost is one more rewrite of each row in partitions over 64 GB, which at 40,000/s is 3 MB/s a copy. Smaller partitions are unchanged.
 Merges of a gigabyte have been run only at this reduced scale.
+
+Block files now [grow to these sizes](join-write-once.md) without a merge.

@@ -4,14 +4,14 @@
 
 ## Files
 
-Files are immutable and share one directory. All but the manifest consist of 1 KB pages, each with a CRC-32C that also covers the
+Files share one directory. They are immutable, except that the newest block file [grows](join-write-once.md). All but the manifest consist of 1 KB pages, each with a CRC-32C that also covers the
 page's index and the file's name. A damaged or missing file gives a `CorruptDataException` that names it.
 
 | Extension | Content | Order |
 |---|---|---|
 | `blocks` | Each prediction's first record, in blocks of up to 4,096 rows | Arrival |
 | `cold` | Where the blocks are in a block file that has moved to the [bucket](../docs/cold-storage.md) | Block id |
-| `tail` | A checkpoint's copy of the blocks that are not full | Arrival |
+| `tail` | A checkpoint's copy of the blocks that are less than half full | Arrival |
 | `ids` | Id hash to row id | Hash |
 | `annotations` | Matched label events, moves of events between uses of an id, references to further records | Row id |
 | `attempts` | Each prediction's further records | Arrival |
@@ -71,7 +71,7 @@ and reading its example is one seek. Three nodes with heaps of 256 MiB joined te
 ## Merging and expiry
 
 `runMaintenance` does about a millisecond of one merge. Neighboring files of similar size are merged, up to 128 MB for blocks, or
-1/64 of the older blocks if that is more, and at most 4 GB. Files in the bucket are not merged. If
+1/64 of the older blocks if that is more, and at most 2 GB. A new block file reaches that size by itself. Files in the bucket are not merged. If
 merging falls behind, applying does it too, so a long catch-up stays within its memory and file count.
 
 A prediction is live until the newest applied cut's [expiry time](expiry.md) passes it. Only live predictions take labels

@@ -65,7 +65,7 @@ final class FileVerifier {
     this.loop = loop;
     this.directory = directory;
     this.onVerdict = onVerdict;
-    buffer = ByteBuffer.allocate(context.getLimits().storage().verificationBytes());
+    buffer = ByteBuffer.allocateDirect(context.getLimits().storage().verificationBytes());
   }
 
   /** Verifies {@code file} at full speed. */
@@ -180,7 +180,7 @@ final class FileVerifier {
       while (position < endPosition) {
         int length = (int) Math.min(buffer.capacity(), endPosition - position);
         input.read(position, buffer.clear().limit(length));
-        checksum.update(buffer.array(), 0, length);
+        checksum.update(buffer.flip());
         position += length;
       }
     }
