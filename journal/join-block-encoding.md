@@ -39,3 +39,26 @@ method for 7%, but it was probably only the first to touch each row's cache line
 The encoder is about half of the join's user time, spread over gathering (9%), packing (7%), dictionaries (12%), scaling floats (6%)
 and hexadecimal ids (7%). The floor is one pass over 270 B and a `write` of 78 B, about 0.3 µs. Transposing consecutive floats in one
 pass and packing with the vector API are untried.
+
+## A second round, with 200 features
+
+With 200 features the cost per value dominates: encoding and the shuffle's expansion of batches into rows were nearly half of `join-store` and `log-read` together. A throwaway loop encoded
+cold blocks of 4,096 rows, and split batches of 52 rows for three nodes with four partitions each. Medians in ns per row, on a shared EPYC VM with AVX2, one run each:
+
+| Change | Encoding, 40 features | 200 | Split, 40 | 200 |
+|---|---|---|---|---|
+| Before | 523 | 1,719 | 396 | 1,201 |
+| Scaling without a conversion to `long`; 8 narrow values packed at once; hexadecimal digits a word at a time. Beside other load, where the old code took 556 and 2,116 | 497 | 1,621 | | |
+| **Scaled floats are checked by `Arrays.equals` on decoded doubles** | 459 | 1,309 | | |
+| **A loop of its own for adjacent floats that every row has**; UUIDs formatted by the word; pooled output | | | 337 | 906 |
+| **16 float columns gathered together**, beside the previous row's code, which then took 497 and 1,467 | 462 | 1,284 | | |
+
+What failed:
+
+- **Decoding a batch column by column** for all of a node's rows: 399 and 1,290 ns, no better than before. With 17 rows a loop's overhead equals its work.
+- **Comparing raw bits in the scaling loop.** The compiler does not vectorize `doubleToRawLongBits`: 1.7 ns a value with or without `UseSuperWord`. Splitting off the reduction, my first guess, changed nothing.
+- **A branch-free mask in the dictionary**, again: 470 ns against 471. Its 18 ns a value are probably mispredicted probes.
+
+**Columns through the shuffle were not built.** With 12 partitions a batch has 4 rows for each, divided between two series, and fewer in a larger cluster. The first failure above shows that columns of
+even 17 rows gain nothing. Only regrouping the columns of a whole chunk would, and the duplicate check, open blocks and prefetching all read rows. By the profile it could save about 6 ns a value: 0.2 µs with
+40 features, and 1.2 µs with 200.

@@ -92,3 +92,44 @@ With `slim` records (no features, so that the state fits a small disk) and label
 
 The heap grows by 0.07 B per prediction, filters included. Ten million held labels (`held`, with `-Xmx128m`) take 4.7 µs and 85 B of
 disk each, and 26 MB of heap in all.
+
+## After blocks were written once
+
+The target was 5 µs for all of the join's threads at 40,000/s, and 4 at high rates. **Both are missed.** Three nodes and the client shared 4 vCPUs of a loaded EPYC VM.
+
+| Change | Its own gain | How it was measured |
+|---|---|---|
+| [No merges of block files, and a smaller tail](join-write-once.md) | Merging from 0.41 to 0.21 µs; half of the bytes that replicas copy | Store benchmark, three runs |
+| [Cheaper encoding and splitting](join-block-encoding.md) | 0.12 µs with 40 features, and 0.8 with 200 | Loops |
+| A claim reads the id's earlier uses only for a label that precedes the payment | It had been 3.5% of the join's threads, or 0.17 µs | Profile at 100,000/s |
+| A 4 KB filter before a small index buffer | The probes of held and movable labels from 150 ms to under 125 in 14 s, which is within the noise | One profile each |
+| `PooledBytes` for file pieces and split entries, and one buffer for a store's pages | They were 57% of the join's 1,900 B of garbage a prediction. `join-files` and `log-read` fell from 343 MB to 31 MB in 10 s | Allocation profiles at 40,000/s; the second overlapped the end of the load |
+| Ids and dictionaries are decoded a miniblock at a time | An exported example from 0.62, 0.59, 0.54 µs to 0.60, 0.49, 0.51 | Store benchmark |
+
+Together, `bin/benchmark store DIRECTORY 6000000 3 reference` with `-DcheckpointRowCount=28000` took 3.02, 2.78 and 2.86 µs before, and 2.38, 2.20 and 2.21 after, side by side.
+
+**`bench` does not show that gain.** Alternating audited runs of 30 s with batches, as the sum of `join-store`, `join-files` and `log-read`. The later build had other changes too.
+
+| | Before, µs | After, µs | Join writes before, B | After, B |
+|---|---|---|---|---|
+| 40,000/s, 2.4 million pending | 6.1, 7.1, 6.9 | 5.9, 7.8, 7.7 | 457, 421, 450 | 371, 393, 403 |
+| 20,000/s, 200 features | 21.3, 24.8, 20.9 | 20.8, 25.3 | 1,497, 1,430, 1,588 | 1,110, 1,128 |
+
+At these runs' clock a block file ends every 5 s, so there were hardly any merges to save. And in a profile of the later build with 200 features, the trainer's daily feature profile, which this clock makes continuous, was 30% of
+`join-store`; in the earlier build's it did not appear. Applying and checkpoints took 7.5 µs before and 5.7 after in those two profiles.
+
+### What stands in the way now
+
+A profile at 100,000/s, before the changes to claims, gathering and decoding, had 4.9 µs without `peer`. No part has more than a sixth:
+
+| Part | µs | Floor, from [the roofline](roofline.md) |
+|---|---|---|
+| Reading the log on three nodes; splitting it | 0.35; 0.5 | 0.2 |
+| Encoding and writing blocks | 0.75 | 0.5 |
+| Duplicate and held-label probes; labels and claims; index merges | 0.35; 0.6; 0.4 | 0.5 |
+| Training scans | 0.5 | 0.2 |
+| Copying checkpoints; scrubbing | 0.65; 0.15 | 0.4 |
+| Cuts, reports and the rest | 0.65 | |
+
+At 40,000/s the costs per second add about 3 µs: the scrubber's 16 MB/s on each node, about ten files for each of 12 checkpoints in 9 s, and code that runs too rarely to stay in a cache. The one
+large lever is the checkpoint interval. At 30 s instead of 12 it might save 0.6 µs, and would lengthen the replay of a failover by as much as 2.5 times. It was not tried.
