@@ -85,6 +85,19 @@ public final class AnswerMerger {
     return query.values;
   }
 
+  /**
+   * Returns the values of {@code request} from all rows of a small key, which are sorted and are no
+   * frauds. The array is reused.
+   */
+  public double[] computeValues(KeyRows request, Rows keyRows) {
+    query = queries[request.seriesIndex()];
+    query.ownRow.clear(request.rows().getValueCount());
+    query.ownRow.addRows(request.rows(), 0, 1);
+    mergeRows(keyRows, noRows);
+    computeValues();
+    return query.values;
+  }
+
   /** Returns the offset at which the answer starts. */
   private int skipAnswer(ByteReader answers) {
     int start = answers.getPosition();

@@ -83,9 +83,10 @@ class HistoryAggregatesPropertyTest {
       }
     }
     long otherTime = 10L * random.nextInt(-600, 600);
-    Map<Payment, Map<String, Double>> values = computeHistory(rows, otherTime, random);
+    Map<Payment, Map<String, Double>> values = computeHistory(rows, otherTime, 1 << 20, random);
 
-    assertThat(computeHistory(rows, otherTime, random)).isEqualTo(values);
+    // With this memory, the large key fits into its buffer.
+    assertThat(computeHistory(rows, otherTime, 256 << 20, random)).isEqualTo(values);
     for (Payment payment : payments) {
       Map<String, Double> actual = Objects.requireNonNull(values.get(payment));
       Map<String, Double> expected = computeExpected(payments, payment, otherTime);
@@ -117,11 +118,11 @@ class HistoryAggregatesPropertyTest {
 
   /** Also checks that exactly one row of each payment, at its earliest time, is not skipped. */
   private static Map<Payment, Map<String, Double>> computeHistory(
-      List<Row> rows, long otherTime, Random random) {
+      List<Row> rows, long otherTime, long memoryBytes, Random random) {
     Collections.shuffle(rows, random);
     try (HistoryAggregates history =
         new HistoryAggregates(
-            SCHEMA, DEDUPE_WINDOW_MILLIS, _ -> SimulatedDisk.createStandalone(), 1 << 20)) {
+            SCHEMA, DEDUPE_WINDOW_MILLIS, _ -> SimulatedDisk.createStandalone(), memoryBytes)) {
       history.addRows(writer -> addRows(rows, otherTime, writer));
       history.computeValues();
       Map<Payment, Map<String, Double>> valuesByPayment = new HashMap<>();
