@@ -180,11 +180,13 @@ public record ParquetTable(Path path) implements Table {
     private boolean readBatch() {
       try {
         while (remainingRowCount == 0) {
+          // Otherwise two row groups would be in memory.
+          Arrays.fill(columns, null);
+          group = null;
           group = file.readNextRowGroup();
           if (group == null) {
             return false;
           }
-          Arrays.fill(columns, null);
           remainingRowCount = group.getRowCount();
         }
         batchIndex = 0;

@@ -67,7 +67,7 @@ public final class FileAggregates implements AutoCloseable {
     inputCount = schema.features().size() - schema.listAggregates().size();
     history =
         new HistoryAggregates(
-            schema, cluster.getDedupeWindowMs(), createDisk, Runtime.getRuntime().maxMemory() / 3);
+            schema, cluster.getDedupeWindowMs(), createDisk, Runtime.getRuntime().maxMemory() / 4);
   }
 
   public static LabelEvent createLabelEvent(
