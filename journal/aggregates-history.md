@@ -9,7 +9,7 @@ An old request reads no copy, so every imported row had missing aggregates. A mo
 | Question | Chosen | Rejected, by reasoning alone |
 |---|---|---|
 | Where values are computed | In the command, with the copies' `SeriesIndex` and the join's `FraudSpan` | On the copies: they delete old rows, and the result would depend on the order of sending. A sliding window of the command's own: a second definition of each function |
-| External sort | A temporary RocksDB, which the product already has | A sorting library: the index and the look-up of each row's values need a store anyway |
+| External sort, at first | A temporary RocksDB, which the product already has | A sorting library: the index and the look-up of each row's values need a store anyway |
 | Who may send values | The scope `admin`, over gRPC, for `imported` rows | Any scoring token: a gateway could then replace the counts that detect its fraud |
 | Other predictions | A scan of their ids and times, by `all_predictions` | The cluster's earliest and latest times: a repeated import would take its own rows for others. Examples: recent predictions have none |
 | Rows with one id | Only the earliest is sent | Sending all: the example could carry another record than the one that was counted |
@@ -46,3 +46,21 @@ Weekly fits without a blend have 0.750 and 0.747. The pause now needs two such f
 Weekly fits were also worse without patterns (0.762, 0.760), correction trees (0.763, 0.762) or the merchants' risk levels (0.751, 0.748), and with untested trees alone (0.754, 0.759).
 
 **The first weeks.** In weeks 2 to 7 the weekly ratio was 0.75 to 0.88, and the ungated learner was as low. A guess, not tested: the file starts with empty windows, so the 30-day values still grow while the learner's rows are a week old.
+
+## Speed
+
+The three sorts went through RocksDB on one thread, and each row then looked up its values. `ExternalSorter` is now a merge sort in one temporary file, whose 256 partitions are merged and evaluated in parallel.
+The values are sorted by row and merged into the last pass, so no row is looked up.
+
+A model ran `import_rate.py --aggregates`: 4 million rows with 48 aggregates, a million cards and Zipf-distributed merchants. The command and three nodes shared 4 vCPUs of a loaded VM. One run each, in µs a row.
+
+| | Rows a second | Threads that compute the values | Whole command | Nodes |
+|---|---|---|---|---|
+| The new sorter, with the index on RocksDB | 20,000 | 41.7, and RocksDB 7.6 | 77 | 115 |
+| With the index's new store | 49,000 | 17.7 | 43 | 34 |
+| Keys of up to 256 rows evaluated without the index. A heap of 320 MB, for a file of 406 MB | 46,000 | 9.9 | 45, with 12 of the collector | 36 |
+
+The temporary files peaked at 435 bytes a row. A heap of 256 MB was too small for this file, whose row groups have 100 MB and whose 47 columns have pages of 1 MB.
+The direct evaluation first counted no fraud, which the property test showed, so a key with a fraud still uses the index.
+
+**What stands in the way:** the nodes, which log and join 48 further columns and store each row in three copies; the file's third pass; and a hot key, whose rows one thread evaluates.

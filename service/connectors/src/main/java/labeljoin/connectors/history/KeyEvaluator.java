@@ -5,6 +5,7 @@ import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -118,7 +119,7 @@ final class KeyEvaluator {
     List<Row> rows = new ArrayList<>();
     PeekingIterator<Row> unread = Iterators.peekingIterator(entries.map(Row::decode).iterator());
     while (unread.hasNext()) {
-      SeriesKey key = unread.peek().change.key();
+      SeriesKey key = Objects.requireNonNull(unread.peek()).change.key();
       rows.clear();
       do {
         rows.add(unread.next());
@@ -136,7 +137,7 @@ final class KeyEvaluator {
   }
 
   private static boolean hasNextOfKey(PeekingIterator<Row> unread, SeriesKey key) {
-    return unread.hasNext() && unread.peek().change.key().equals(key);
+    return unread.hasNext() && Objects.requireNonNull(unread.peek()).change.key().equals(key);
   }
 
   /** A small key without a fraud is evaluated from its rows, as on a scorer. */
