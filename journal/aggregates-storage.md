@@ -13,7 +13,7 @@ Rows that wait for a cut are ordinary rows, so they leave memory like any other.
 Distinct counts do not add up. Merging about 100 sketches of 8 KB for each request would cost more than the rest of the call, so a large key keeps a running sketch for each window, and uses the contract's tolerances for it alone.
 UltraLogLog with 2^13 registers has a standard error of 0.86%. With 2^12, the promised 5% would be four standard errors, which a busy cluster exceeds daily.
 
-The pages are in RocksDB, behind an interface that the simulator fakes. The join's own tables are the alternative, and have not been measured against it. Nor are rows packed yet: each has 32 bytes and 8 for each input, before LZ4.
+The pages were first kept in RocksDB, with rows of 32 bytes and 8 for each input. [A store of our own](#a-store-of-our-own) has replaced that.
 
 ## Three wrong values
 
@@ -22,3 +22,80 @@ The pages are in RocksDB, behind an interface that the simulator fakes. The join
 | A large key counted an attempt with another `event_time` twice, or for itself | A map of the last 2 minutes of ids is 1.4 million entries for the largest merchant, and is lost at a restart | The store lists the rows of each id, for trees of more than one page. A scorer's row takes the time of its prediction's existing row, as the join's does. It costs such a key a look-up and a write for each payment |
 | A rebuilt copy lacked the fraud of an expired prediction, which the others counted | The join could keep frauds for the longest window, but rule 13 requires the record to leave every disk | Every copy drops a prediction at its cut's expiry time |
 | The annotations beyond a prediction's 64th were ignored | Reading the whole list in each cut is unbounded work | A binary search by cut finds the new attempts. Up to 1,024 labels are resolved exactly; beyond that, the count is missing before the last of them |
+
+## A store of our own
+
+A cluster on four cores overloaded at 6,700 payments a second. The target is 80,000, with 30 µs of CPU a payment over three copies. `bin/benchmark index` was written first: one copy on real files, with the network workload's
+keys, its repeated requests, and the join's row of each payment 2 s later. A model ran all of this on an EPYC VM whose other cores were busy (load 30 to 70 on 32 vCPUs), so equal runs differ by up to a third.
+
+| One copy, 1 million cards | B-tree pages on RocksDB | First version of the new store | Last version |
+|---|---|---|---|
+| Answer and store a card or device, µs | 24 to 29 | 5.4 to 7.1 | 2.1 to 2.5 |
+| A merchant of under 256 rows | 29 to 35 | 6.2 to 7.7 | 2.3 to 3.0 |
+| A larger merchant; one of the top 100 | 48 to 62; 50 to 57 | 6.4 to 8.2; 5.1 to 6.1 | 7.0 to 9.5; 5.1 to 7.5 |
+| The join's three rows of a payment | 71 to 83 | 1.2 to 1.5 | 1.0 to 1.2 |
+| Compaction, collector and compiler, a payment | 96 to 105 | 2.8 to 5.2 | 1.8 to 4.8 |
+| An imported payment | 97 | 2.9 | 2.9 to 3.0 |
+| Allocated; written, B a payment | 43,000; 10,000 | 1,400; 400 to 800 | 850; 250 to 500 |
+| Disk after the import, B a row | 64 | 33 | 31 |
+
+The last version answers only a third of the requests, as a copy now does, so a large key's views are rebuilt for fewer answers; the first two answered all, and had no repeats.
+Alternating three times on two cores with 200,000 cards, which the new memtables hold whole, the last quarter of each run cost 157, 202 and 188 µs a payment in *one* old copy, and 24, 28 and 29 µs in *three* new copies and the scorer.
+
+The old design paid for a JNI call and an LSM read for each page and each id, read a page for the join's repetition too, summed a whole page again at each level, and wrote a page of kilobytes for each row.
+
+### The roofline
+
+| Random read of 600 B from a cached file of 2 GB, in C | µs |
+|---|---|
+| `pread` of the same bytes again | 0.85 to 0.89 |
+| `pread`; `preadv2` with `RWF_NOWAIT` | 1.0 to 1.1; 1.2 to 1.3 |
+| `io_uring`, 128 reads a call | 0.9 to 1.2 |
+| A copy from a mapping | 0.2 to 0.4 |
+
+A payment has 18 appends over three copies and 4 of positions, at one cache miss of about 0.1 µs each. Its 2.4 small keys need about 4 buckets at 0.3 µs, the scorer decodes 35 rows, and a large key touches about 20 cache lines.
+Compaction copies about 1,300 B three times. That is an estimated **8 µs** for all copies, without any overlap of misses. With a system call for each bucket it is 12.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| RocksDB with a merge operator and `multiGet` | Not built. Its reads still make a system call for each block, and a merge operator in Java does not exist, so expiry and merging by id would need C++ |
+| An index of every key in memory over an append-only file | Not built. Its memory grows with a flood of new keys, and each payment rewrites its key's whole list |
+| A hash table in a mapped file | Not built. Each insertion dirties 4 KB, which is 1 GB/s a copy |
+| One base file and all newer rows in memory | Not built. The base is rewritten whenever the memory is full: 400 MB/s at 50 rows a card |
+| Dropping the join's row if the copy has seen the same one | Not built. A copy that has not read the key cannot know whether an earlier, unlogged attempt holds that position |
+| **Runs ordered by hash, with appends that need no read** | A bucket's position is computed, so a run needs 3 B of memory a key, filter included, and fewer under pressure |
+| Tiles for large keys | They would use the contract's tolerance for counts and sums, which the tests require to be exact. Views over the tree are exact |
+
+The first five were rejected by arithmetic, and not by measurement.
+
+| Change | Its own gain |
+|---|---|
+| Reads through a mapping, while sampled reads hit the page cache | Answers 15 to 23 → 8 to 11 µs a payment (two runs each, last three quarters) |
+| Prefetching in loops over 32 keys | Answers 10.2 to 11.4 → 8.0 to 10.5; the join's rows 4.0 to 4.5 → 2.9 to 3.6; other requests 3.4 → 2.9 (the same runs) |
+| A small key answers with its stored bytes, and numbers are decoded without a loop | The copy's share of encoding fell from 3.6 to 0.9% of the samples, but the scorer rose from 4 to 6 µs while it decoded two answers. It is 4 with one. No clear gain in total; it moves work off the shard's thread |
+| Merging for reads at 96 B a read instead of 256, and at a size ratio of 4 instead of 3 | 1,280 instead of 1,680 MB written for 2.25 million payments (one run each) |
+| Snapshots of a large key's distinct counts, for retries | Not measured alone. By count, a retry of the top merchant would merge 160 sketches |
+
+The mapping is a trade-off. A page that has left the cache blocks the shard, and a safepoint, for one disk read. About 32 such reads pass before a sampled `RWF_NOWAIT` read notices, and that run then uses system calls for eight times as long as before.
+
+With every run evicted five times a second, an answer took 58 to 104 µs a small key, mostly waiting for the shared virtual disk, and a batch of 240 keys up to 27 to 60 ms. So the state must fit the page cache at this rate.
+With 4 million cards and only 230 MB (57 B a card), the total was 35 to 62 µs, since trees left the cache and buckets grew.
+
+### Failures and wrong guesses
+
+- The first version merged at full speed, synced every 4 MiB, and left large files to `SpaceReclaimer`. All shards of all copies reach a merge together. In a run with 20 million cards at 80,000/s on one machine, the log's syncs were late
+  and one second had a p99 of 565 ms. Compaction is now paced by the writes, syncs every MiB, and frees large runs in steps. That the unlinking caused that second is a guess.
+- A failed checksum first stopped the role, as RocksDB's had. The simulator's old store had been a map in memory, so no seed had ever damaged a running one. Seed 3000059 did, and the copy is now rebuilt in place.
+- The merge threshold was first derived upside down, at 4,096 B a read.
+- The scorer skipped the second answer if its bytes were equal. Copies apply different ranges of cuts, so that would have helped only the benchmark.
+
+### What stands in the way now
+
+With 1 million cards, three copies and the scorer take 25 to 33 µs a payment (two runs, after the first quarter); with 4 million, 29 to 43 (one run). That is three to five times the estimate, on contended caches, and without messages or wake-ups.
+Of 29 µs, answers are 9, other requests 3, the join's rows 3, compaction and the JVM's threads 10, and the scorer 4. The benchmark's slowest millisecond of traffic took 12 to 61 ms, whose cause was not isolated from the machine's load.
+
+- **Large keys:** 0.6 of them cost as much to answer as the 2.4 small ones. The distinct count of a minute is rebuilt every 1.5 s, which reads 40 rows for each row that arrives. The profile is otherwise flat, and mostly cache misses in `Rows.findRow`.
+- **Compaction** is a fifth to a third. Each row is written twice, since the join repeats it, and then merged about twice more.
+- **Disk:** a list takes about 23 B a row and 20 B a key. The 24 B need keys with many rows, or shorter hashes of keys.
