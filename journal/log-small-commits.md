@@ -25,3 +25,7 @@ The simulated disk keeps the unchanged bytes of a torn sector, so it would pass 
 
 Files now grow only if they were filled, and an idle log keeps a file that it has not written to. Zeroing in writes of 16 KiB, which avoids large folios, took a commit of 32 KiB from 119 to 113 µs of CPU
 and its `write_bytes` from 1 MiB to 32 KiB, in one run of a C program. `O_DIRECT` with `O_DSYNC` took 104 µs. That was not worth a cache for the shuffle's reads.
+
+## Result
+
+One run each. With the join down, the log grows by 374 B a payment at 100/s and by 159 B at 1,000/s. The idle node writes 0.01 MB/s.
