@@ -34,3 +34,12 @@ transmission, so a silent scorer does not raise the delay. Its gain was not meas
 
 With a third zone 60 ms away, the gateways' p99 was 67 to 69 ms in four runs, since a third of the calls needed a hedge. Routing around that scorer gave 19 ms in one run: its 3% of probes each waited
 for the hedge delay. Hedging a probe at once gave 9.7 to 11.5 ms in three, which is the p99 without the distant zone.
+
+## A scorer that is slow, but not silent
+
+On three machines of which one had 25 to 50% of its time stolen, that scorer kept a third of the calls. They used up the gateways' budget of hedges, and p99 was 50 to 270 ms.
+
+`ScorerLatency` keeps each scorer's mean latency over 100 ms. One that is over twice the best, and 4 ms above it, takes a sixteenth of its turns, in the gateways and in the Java client. Replies are weighted by time and not by
+count, since the thousands that follow one pause of the collector would otherwise mark a healthy scorer. A first version started the mean at the first reply, and then avoided a scorer whose connection had only been cold.
+
+It is tested with simulated latencies. Its gain on a slow machine has not been measured.

@@ -55,3 +55,17 @@ A payment is a function of the seed and its sequence number.
 
 `labeljoin.workload.traffic` also offers a daily peak, a surge, a new fraud pattern, and a paused,
 slow or replaying source partition. Partition 0 holds the busiest merchant.
+
+## Gateways that are not the limit
+
+The gateways cost 31 to 42 µs a call, so 400,000/s would have taken 12 cores or more. Figures are from 4 shared vCPUs, one run each.
+
+| Change | Unary calls at 40,000/s, µs |
+|---|---|
+| Before: the threads that send | 23.7 |
+| Floats are not boxed, and follow prebuilt prefixes; a thread per 20,000 calls a second, not 10,000; only the status is kept of a reply's headers | 17.5 to 19.6, and up to 26 while the machine was busier |
+
+The three changes were not measured apart. At 90,000/s a call takes 17.6 to 18.6 µs, which extrapolates to 7 or 8 cores at 400,000/s. With 200 features it takes 33 µs at 20,000/s.
+
+What remains is 7.6 µs for the `send` of each call and 3 for wake-ups. Joining calls in one write would remove most of that, but gateways do not batch. The replies still go through Netty's decoders, which keeps them
+an independent check of the server's frames.
