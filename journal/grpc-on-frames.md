@@ -62,7 +62,7 @@ therefore runs another build, and the figure is its `client` threads' CPU time o
 
 ### Where the time goes
 
-Unary calls from 200 gateways at 40,000/s, a tick of 4 ms, and no forest. One profile each, by `perf`, in µs.
+Unary calls from 200 gateways at 40,000/s, a tick of 4 ms, and no forest. One profile each, by `perf`, in µs. The first had saturated cores, which makes its reads larger and cheaper.
 
 | | Before | After | Floor |
 |---|---|---|---|
@@ -71,7 +71,7 @@ Unary calls from 200 gateways at 40,000/s, a tick of 4 ms, and no forest. One pr
 | Decoding 40 features | 1.6 | 1.2 | 0.3 (estimate) |
 | The reply, until the system call | 1.4 | 0.7 | 0.2 (estimate) |
 | The log's entry | 0.6 | 0.6 | 0.3 (estimate) |
-| Netty's read path, frames, admission, clocks and the loop | 3.5 | 2.6 | 1 (estimate) |
+| Netty's read path, frames, admission, clocks and the loop | 3.6 | 2.6 | 1 (estimate) |
 
 The learned model adds 3.4 to 4 µs.
 

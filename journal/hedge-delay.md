@@ -42,4 +42,11 @@ On three machines of which one had 25 to 50% of its time stolen, that scorer kep
 `ScorerLatency` keeps each scorer's mean latency over 100 ms. One that is over twice the best, and 4 ms above it, takes a sixteenth of its turns, in the gateways and in the Java client. Replies are weighted by time and not by
 count, since the thousands that follow one pause of the collector would otherwise mark a healthy scorer. A first version started the mean at the first reply, and then avoided a scorer whose connection had only been cold.
 
-It is tested with simulated latencies. Its gain on a slow machine has not been measured.
+One of three nodes on 4 shared vCPUs was stopped for 30 ms of every 70, under 15,000 unary calls a second. Three alternating runs, of six seconds each:
+
+| Gateways | p99 of each second, ms |
+|---|---|
+| Hedging alone | 16.5 to 17.0, and once 21.4 |
+| With `ScorerLatency` | 5.8 to 9.9, and in one second of each run 13.0, 16.6 and 21.6 |
+
+The probes are still 3% of the calls, so a p99 can fall on them. The Java client's use of it is tested only with simulated latencies.
