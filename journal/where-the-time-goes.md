@@ -48,3 +48,7 @@ What follows from that:
 1. **The machines mostly wait.** The typical request is 7.5 ms above the limit, and under a third of its time lies between scoring and durability on a healthy node. So the coordination must change: the tick, the poll and the order of commits.
 2. **The tail is a slow machine's.** A quorum hides a slow replica, but not a slow scorer, and a fixed hedge delay of 12 ms below the median spends the hedges on ordinary calls. Callers must move work away from the slow scorer.
 3. **No machine is busy, but a call costs four times its limit,** and half of that is the `client` and `peer-scoring` threads. Each wake-up also risks a wait for the host.
+
+## The network workload on nine machines
+
+With three nodes, every scorer holds a copy of every key. Only more machines show whether the calls to the copies scale, and what a killed node costs at the full rate.
