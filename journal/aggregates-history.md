@@ -60,6 +60,8 @@ A model ran `import_rate.py --aggregates`: 4 million rows with 48 aggregates, a 
 | With the index's new store | 49,000 | 17.7 | 43 | 34 |
 | Keys of up to 256 rows evaluated without the index. A heap of 320 MB, for a file of 406 MB | 46,000 | 9.9 | 45, with 12 of the collector | 36 |
 
+On the first 300,000 rows, where start-up dominates, 4ee20148 took 36.3 s and this version 16.3 s.
+
 The temporary files peaked at 435 bytes a row. A heap of 256 MB was too small for this file, whose row groups have 100 MB and whose 47 columns have pages of 1 MB.
 The direct evaluation first counted no fraud, which the property test showed, so a key with a fraud still uses the index.
 
