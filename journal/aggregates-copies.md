@@ -11,7 +11,7 @@ simulator; none has been timed against another yet.
 | A second shuffle of the log, by key | It would have to repeat the join's rules for attempts and reused ids, and hold back the log's truncation. A lost copy would need a second mechanism |
 | **A scan of the join for a range of cuts** | The join already knows the carried record and the labels. The scan from cut 0 is the rebuild. It cost one journal flag |
 
-The price is that each copy's scan decodes every new record, and keeps only its own slot's. That grows with the square of the scorers, so a joiner will have to split a cut once for all readers.
+The price is that each copy's scan decodes every new record, and keeps only its own slot's. That grows with the square of the scorers, so a joiner [now computes a cut once](aggregates-calls.md#following-the-join) for all readers.
 
 A copy stores the end of the range that it is applying, and repeats exactly that range after a crash. A longer range would leave behind a fraud span that was true only at the shorter one's end.
 

@@ -138,20 +138,21 @@ public final class SkewBenchmark {
     return Path.of("/proc", node.path("pid").asText());
   }
 
-  /** Returns the CPU time of the node's thread {@code aggregates}. */
+  /** Returns the CPU time of the node's threads {@code aggregates} and {@code aggregates-N}. */
   private static long readCopyTicks(JsonNode node) throws IOException {
+    long tickCount = 0;
     try (Stream<Path> threads = Files.list(getProcess(node).resolve("task"))) {
       for (Path thread : threads.toList()) {
         try {
           String[] fields = Files.readString(thread.resolve("stat")).split(" ", -1);
-          if (fields[1].equals("(aggregates)")) {
-            return Long.parseLong(fields[13]) + Long.parseLong(fields[14]);
+          if (fields[1].startsWith("(aggregates")) {
+            tickCount += Long.parseLong(fields[13]) + Long.parseLong(fields[14]);
           }
         } catch (NoSuchFileException expected) {
           // Another thread has ended since the listing.
         }
       }
     }
-    throw new IOException("node " + node.path("id").asText() + " has no thread aggregates");
+    return tickCount;
   }
 }

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * own from them. A record is then decoded once, however many copies there are.
  */
 public final class AggregateScans {
-  /** A copy reads single cuts only while it lags by few, and a move has a second set of copies. */
-  private static final int MAX_SHARED_SCAN_COUNT = 8;
+  /**
+   * Two cuts for each of a move's two layouts. Each further one would be copied by a garbage
+   * collection.
+   */
+  private static final int MAX_SHARED_SCAN_COUNT = 4;
 
   /** The part of the store's memory that the shared scans may take together. */
   private static final int MEMORY_DIVISOR = 4;
