@@ -39,6 +39,13 @@ public final class LoopBinding implements Executor {
   private static final int MIN_READ_BYTES = 16 << 10;
 
   private static final int MAX_READ_BYTES = 64 << 10;
+
+  /**
+   * A busy loop polls once in each tick of the log, so this bounds a connection's throughput. A new
+   * allocator has a count of 1, which allows 21 MB a second.
+   */
+  private static final int MAX_READ_COUNT_PER_POLL = 16;
+
   private static final int UNPAUSED_ATTEMPT_COUNT = 50;
   private static final int PAUSED_ATTEMPT_COUNT = 50;
   private static final long MOVE_RETRY_MILLIS = 1;
@@ -71,7 +78,8 @@ public final class LoopBinding implements Executor {
     channel
         .config()
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(MAX_READ_COUNT_PER_POLL));
   }
 
   /** Call it once the channel is active. */
