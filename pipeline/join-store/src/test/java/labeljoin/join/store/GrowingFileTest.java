@@ -5,15 +5,18 @@ import static labeljoin.join.store.StoreFixture.MINUTE;
 import static labeljoin.join.store.StoreFixture.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.format.FileVersion;
+import labeljoin.core.runtime.DiskFile;
 import org.junit.jupiter.api.Test;
 
 /** The block file to which a store appends across checkpoints. */
 class GrowingFileTest {
   private static final int CUT_ROW_COUNT = 50;
+  private static final int DEVICE_BLOCK_BYTES = 4096;
 
   private final StoreFixture fixture = new StoreFixture(StoreFixture.CONFIG, 1 << 20, 32);
 
@@ -34,6 +37,25 @@ class GrowingFileTest {
           assertThat(store.lookUp(cutIndex + "-" + row, checkpoint.cut()).records())
               .hasSize(cutIndex <= index ? 1 : 0);
         }
+      }
+      store.close();
+    }
+  }
+
+  @Test
+  void aTornAppendDamagesNoCheckpoint() {
+    for (Checkpoint checkpoint : writeCheckpoints(12, MINUTE).reversed()) {
+      StoreFile version = listBlockFiles(checkpoint).getFirst();
+      try (DiskFile file = fixture.disk.open(StoreFixture.DIRECTORY + "/" + version.name())) {
+        // A power loss may destroy the whole device block in which the next append starts.
+        long blockPosition = version.size() - version.size() % DEVICE_BLOCK_BYTES;
+        file.write(blockPosition, ByteBuffer.allocate(DEVICE_BLOCK_BYTES));
+      }
+
+      PartitionStore store =
+          PartitionStore.open(fixture.createOptions(HashRange.ALL), checkpoint.manifestName());
+      for (int row = 0; row < CUT_ROW_COUNT; row++) {
+        assertThat(store.lookUp("0-" + row, checkpoint.cut()).records()).hasSize(1);
       }
       store.close();
     }

@@ -34,6 +34,9 @@ public final class PagedFile {
   private static final int FORMAT_VERSION = 1;
   private static final int WRITE_BUFFER_BYTES = 64 * PAGE_BYTES;
 
+  /** A version ends at a multiple of this, since a power loss may destroy a block being written. */
+  private static final int DEVICE_BLOCK_BYTES = 4096;
+
   /** Bounds the dirty data that a sync of the log may have to wait for. */
   private static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
@@ -133,18 +136,14 @@ public final class PagedFile {
 
   /** Pads the last page and writes it, which makes all appended bytes readable. */
   public void flush() {
-    int used = writeBuffer.getSize() % PAGE_BYTES;
-    if (used > 0) {
-      int offset = writeBuffer.reserve(CONTENT_BYTES - used);
-      Arrays.fill(writeBuffer.getArray(), offset, writeBuffer.getSize(), (byte) 0);
-      finishPage();
-    }
+    padToMultiple(PAGE_BYTES);
     writePages();
   }
 
   /** Syncs the bytes that have been appended, and names them. More may be appended afterwards. */
   public StoreFile addVersion() {
-    flush();
+    padToMultiple(DEVICE_BLOCK_BYTES);
+    writePages();
     sync();
     var version = new FileVersion(name, writtenBytes, (int) fileChecksum.getValue());
     Objects.requireNonNull(linker, "the file is finished").accept(version.formatName());
@@ -215,6 +214,14 @@ public final class PagedFile {
     if (handle != null) {
       handle.close();
       handle = null;
+    }
+  }
+
+  private void padToMultiple(int alignmentBytes) {
+    while ((writtenBytes + writeBuffer.getSize()) % alignmentBytes != 0) {
+      int offset = writeBuffer.reserve(CONTENT_BYTES - writeBuffer.getSize() % PAGE_BYTES);
+      Arrays.fill(writeBuffer.getArray(), offset, writeBuffer.getSize(), (byte) 0);
+      finishPage();
     }
   }
 
