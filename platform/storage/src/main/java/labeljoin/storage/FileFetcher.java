@@ -268,8 +268,8 @@ final class FileFetcher {
   private void commit(Fetch fetch) {
     FileRef linked = fetch.linkedVersion;
     try {
-      if (linked != null && !disk.exists(directory + "/" + linked.name())) {
-        fail(fetch, "the version that it extends is damaged");
+      if (linked != null && !versions.isTrusted(linked)) {
+        fail(fetch, "the version that it extends may be damaged");
         return;
       }
       Objects.requireNonNull(fetch.output).sync();

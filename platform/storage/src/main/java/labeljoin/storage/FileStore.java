@@ -235,6 +235,7 @@ public final class FileStore {
   private void handleVerdict(FileRef file, FileVerifier.Verdict verdict) {
     switch (verdict) {
       case INTACT -> {
+        versions.recordIntact(file);
         if (unreadableFiles.remove(file)) {
           onReadable.accept(file);
         }
@@ -242,7 +243,7 @@ public final class FileStore {
       case UNREADABLE -> {
         if (unreadableFiles.add(file)) {
           LOGGER.warn("cannot read {}; it will be copied from another node", getPath(file.name()));
-          versions.forgetLastCopy(file.name());
+          versions.markSuspects(file.name()).forEach(verifier::verify);
           onLost.accept(file);
         }
       }
@@ -264,7 +265,8 @@ public final class FileStore {
       corruptFileCount.accept(1);
       disk.rename(path, path + CORRUPT_SUFFIX);
     }
-    versions.handleDamage(file.name()).forEach(verifier::verify);
+    versions.stopWriter(file.name());
+    versions.markSuspects(file.name()).forEach(verifier::verify);
     onLost.accept(file);
   }
 

@@ -3,6 +3,7 @@ package labeljoin.storage;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,9 @@ final class VersionedFiles {
   /** The base names whose files may be longer than their longest version. */
   private final Set<String> untrimmedNames = new TreeSet<>();
 
+  /** The versions that may share a fault of another, until they are verified or replaced. */
+  private final Set<String> suspectNames = new HashSet<>();
+
   private boolean listedOnce;
 
   VersionedFiles(Disk disk, String directory, Predicate<FileRef> isPresent) {
@@ -49,17 +53,38 @@ final class VersionedFiles {
   }
 
   /**
-   * Returns the versions that may share the damage of the file {@code name}. If this node writes
-   * that file, it loses its base name, so the writer fails before it adds a further version.
+   * If this node writes the damaged file {@code name}, deletes its base name, so the writer fails
+   * before it adds a further version.
    */
-  List<FileRef> handleDamage(String name) {
+  void stopWriter(String name) {
+    FileVersion version = FileVersion.parseName(name);
+    if (version != null) {
+      disk.delete(directory + "/" + version.baseName());
+    }
+  }
+
+  /**
+   * Returns the versions that may share the fault of the file {@code name}. No copy extends one
+   * before {@link #recordIntact}, or the fault could pass to new versions faster than it is found.
+   */
+  List<FileRef> markSuspects(String name) {
     FileVersion version = FileVersion.parseName(name);
     if (version == null) {
       return List.of();
     }
-    forgetLastCopy(name);
-    disk.delete(directory + "/" + version.baseName());
-    return parseVersions(listNames(version.baseName()));
+    lastCopies.remove(version.baseName());
+    List<FileRef> suspects = parseVersions(listNames(version.baseName()));
+    suspects.forEach(file -> suspectNames.add(file.name()));
+    return suspects;
+  }
+
+  void recordIntact(FileRef file) {
+    suspectNames.remove(file.name());
+  }
+
+  /** Returns whether {@code version} is present, and no fault of it is known or suspected. */
+  boolean isTrusted(FileRef version) {
+    return !suspectNames.contains(version.name()) && isPresent.test(version);
   }
 
   /**
@@ -72,7 +97,7 @@ final class VersionedFiles {
       return null;
     }
     FileRef last = lastCopies.remove(version.baseName());
-    if (last != null && isPresent.test(last) && getSize(last) == last.size()) {
+    if (last != null && isTrusted(last) && getSize(last) == last.size()) {
       return last;
     }
     List<String> names = listNames(version.baseName());
@@ -80,7 +105,7 @@ final class VersionedFiles {
         || names.stream().anyMatch(other -> other.endsWith(FileStore.CORRUPT_SUFFIX))) {
       return null;
     }
-    return findLongest(names).filter(isPresent).orElse(null);
+    return findLongest(names).filter(this::isTrusted).orElse(null);
   }
 
   /** Returns {@code file}, unless it is a version that a longer one has replaced. */
@@ -108,12 +133,8 @@ final class VersionedFiles {
     FileVersion version = FileVersion.parseName(file.name());
     if (version != null) {
       lastCopies.put(version.baseName(), file);
+      suspectNames.remove(file.name());
     }
-  }
-
-  /** Makes the next copy of the file {@code name} look for damaged versions. */
-  void forgetLastCopy(String name) {
-    lastCopies.remove(getBaseName(name));
   }
 
   /** Notes that {@code name} is deleted, or that its copy has failed. */
@@ -139,6 +160,7 @@ final class VersionedFiles {
       listedOnce = true;
       parseVersions(names).forEach(file -> untrimmedNames.add(getBaseName(file.name())));
     }
+    suspectNames.removeIf(name -> !disk.exists(directory + "/" + name));
     if (untrimmedNames.isEmpty()) {
       return;
     }

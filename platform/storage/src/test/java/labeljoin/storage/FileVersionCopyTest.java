@@ -102,6 +102,45 @@ class FileVersionCopyTest {
     checkHeldVersions();
   }
 
+  @Example
+  void repairsAFileWhoseVersionsAreReplacedFasterThanTheyAreVerified() {
+    startCluster(1, 8 << 20, 10_000);
+    awaitCopy(startCopy(versions.getFirst(), true, "n1"));
+    getDisk("n2").flipBit(getPath(versions.getFirst()));
+    getDisk("n2").setReadMicros(100);
+    Node receiver = nodes.get("n2");
+    receiver.loop.execute(() -> receiver.store.verify(versions.getFirst()));
+
+    for (FileRef version : versions.subList(1, VERSION_COUNT)) {
+      assertThat(
+              awaitCopy(startCopy(version, true, "n1"))
+                  || awaitCopy(startCopy(version, true, "n1")))
+          .isTrue();
+      receiver.loop.execute(
+          () ->
+              receiver.store.deleteUnreferenced(
+                  receiver.store.listNames(), version.name()::equals));
+    }
+
+    assertThat(listHeldVersions()).contains(versions.getLast());
+    checkHeldVersions();
+  }
+
+  @Example
+  void doesNotReplaceAnUnreadableVersionByALinkToTheSameBytes() {
+    startCluster(1);
+    FileRef unreadable = versions.get(2);
+    awaitCopy(startCopy(unreadable, true, "n1"));
+    awaitCopy(startCopy(versions.get(3), true, "n1"));
+    getDisk("n2").setUnreadable(_ -> true);
+    Node receiver = nodes.get("n2");
+    receiver.loop.execute(() -> receiver.store.verify(unreadable));
+    simulator.runForMillis(10);
+
+    assertThat(awaitCopy(startCopy(unreadable, true, "n3"))).isTrue();
+    assertThat(getDisk("n3").getReadByteCount()).isEqualTo(unreadable.size());
+  }
+
   @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
   void everyNamedVersionIsIntactAfterPowerLossesAndDamagedSources(@ForAll long seed) {
     startCluster(seed);
@@ -131,14 +170,20 @@ class FileVersionCopyTest {
   }
 
   private void startCluster(long seed) {
+    startCluster(seed, 0, 20_000);
+  }
+
+  /** The versions share {@code prefixBytes}, and each adds about {@code stepBytes}. */
+  private void startCluster(long seed, int prefixBytes, int stepBytes) {
     simulator = new Simulator(seed, TestClusters.createSpec(3));
     SplittableRandom random = simulator.getRandom().split();
     List.of("n1", "n2", "n3").forEach(this::startNode);
-    content = new byte[VERSION_COUNT * 20_000];
+    content = new byte[prefixBytes + VERSION_COUNT * stepBytes];
     random.nextBytes(content);
     versions.clear();
     for (int index = VERSION_COUNT - 1; index >= 0; index--) {
-      int size = content.length - index * 20_000 - (index == 0 ? 0 : random.nextInt(19_000));
+      int size =
+          content.length - index * stepBytes - (index == 0 ? 0 : random.nextInt(stepBytes - 1000));
       byte[] prefix = Arrays.copyOf(content, size);
       int checksum = FileRef.of("", prefix).checksum();
       String name = new FileVersion("rows.blocks", size, checksum).formatName();
@@ -191,8 +236,8 @@ class FileVersionCopyTest {
   private void checkHeldVersions() {
     Map<String, byte[]> files = getDisk("n2").takeSnapshot();
     for (FileRef version : listHeldVersions()) {
-      assertThat(Arrays.copyOf(files.get(getPath(version)), (int) version.size()))
-          .isEqualTo(getContent(version));
+      byte[] stored = Arrays.copyOf(files.get(getPath(version)), (int) version.size());
+      assertThat(Arrays.mismatch(stored, getContent(version))).as(version.name()).isEqualTo(-1);
     }
   }
 
