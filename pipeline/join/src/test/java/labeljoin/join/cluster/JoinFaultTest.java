@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
+import labeljoin.core.format.FileVersion;
 import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
@@ -98,6 +100,29 @@ class JoinFaultTest {
     simulator.runForMillis(15_000);
     cluster.waitUntilSettled();
     cluster.assertAllReadsMatch();
+    simulator.runForMillis(10_000);
+    cluster.listNodeIds(Role.JOINER).forEach(this::assertNoUnreferencedBytes);
+  }
+
+  /** Neither an erasure nor expiry would remove the records after a file's longest version. */
+  private void assertNoUnreferencedBytes(String nodeId) {
+    Map<String, byte[]> files = simulator.getMachine(nodeId).getDisk().takeSnapshot();
+    Map<String, Long> maxSizesByBaseName = new HashMap<>();
+    files.keySet().stream()
+        .map(FileVersion::parseName)
+        .filter(Objects::nonNull)
+        .forEach(
+            version -> maxSizesByBaseName.merge(version.baseName(), version.size(), Math::max));
+    files.forEach(
+        (path, content) -> {
+          FileVersion version = FileVersion.parseName(path);
+          // The base name exists while a store appends to the file.
+          if (version != null && !files.containsKey(version.baseName())) {
+            assertThat((long) content.length)
+                .as("size of %s on %s", path, nodeId)
+                .isLessThanOrEqualTo(maxSizesByBaseName.get(version.baseName()));
+          }
+        });
   }
 
   private void injectFault() {
