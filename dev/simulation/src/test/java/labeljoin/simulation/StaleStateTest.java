@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.Role;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A scorer has missed an operator's command. */
 class StaleStateTest {
@@ -62,6 +65,34 @@ class StaleStateTest {
   void acceptsABatchOfAnAddedPartition() {
     runWhilePaused(scorer -> scorer.admin().resizeSource(0, 2));
     assertThat(simulator.await(sendWatermark(1), TIMEOUT_MILLIS).acceptedCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lease-1: two nodes that have missed a command renew each other's lease",
+      withExceptions = AssertionError.class)
+  void twoScorersThatMissedAResizeDoNotRefuseTheAddedPartition() {
+    String staleZone = simulator.getMachine(staleId).getSpec().zone();
+    String peerId =
+        cluster.getScorerIds().stream()
+            .filter(nodeId -> !simulator.getMachine(nodeId).getSpec().zone().equals(staleZone))
+            .findFirst()
+            .orElseThrow();
+    List<String> staleIds = List.of(staleId, peerId);
+    staleIds.forEach(nodeId -> simulator.getMachine(nodeId).kill());
+    cluster.callUntilAvailable(scorer -> scorer.admin().resizeSource(0, 2).thenApply(_ -> true));
+    simulator.getMachines().forEach(SimulatedMachine::losePower);
+    staleIds.forEach(cluster::start);
+    simulator.runForMillis(5000);
+
+    CompletableFuture<Boolean> isRefused =
+        sendWatermark(1)
+            .handle(
+                (_, failure) ->
+                    failure != null
+                        && ServiceException.unwrap(failure) instanceof ServiceException refusal
+                        && refusal.getCode() == ErrorCode.INVALID_ARGUMENT);
+    assertThat(simulator.await(isRefused, TIMEOUT_MILLIS)).isFalse();
   }
 
   @Test
