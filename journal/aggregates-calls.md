@@ -70,7 +70,7 @@ It reads only those, and not the large ones, for which one copy suffices anyway.
 The first draft let the witness trust the reader's last report. But the reader may have answered before it fetched a batch, and reported after. So each reply states its side, and the scorer compares them.
 Cuts need the same: "two copies have applied it" no longer reaches a reader that is the third. The witness therefore demands the cut that it had 400 to 800 ms ago, or has reported to an import or an erasure.
 
-At 20,000 a second and 300,000 cards, `aggregates` took 61 with two readers, and 46 with a witness.
+At 20,000 a second and 300,000 cards, `aggregates` took 61, 61 and 68 with two readers, and 46, 50 and 43 with a witness, in alternating runs.
 
 | Planted bug | Failing test of `AggregateCallTest` |
 |---|---|
