@@ -142,6 +142,8 @@ class RoleFailureTest {
     assertThat(node.state().get(StateKeys.JOIN_PROGRESS).joinedCut()).isLessThan(entry.cut());
     assertThatThrownBy(() -> quarantineEntry(new EntryId(1, entry.hash())))
         .hasMessageContaining("does not stop the join");
+    assertThatThrownBy(() -> quarantineEntry(new EntryId(entry.cut(), entry.hash() + 1)))
+        .hasMessageContaining("its failure on 0 joiners");
 
     assertThat(quarantineEntry(entry).entries()).containsExactly(entry);
     scenario.simulator.waitUntil(

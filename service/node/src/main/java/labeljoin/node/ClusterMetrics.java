@@ -54,8 +54,8 @@ final class ClusterMetrics {
         .getMetrics()
         .addGauge(
             "served_model_age_seconds",
-            "Event time since the served version took effect; NaN for version 0.",
-            () -> getAgeSeconds(context, models.getNewest().effectiveFrom(), Double.NaN));
+            "Event time since the served model took effect, which a new threshold does not reset; NaN for version 0.",
+            () -> getAgeSeconds(context, models.getNewest().modelEffectiveFrom(), Double.NaN));
   }
 
   /** Adds the gauges of the sources and windows that have none yet. */

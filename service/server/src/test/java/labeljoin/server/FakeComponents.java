@@ -348,6 +348,11 @@ final class FakeComponents {
     }
 
     @Override
+    public long getResidentNodeCount() {
+      return 0;
+    }
+
+    @Override
     public Version getNewest() {
       return new Version(newestVersion, 0, Times.NONE, new FakeModel(newestVersion, scoringHook));
     }

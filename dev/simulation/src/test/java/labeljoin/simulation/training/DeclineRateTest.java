@@ -1,6 +1,7 @@
 package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule.VersionThreshold;
 import labeljoin.learning.importer.ImportedModel;
@@ -28,7 +30,7 @@ class DeclineRateTest {
     fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
     fixture.traffic.stopFeeds();
     fixture.simulator.runForMillis(DAY_WALL_MILLIS / 4);
-    String sha256 = fixture.runAdminCommand(admin -> admin.importModel(createStepModel())).sha256();
+    Manifest imported = fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
     if (!pinned) {
       fixture.runAdminCommand(admin -> admin.unpin().thenApply(_ -> true));
     }
@@ -53,7 +55,18 @@ class DeclineRateTest {
       declinedCount += payment.reply().score() >= threshold ? 1 - policy.exploreShare() : 0;
     }
     assertThat(declinedCount / lastDay.size()).isBetween(0.9 * RATE, 1.1 * RATE);
-    assertThat(fixture.reader.getManifests(0).getLast().sha256()).isEqualTo(sha256);
+    assertThat(fixture.reader.getManifests(0).getLast().sha256()).isEqualTo(imported.sha256());
+    double ageSeconds =
+        fixture
+            .simulator
+            .getMachine("n1")
+            .getProcess()
+            .getMetrics()
+            .getValue("served_model_age_seconds");
+    assertThat(ageSeconds)
+        .isCloseTo(
+            (fixture.simulator.getEventTime() - imported.effectiveFrom()) / 1000.0,
+            withinPercentage(1));
     for (int index = 0; index < scored.size(); index += 100) {
       SteadyTraffic.Scored first = scored.get(index);
       assertThat(fixture.simulator.await(fixture.cluster.score("n1", first.request(), 5000), 5000))

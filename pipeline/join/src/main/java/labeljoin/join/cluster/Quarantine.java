@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Role;
@@ -23,6 +25,8 @@ import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.runtime.Endpoint;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The entries that an operator has told the join to skip, because each joiner fails on them. They
@@ -42,6 +46,7 @@ public record Quarantine(List<EntryId> entries) {
   /** In a joiner's data directory, it has a file for each entry that the node has skipped. */
   static final String DIRECTORY = "quarantine";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
   private static final String METADATA_KEY = "quarantine.entries";
   private static final Envelope ENVELOPE = new Envelope("LJQU", 1);
   private static final Envelope ENTRY_ENVELOPE = new Envelope("LJQE", 1);
@@ -100,6 +105,8 @@ public record Quarantine(List<EntryId> entries) {
     private CompletableFuture<Quarantine> addEntry(EntryId entry) {
       if (!latest.entries.contains(entry)) {
         checkIsUnjoined(entry);
+        checkIsFailing(entry);
+        LOGGER.warn("the join skips the acknowledged entry {} from now on", entry.formatId());
         latest = new Quarantine(Stream.concat(latest.entries.stream(), Stream.of(entry)).toList());
       }
       Quarantine written = latest;
@@ -109,6 +116,35 @@ public record Quarantine(List<EntryId> entries) {
                 term.publish(STATE_KEY, written);
                 return written;
               });
+    }
+
+    /**
+     * After the failure of one joiner alone, its successor may have applied the entry, and a replay
+     * would then differ.
+     */
+    private void checkIsFailing(EntryId entry) {
+      Health health = term.get(StateKeys.HEALTH);
+      if (health == null) {
+        throw ServiceException.unavailable("the joiners' health is not known yet");
+      }
+      List<String> reasons =
+          health.formatReasons().stream().filter(text -> text.contains(entry.formatId())).toList();
+      List<Member> joiners =
+          Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)).getMembers(Role.JOINER).stream()
+              .filter(Member::up)
+              .toList();
+      long failedCount =
+          joiners.stream()
+              .map(joiner -> " " + joiner.spec().id() + " ")
+              .filter(name -> reasons.stream().anyMatch(text -> text.contains(name)))
+              .count();
+      int requiredCount = Math.clamp(joiners.size(), 1, 2);
+      if (failedCount < requiredCount) {
+        throw new ServiceException(
+            ErrorCode.CONFLICT,
+            "entry %s does not stop the join: the status shows its failure on %d joiners, and %d are required"
+                .formatted(entry.formatId(), failedCount, requiredCount));
+      }
     }
 
     /** A replay must not change a cut that clients may have read. */

@@ -22,12 +22,6 @@ import labeljoin.learning.model.Input;
 final class ForestCompiler {
   private static final int MAX_NODE_COUNT = 2_000_000;
 
-  /**
-   * A loaded version takes about 100 bytes a node, and may have a sixteenth of the heap: a scorer
-   * holds every version of the last hour.
-   */
-  private static final int HEAP_BYTES_PER_NODE = 1600;
-
   /** A node of the forest. {@code child} is an index in {@link #reversedNodes}. */
   private record ForestNode(
       int inputIndex, long lowKey, long highKey, int child, float value, float weight) {
@@ -44,14 +38,14 @@ final class ForestCompiler {
   /** Children are compiled before their parents, and must follow them in the forest. */
   private final List<ForestNode> reversedNodes = new ArrayList<>();
 
-  private final long heapBytes;
+  private final ModelHeap heap;
 
-  private ForestCompiler(long heapBytes) {
-    this.heapBytes = heapBytes;
+  private ForestCompiler(ModelHeap heap) {
+    this.heap = heap;
   }
 
-  static Forest compileModel(SourceModel model, Schema schema, long heapBytes) {
-    ForestCompiler compiler = new ForestCompiler(heapBytes);
+  static Forest compileModel(SourceModel model, Schema schema, ModelHeap heap) {
+    ForestCompiler compiler = new ForestCompiler(heap);
     compiler.bindFeatures(model, schema);
     return compiler.compileTrees(model);
   }
@@ -173,11 +167,7 @@ final class ForestCompiler {
           "the model compiles to more than %d nodes; use fewer trees or categories"
               .formatted(MAX_NODE_COUNT));
     }
-    if (reversedNodes.size() == heapBytes / HEAP_BYTES_PER_NODE) {
-      throw ServiceException.invalid(
-          "the model compiles to more than %d nodes, the limit for a heap of %d MiB; give each scorer %d bytes of heap for each node, or use fewer trees or categories"
-              .formatted(reversedNodes.size(), heapBytes >> 20, HEAP_BYTES_PER_NODE));
-    }
+    heap.checkNodeCount(reversedNodes.size() + 1);
     reversedNodes.add(node);
     return reversedNodes.size() - 1;
   }

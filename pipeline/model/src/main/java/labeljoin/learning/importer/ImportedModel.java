@@ -29,14 +29,14 @@ public record ImportedModel(byte[] artifact, Map<String, String> notes) {
 
   /** Compiles a model file, or throws a {@link ServiceException} that says why it is refused. */
   public static ImportedModel compileFile(byte[] file, Schema schema) {
-    return compileFile(file, schema, Long.MAX_VALUE);
+    return compileFile(file, schema, ModelHeap.UNLIMITED);
   }
 
-  /** Also refuses a model that is too large for a scorer with {@code heapBytes}. */
-  public static ImportedModel compileFile(byte[] file, Schema schema, long heapBytes) {
+  /** Also refuses a model that does not fit in {@code heap}. */
+  public static ImportedModel compileFile(byte[] file, Schema schema, ModelHeap heap) {
     try {
       SourceModel model = parseText(new String(file, StandardCharsets.UTF_8), schema);
-      Forest forest = ForestCompiler.compileModel(model, schema, heapBytes);
+      Forest forest = ForestCompiler.compileModel(model, schema, heap);
       if (model.trees().isEmpty() || !forest.isFinite()) {
         throw ServiceException.invalid(
             "the model has no trees, or a leaf or base score with infinite or undefined log-odds");

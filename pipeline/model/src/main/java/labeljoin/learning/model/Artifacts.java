@@ -80,4 +80,9 @@ public final class Artifacts {
     }
     return new ForestModel(forest, tables);
   }
+
+  /** Returns a model that shares the forest of {@code loaded}, a result of {@link #load}. */
+  public static Model replaceTables(Model loaded, List<MerchantTable> tables) {
+    return ((ForestModel) loaded).withTables(tables);
+  }
 }

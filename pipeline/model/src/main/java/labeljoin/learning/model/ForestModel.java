@@ -22,8 +22,21 @@ final class ForestModel implements Model {
   private int prefetchSum;
 
   ForestModel(Forest forest, List<MerchantTable> tables) {
-    this.forest = new ServingForest(forest);
+    this(new ServingForest(forest), tables);
+  }
+
+  private ForestModel(ServingForest forest, List<MerchantTable> tables) {
+    this.forest = forest;
     this.tables = tables.toArray(MerchantTable[]::new);
+  }
+
+  ForestModel withTables(List<MerchantTable> newTables) {
+    return new ForestModel(forest, newTables);
+  }
+
+  @Override
+  public int getNodeCount() {
+    return forest.getForest().values().length;
   }
 
   @Override

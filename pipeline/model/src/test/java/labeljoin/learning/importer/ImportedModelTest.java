@@ -1,6 +1,7 @@
 package labeljoin.learning.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -271,8 +272,18 @@ class ImportedModelTest {
             .getBytes(StandardCharsets.UTF_8);
     Schema schema = new Schema(List.of());
 
-    assertThat(ImportedModel.compileFile(file, schema, 16 << 20).artifact()).isNotEmpty();
-    assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, 4 << 20))
-        .hasMessageContaining("the limit for a heap of 4 MiB");
+    assertThat(ImportedModel.compileFile(file, schema, new ModelHeap(1 << 20, 0)).artifact())
+        .isNotEmpty();
+    assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, new ModelHeap(1 << 19, 0)))
+        .hasMessageContaining("more than 2097 nodes");
+    assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, new ModelHeap(1 << 20, 3000)))
+        .hasMessageContaining("the limit for a heap of 1 MiB that holds 3000 nodes");
+  }
+
+  /** Release 0.3.1 served these on that heap. */
+  @Test
+  void theDefaultHeapOfA2GibMachineReplacesOneLargestModelByAnother() {
+    assertThatCode(() -> new ModelHeap(1 << 30, 2_000_000).checkNodeCount(2_000_000))
+        .doesNotThrowAnyException();
   }
 }

@@ -201,6 +201,11 @@ public final class ModelCache implements ServedModels {
   }
 
   @Override
+  public long getResidentNodeCount() {
+    return loader.getResidentNodeCount();
+  }
+
+  @Override
   public CompletableFuture<Version> loadEffectiveVersion(long eventTime) {
     CompletableFuture<?> confirmation = gossip.confirmSchedule(eventTime);
     // The requests for one version share the future of its load.

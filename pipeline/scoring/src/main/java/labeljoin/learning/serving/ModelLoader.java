@@ -53,7 +53,7 @@ final class ModelLoader {
   private final Consumer<LoadedVersions> listener;
   private final LongConsumer failureCounter;
 
-  /** Versions of an imported model share an artifact, and may differ in their tables. */
+  /** Versions of an imported model share one forest, and may differ in their tables. */
   private final Map<List<String>, Model> modelsByFiles = new HashMap<>();
 
   private final Map<String, MerchantTable> tablesByHash = new HashMap<>();
@@ -63,6 +63,7 @@ final class ModelLoader {
   private @Nullable PublishedVersion fallback;
   private @Nullable StagedModel staged;
   private @Nullable StagedModel confirmed;
+  private volatile long residentNodeCount;
 
   ModelLoader(
       NodeContext context,
@@ -179,7 +180,24 @@ final class ModelLoader {
       }
       tables.add(tablesByHash.computeIfAbsent(hash, _ -> MerchantTable.wrap(table)));
     }
-    modelsByFiles.put(files.getHashes(), Artifacts.load(artifact, tables));
+    Model sameForest = indexModelsByArtifact().get(files.artifactHash());
+    modelsByFiles.put(
+        files.getHashes(),
+        sameForest == null
+            ? Artifacts.load(artifact, tables)
+            : Artifacts.replaceTables(sameForest, tables));
+  }
+
+  /** Returns one loaded model for each artifact hash. */
+  private Map<String, Model> indexModelsByArtifact() {
+    Map<String, Model> modelsByArtifact = new HashMap<>();
+    modelsByFiles.forEach((hashes, model) -> modelsByArtifact.put(hashes.getFirst(), model));
+    return modelsByArtifact;
+  }
+
+  /** Thread-safe. */
+  long getResidentNodeCount() {
+    return residentNodeCount;
   }
 
   private void confirmIfLoaded(StagedModel model) {
@@ -226,6 +244,8 @@ final class ModelLoader {
       hashes.addAll(staged.files().getHashes());
     }
     modelsByFiles.keySet().removeIf(key -> !hashes.containsAll(key));
+    residentNodeCount =
+        indexModelsByArtifact().values().stream().mapToLong(Model::getNodeCount).sum();
     tablesByHash.keySet().retainAll(hashes);
     failureCountsByFiles.keySet().removeIf(key -> !hashes.containsAll(key));
     directory.save(new ModelDirectory.Contents(schedule, fallback), fileStore.retainFiles(hashes));

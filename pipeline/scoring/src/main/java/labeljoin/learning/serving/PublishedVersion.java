@@ -35,6 +35,7 @@ public record PublishedVersion(
     return new Version(
         getNumber(),
         getEffectiveFrom(),
+        manifest.getModelEffectiveFrom(),
         manifest.computeTrainedUntil(config),
         model,
         manifest.threshold());

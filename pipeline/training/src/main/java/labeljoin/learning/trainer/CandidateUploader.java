@@ -98,7 +98,8 @@ final class CandidateUploader {
   /** Publishes the imported model of {@code pinned} with the merchant tables of {@code offer}. */
   private CompletableFuture<PublishedVersion> publishTables(Offer offer, PublishedVersion pinned) {
     ModelFiles files = pinned.files();
-    Candidate imported = new Candidate(0, 0, files, offer.windows(), pinned.manifest().notes());
+    Candidate imported =
+        new Candidate(0, 0, files, offer.windows(), pinned.manifest().copyModelNotes());
     return scope
         .adopt(
             archive.get(

@@ -386,8 +386,8 @@ public final class ModelAdmin {
    */
   private CompletableFuture<Manifest> publishAgain(
       PublishedVersion source, NewestVersion parent, String noteName) {
-    Map<String, String> notes = new TreeMap<>(source.manifest().notes());
-    notes.keySet().removeAll(Set.of(ROLLBACK_NOTE, PIN_NOTE, ThresholdReviser.NOTE));
+    Map<String, String> notes = source.manifest().copyModelNotes();
+    notes.keySet().removeAll(Set.of(ROLLBACK_NOTE, PIN_NOTE));
     notes.put(noteName, Integer.toString(source.getNumber()));
     Candidate model =
         new Candidate(

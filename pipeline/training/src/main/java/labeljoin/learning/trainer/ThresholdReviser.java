@@ -1,10 +1,10 @@
 package labeljoin.learning.trainer;
 
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.config.Times;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
@@ -19,9 +19,6 @@ import labeljoin.learning.trainer.TrainingProtocol.Candidate;
  * scores have drifted. Use it on the term's loop.
  */
 final class ThresholdReviser {
-  /** Its value is the version that had the former threshold. */
-  static final String NOTE = "new_threshold_for";
-
   private static final long CHECK_INTERVAL_MILLIS = 3 * 3_600_000;
   private static final long MIN_CHECK_INTERVAL_WALL_MILLIS = 2000;
 
@@ -87,8 +84,10 @@ final class ThresholdReviser {
   private CompletableFuture<PublishedVersion> publishAgain(
       PublishedVersion version, PolicySchedule.Entry entry, Threshold threshold) {
     Manifest manifest = version.manifest();
-    Map<String, String> notes = new TreeMap<>(manifest.notes());
-    notes.put(NOTE, Integer.toString(version.getNumber()));
+    Map<String, String> notes = manifest.copyModelNotes();
+    notes.put(Manifest.NEW_THRESHOLD_NOTE, Integer.toString(version.getNumber()));
+    notes.put(
+        Manifest.MODEL_EFFECTIVE_FROM_NOTE, Times.formatTime(manifest.getModelEffectiveFrom()));
     return publisher.publishWithThreshold(
         new Candidate(
             version.sourceRound(), manifest.cut(), version.files(), manifest.windows(), notes),

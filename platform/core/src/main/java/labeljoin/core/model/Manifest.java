@@ -2,6 +2,7 @@ package labeljoin.core.model;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -25,6 +26,26 @@ public record Manifest(
     List<WindowSummary> windows,
     Map<String, String> notes,
     PolicySchedule.@Nullable VersionThreshold threshold) {
+  /** The note of a version that only changes the threshold of the version that it names. */
+  public static final String NEW_THRESHOLD_NOTE = "new_threshold_for";
+
+  /** Such a version's note that has {@link #getModelEffectiveFrom}. */
+  public static final String MODEL_EFFECTIVE_FROM_NOTE = "model_effective_from";
+
+  /** Returns {@code effectiveFrom} of the last version that changed more than the threshold. */
+  public long getModelEffectiveFrom() {
+    String note = notes.get(MODEL_EFFECTIVE_FROM_NOTE);
+    return note == null ? effectiveFrom : Times.parseTime(MODEL_EFFECTIVE_FROM_NOTE, note);
+  }
+
+  /** Returns a mutable copy of the notes, without those of a new threshold. */
+  public Map<String, String> copyModelNotes() {
+    Map<String, String> copy = new TreeMap<>(notes);
+    copy.remove(NEW_THRESHOLD_NOTE);
+    copy.remove(MODEL_EFFECTIVE_FROM_NOTE);
+    return copy;
+  }
+
   /**
    * Returns the latest time that its examples cover, with their windows. No model is trained on an
    * added window.

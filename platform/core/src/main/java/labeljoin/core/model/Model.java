@@ -31,6 +31,11 @@ public interface Model {
     return false;
   }
 
+  /** Returns the number of tree nodes, to which the heap of a loaded model is proportional. */
+  default int getNodeCount() {
+    return 0;
+  }
+
   /** Explains {@link #score}, far more slowly. By default no feature contributes. */
   default Explanation explainScore(PredictionRecord record, Schema schema) {
     double score = score(record);

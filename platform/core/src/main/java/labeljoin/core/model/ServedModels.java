@@ -24,17 +24,20 @@ public interface ServedModels {
   /**
    * A loaded version. Version 0 is the prior, effective from {@link Times#NONE}.
    *
+   * @param modelEffectiveFrom see {@link Manifest#getModelEffectiveFrom}; only a resident version
+   *     is sure to have it
    * @param trainedUntil the latest time of a payment or label that it can have learned from
    * @param threshold see {@link Manifest}
    */
   record Version(
       int number,
       long effectiveFrom,
+      long modelEffectiveFrom,
       long trainedUntil,
       Model model,
       PolicySchedule.@Nullable VersionThreshold threshold) {
     public Version(int number, long effectiveFrom, long trainedUntil, Model model) {
-      this(number, effectiveFrom, trainedUntil, model, null);
+      this(number, effectiveFrom, effectiveFrom, trainedUntil, model, null);
     }
   }
 
@@ -63,6 +66,9 @@ public interface ServedModels {
 
   /** Returns the highest version that is effective now. */
   Version getNewest();
+
+  /** Returns the tree nodes of all resident versions; a shared forest counts once. */
+  long getResidentNodeCount();
 
   /**
    * Returns any version within the retention. Callers that wait for one version share a future.

@@ -14,6 +14,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Model;
 import labeljoin.learning.importer.ImportedModel;
+import labeljoin.learning.importer.ModelHeap;
 import labeljoin.learning.quality.ModelReview;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.trainer.CandidateReader;
@@ -65,9 +66,7 @@ final class CandidateRoutes {
   private Reply importModel(Request request) {
     ImportedModel model =
         ImportedModel.compileFile(
-            request.body.toByteArray(),
-            api.services.state().getSchema(),
-            Runtime.getRuntime().maxMemory());
+            request.body.toByteArray(), api.services.state().getSchema(), getModelHeap());
     String name = request.findString("stage");
     if (name != null) {
       Summary candidate = Blocking.await(getModelAdmin(request).stageModel(name, model));
@@ -75,6 +74,11 @@ final class CandidateRoutes {
     }
     reviewModel(request, model::loadModel);
     return awaitManifest(getModelAdmin(request).importModel(model));
+  }
+
+  private ModelHeap getModelHeap() {
+    return new ModelHeap(
+        api.services.context().getMemoryBytes(), api.services.models().getResidentNodeCount());
   }
 
   private Reply stageLearner(Request request) {
@@ -87,6 +91,7 @@ final class CandidateRoutes {
   private Reply promoteCandidate(Request request) {
     LoadedCandidate candidate =
         Blocking.await(api.modelAdmin.loadCandidate(request.getPathString("name")));
+    getModelHeap().checkNodeCount(candidate.getModel().getNodeCount());
     reviewModel(request, candidate::getModel);
     return awaitManifest(getModelAdmin(request).promote(candidate));
   }

@@ -130,12 +130,13 @@ public final class CutApplier {
   }
 
   /**
-   * Returns {@code failure} with the entry's id, unless a file caused it. The status shows only the
-   * root cause.
+   * Returns {@code failure} with the entry's id, unless a file caused it. An erasure has no id,
+   * since it must never be skipped. The status shows only the root cause.
    */
   private RuntimeException nameEntry(RuntimeException failure, byte[] entries, int position) {
     if (failure instanceof UncheckedIOException
-        || failure.getCause() instanceof CorruptFileException) {
+        || failure.getCause() instanceof CorruptFileException
+        || LogEntries.getKind(entries, position) == LogEntries.ERASURE) {
       return failure;
     }
     String message =
