@@ -8,6 +8,8 @@ import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ import labeljoin.api.v1.DiscoverRequest;
 import labeljoin.api.v1.LabeljoinGrpc;
 import labeljoin.api.v1.Payment;
 import labeljoin.api.v1.PaymentBatch;
+import labeljoin.api.v1.PaymentScore;
 import labeljoin.client.column.PaymentBatchWriter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.server.connection.ConnectionBalancer;
@@ -117,6 +120,29 @@ class ConnectionMovesTest {
     assertThat(balancer.spreadConnections(1, /* isUrgent= */ true)).isPositive();
     for (RawConnection connection : connections) {
       connection.close();
+    }
+  }
+
+  /** A move stops reading, so it must not wait for a call whose request has yet to be read. */
+  @Test
+  void movesAConnectionBetweenACallsHeadersAndItsRequest() throws Exception {
+    List<RawGrpcConnection> connections = new ArrayList<>();
+    for (int index = 0; index < THREAD_COUNT; index++) {
+      RawGrpcConnection connection = new RawGrpcConnection(scorer, new Http2Settings());
+      connections.add(connection);
+      connection.addHeaders(1, "Score").addFrame(Http2FrameTypes.PING, 0, 0, new byte[8]);
+      connection.flush().readFrame(Http2FrameTypes.PING);
+    }
+
+    assertThat(balancer.spreadConnections(1, /* isUrgent= */ true)).isPositive();
+
+    for (int index = 0; index < THREAD_COUNT; index++) {
+      try (RawGrpcConnection connection = connections.get(index)) {
+        byte[] request = RawGrpcConnection.frameMessage(createPayment("a" + index).toByteArray());
+        byte[] reply = connection.addData(1, request, true).flush().readResponse(1, 1024).data();
+        assertThat(PaymentScore.parser().parseFrom(reply, 5, reply.length - 5).getRequestId())
+            .isEqualTo("a" + index);
+      }
     }
   }
 

@@ -2,6 +2,8 @@ package labeljoin.server.connection;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
 import java.util.Queue;
@@ -184,17 +186,21 @@ public final class LoopBinding implements Executor {
     long checkDelayNanos = Objects.requireNonNull(timeoutCheck).getDelay(TimeUnit.NANOSECONDS);
     timeoutCheck.cancel(false);
     Runnable register =
-        () ->
-            (isQuiescent() ? target : source)
-                .register(channel)
-                .addListener(
-                    _ -> {
-                      try {
-                        enterLoop(Math.max(0, checkDelayNanos));
-                      } finally {
-                        result.complete(channel.eventLoop().equals(target));
-                      }
-                    });
+        () -> {
+          EventLoop next = isQuiescent() ? target : source;
+          // The listener must precede the registration, after which the next loop may read at once:
+          // Netty reads a half-closed socket even while reading is off.
+          ChannelPromise registration = new DefaultChannelPromise(channel, next);
+          registration.addListener(
+              _ -> {
+                try {
+                  enterLoop(Math.max(0, checkDelayNanos));
+                } finally {
+                  result.complete(channel.eventLoop().equals(target));
+                }
+              });
+          next.register(registration);
+        };
     channel.deregister().addListener(_ -> source.execute(register));
   }
 

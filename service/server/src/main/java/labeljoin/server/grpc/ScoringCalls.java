@@ -35,7 +35,7 @@ final class ScoringCalls {
 
   void startScore(GrpcStream stream, Authorizer.Grant grant) {
     grant.check(Authorizer.SCORE);
-    stream.setCall(new ScoreCall(stream, grant), memory);
+    stream.setCall(new ScoreCall(this, stream, grant), memory);
   }
 
   void startBatches(GrpcStream stream, Authorizer.Grant grant) {
@@ -53,13 +53,16 @@ final class ScoringCalls {
     }
   }
 
-  private final class ScoreCall implements GrpcCall, ScoreListener {
+  private static final class ScoreCall implements GrpcCall, ScoreListener {
     private final GrpcStream stream;
     private final Authorizer.Grant grant;
+    private ScoringCalls calls;
+    private boolean awaitsScore;
     private byte[] requestId = GrpcStream.NO_BYTES;
     private @Nullable DerivedValues derivedValues;
 
-    ScoreCall(GrpcStream stream, Authorizer.Grant grant) {
+    ScoreCall(ScoringCalls calls, GrpcStream stream, Authorizer.Grant grant) {
+      this.calls = calls;
       this.stream = stream;
       this.grant = grant;
     }
@@ -69,23 +72,31 @@ final class ScoringCalls {
       return true;
     }
 
+    /** A move stops reading, so it cannot wait for a request that has yet to arrive. */
     @Override
     public boolean isQuiescent() {
-      return false;
+      return !awaitsScore;
+    }
+
+    @Override
+    public void onMoved(ScoringCalls scoring) {
+      calls = scoring;
     }
 
     @Override
     public void onMessage(byte[] array, int offset, int length, boolean compressed) {
       grant.check(Authorizer.SCORE);
+      BatchScorer batchScorer = calls.batchScorer;
       if (compressed) {
-        decompressFor(this, array, offset, length);
+        calls.decompressFor(this, array, offset, length);
       } else if (batchScorer.tryAdmit()) {
         FeatureIndex features = batchScorer.refreshFeatures();
         PredictionRecord record = batchScorer.resetRecord();
-        paymentReader.readPayment(array, offset, length, features, record);
+        calls.paymentReader.readPayment(array, offset, length, features, record);
         requestId = Arrays.copyOf(record.requestId, record.requestIdLength);
         derivedValues =
-            paymentReader.returnsDerivedFeatures() ? new DerivedValues(features, 1) : null;
+            calls.paymentReader.returnsDerivedFeatures() ? new DerivedValues(features, 1) : null;
+        awaitsScore = true;
         batchScorer.submit(this, 0);
       } else {
         stream.close(OVERLOAD_STATUS);
@@ -101,8 +112,9 @@ final class ScoringCalls {
 
     @Override
     public void onScored(int row, float score, int modelVersion, float decision) {
+      awaitsScore = false;
       stream.sendMessage(
-          replyWriter.encodeScore(
+          calls.replyWriter.encodeScore(
               requestId,
               score,
               modelVersion,
@@ -113,6 +125,7 @@ final class ScoringCalls {
 
     @Override
     public void onFailed(int row, ServiceException failure) {
+      awaitsScore = false;
       stream.close(GrpcErrors.toStatus(failure));
     }
   }
