@@ -12,6 +12,8 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Long and permanent outages of whole clusters under random traffic, each followed by an audit. All
@@ -52,9 +54,10 @@ class OutageScenarioTest {
    * With the simulator's tiny blocks the join is larger than the log, so the backlog needs more
    * disk.
    */
-  @Test
-  void truncatesALogThatHasFilledTheJoinersDisks() {
-    startCluster(3);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void truncatesALogThatHasFilledTheJoinersDisks(long seed) {
+    startCluster(seed, 3);
     for (SimulatedMachine machine : simulator.getMachines()) {
       machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + (2 << 20));
     }
@@ -148,7 +151,11 @@ class OutageScenarioTest {
   }
 
   private void startCluster(int nodeCount) {
-    scenario = new Scenario(1, nodeCount);
+    startCluster(1, nodeCount);
+  }
+
+  private void startCluster(long seed, int nodeCount) {
+    scenario = new Scenario(seed, nodeCount);
     simulator = scenario.simulator;
     cluster = scenario.cluster;
   }

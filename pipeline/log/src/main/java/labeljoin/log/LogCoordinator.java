@@ -23,6 +23,7 @@ import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
+import labeljoin.core.cut.Cut;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogCollector;
@@ -34,6 +35,8 @@ import labeljoin.log.collector.CollectorMetadata;
 import labeljoin.log.collector.GroupLifecycle;
 import labeljoin.log.collector.GroupProgress;
 import labeljoin.log.collector.HealthAssessor;
+import labeljoin.log.collector.InheritedCutReader;
+import labeljoin.log.collector.InheritedCutReader.CutSource;
 import labeljoin.log.collector.LossDeclaration;
 import labeljoin.log.collector.OffsetPages;
 import labeljoin.log.collector.ReplicaPoller;
@@ -69,9 +72,11 @@ public final class LogCoordinator implements LogCollector {
   }
 
   private final ScorerCheck scorerCheck;
+  private final CutSource cuts;
   private @Nullable Collector collector;
 
-  public LogCoordinator(ScorerCheck scorerCheck) {
+  public LogCoordinator(ScorerCheck scorerCheck, CutSource cuts) {
+    this.cuts = cuts;
     this.scorerCheck = scorerCheck;
   }
 
@@ -108,7 +113,7 @@ public final class LogCoordinator implements LogCollector {
   public CompletableFuture<?> start(ControllerTerm term) {
     term.reportHealth(HEALTH_COMPONENT, new Health(1, List.of(), List.of()));
     return term.read(CollectorMetadata.KEY_PREFIX)
-        .thenAccept(values -> collector = new Collector(term, values, scorerCheck));
+        .thenAccept(values -> collector = new Collector(term, values, scorerCheck, cuts));
   }
 
   @Override
@@ -124,6 +129,7 @@ public final class LogCoordinator implements LogCollector {
   private static final class Collector {
     private final ControllerTerm term;
     private final ScorerCheck scorerCheck;
+    private final CutSource cuts;
     private final LogLimits limits;
     private final ReplicaPoller poller;
     private final ScorerStatus status;
@@ -141,6 +147,9 @@ public final class LogCoordinator implements LogCollector {
 
     private boolean recovering;
 
+    /** Null if the joiners' reserve holds all that earlier terms have left untruncated. */
+    private @Nullable InheritedCutReader inheritedCuts;
+
     /** The scorers that have passed {@link #scorerCheck} in this term. */
     private final Set<String> checkedIds = new TreeSet<>();
 
@@ -152,10 +161,12 @@ public final class LogCoordinator implements LogCollector {
     /** The scorers that were draining when {@link #assessedHealth} was computed. */
     private Set<String> assessedDrainingIds = Set.of();
 
-    Collector(ControllerTerm term, Map<String, byte[]> values, ScorerCheck scorerCheck) {
+    Collector(
+        ControllerTerm term, Map<String, byte[]> values, ScorerCheck scorerCheck, CutSource cuts) {
       ClusterSpec cluster = term.getContext().getCluster();
       this.term = term;
       this.scorerCheck = scorerCheck;
+      this.cuts = cuts;
       this.limits = term.getContext().getLimits().log();
       this.poller = new ReplicaPoller(term, limits);
       this.status = new ScorerStatus(limits);
@@ -179,6 +190,12 @@ public final class LogCoordinator implements LogCollector {
 
     CompletableFuture<Proposal> collectRound(long round, long cutNumber) {
       progressByGroup.values().forEach(progress -> progress.startRound(cutNumber));
+      if (round == 1
+          && progressByGroup.values().stream().mapToLong(GroupProgress::countRetainedBytes).sum()
+              > limits.maxCutBytes()) {
+        inheritedCuts =
+            new InheritedCutReader(cuts, term.getLoop(), cutNumber - 1, this::addInheritedCut);
+      }
       ReplicaGroups planned =
           round == 1
               ? groups
@@ -190,6 +207,18 @@ public final class LogCoordinator implements LogCollector {
           .thenCompose(
               replies ->
                   checkNewScorers().thenApply(_ -> createProposal(round, cutNumber, replies)));
+    }
+
+    private void addInheritedCut(Cut cut) {
+      cut.segments().stream()
+          .collect(Collectors.groupingBy(Segment::groupId))
+          .forEach(
+              (groupId, segments) -> {
+                GroupProgress progress = progressByGroup.get(groupId);
+                if (progress != null) {
+                  progress.addInheritedCut(cut.summary().number(), segments);
+                }
+              });
     }
 
     private CompletableFuture<?> checkNewScorers() {
@@ -249,16 +278,16 @@ public final class LogCoordinator implements LogCollector {
       List<Segment> segments = coverDurableSegments(round, cutNumber, recentReplies);
       Map<String, byte[]> puts = new TreeMap<>();
       JoinProgress join = term.get(StateKeys.JOIN_PROGRESS);
+      long checkpointedCut = join == null ? 0 : join.checkpointedCut();
+      if (inheritedCuts != null && join != null) {
+        inheritedCuts.readAhead(checkpointedCut);
+      }
       int remainingPageCount = MAX_MAINTAINED_PAGE_COUNT;
       for (Group group : groups.groups()) {
         GroupProgress progress = getProgress(group);
         progress.advanceBarriers(round, group, roundReplies);
         remainingPageCount -=
-            progress.advanceTruncation(
-                join == null ? 0 : join.checkpointedCut(),
-                getNowMillis(),
-                limits.truncationSlackMillis(),
-                remainingPageCount);
+            progress.advanceTruncation(checkpointedCut, getNowMillis(), limits, remainingPageCount);
         progress.putChangedOffsets(puts);
       }
       Set<String> deletes = new TreeSet<>();

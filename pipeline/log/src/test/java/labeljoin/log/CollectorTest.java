@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.log.ReplicaGroups.State;
@@ -125,6 +126,30 @@ class CollectorTest {
     assertThat(cluster.getMetric("b1", "log_stored_bytes")).isLessThan(100_000);
     assertThat(cluster.metadata.values().stream().mapToInt(value -> value.length).sum())
         .isLessThan(2500);
+  }
+
+  @Test
+  void truncatesThePreviousControllersCutsAsTheyAreCheckpointed() {
+    LogCluster cluster = LogCluster.startHealthy(5, "a1", "b1", "c1");
+    cluster.checkpointsPaused = true;
+    List<Integer> cutCounts = new ArrayList<>();
+    for (int step = 0; step < 3; step++) {
+      cluster.runLoad(4000, 2, "a1");
+      cluster.flush();
+      cutCounts.add(cluster.history.getJoinedCutCount());
+    }
+    double fullBytes = cluster.getMetric("b1", "log_stored_bytes");
+    cluster.stopController();
+    cluster.startController();
+
+    for (int step = 1; step <= 2; step++) {
+      int cut = cutCounts.get(step - 1);
+      cluster.published.setValue(StateKeys.JOIN_PROGRESS, new JoinProgress(cut, cut, 0, 0, 0));
+      cluster.simulator.runForMillis(5000);
+      double expectedShare = 1 - step / 3.0;
+      assertThat(cluster.getMetric("b1", "log_stored_bytes") / fullBytes)
+          .isBetween(expectedShare - 0.05, expectedShare + 0.15);
+    }
   }
 
   @Test

@@ -13,6 +13,8 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKey;
+import labeljoin.core.cut.Cut;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -28,7 +30,8 @@ final class FakeController implements ControllerTerm {
   private final LogCluster cluster;
   private final SimulatedProcess process;
   private final EventLoop loop;
-  private final LogCoordinator collector = new LogCoordinator(CompletableFuture::completedFuture);
+  private final LogCoordinator collector =
+      new LogCoordinator(CompletableFuture::completedFuture, this::readCuts);
 
   /** How many calls were acknowledged when each round began, by round minus 1. */
   private final List<Integer> acknowledgedCounts = new ArrayList<>();
@@ -37,6 +40,7 @@ final class FakeController implements ControllerTerm {
   private Health health = Health.GOOD;
   private long longestRoundMillis;
   private boolean roundsStopped;
+  private int cutReadCount;
 
   FakeController(LogCluster cluster, SimulatedProcess process) {
     this.cluster = cluster;
@@ -66,6 +70,20 @@ final class FakeController implements ControllerTerm {
   /** Starts no further round, as while the metadata holds the maximum of cuts. */
   void stopRounds() {
     roundsStopped = true;
+  }
+
+  /** Returns short pages, and fails for a third of the calls. */
+  private CompletableFuture<List<Cut>> readCuts(long afterCut, int maxCount) {
+    if (cutReadCount++ % 3 == 0) {
+      return CompletableFuture.failedFuture(ServiceException.unavailable("injected read failure"));
+    }
+    long lastCut = Math.min(cluster.history.getCutCount(), afterCut + Math.min(maxCount, 10));
+    List<Cut> page = new ArrayList<>();
+    for (long number = afterCut + 1; number <= lastCut; number++) {
+      CutSummary summary = new CutSummary(number, 0, new long[0], new double[0], new long[0], 0);
+      page.add(new Cut(summary, cluster.history.getCut((int) number).segments(), 0));
+    }
+    return CompletableFuture.completedFuture(page);
   }
 
   private void runRound() {

@@ -118,7 +118,9 @@ public record Node(
             CopyRecovery recovery = new CopyRecovery(state);
             BackupCoordinator.Factory backups =
                 new BackupCoordinator.Factory(
-                    () -> new LogCoordinator(recovery::checkScorers), archive, cuts);
+                    () -> new LogCoordinator(recovery::checkScorers, cuts::readCuts),
+                    archive,
+                    cuts);
             Controller.start(
                 role,
                 roleState,

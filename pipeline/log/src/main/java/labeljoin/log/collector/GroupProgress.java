@@ -6,9 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.log.Segment;
 import labeljoin.log.collector.Replies.HolderReport;
@@ -27,33 +26,12 @@ public final class GroupProgress {
    */
   private record Barrier(long round, Map<String, Long> lengths, boolean sealed) {}
 
-  /** Offsets that the cuts up to {@code cutNumber} cover. */
-  private static final class TruncationPoint {
-    final long cutNumber;
-    final long createdMillis;
-
-    /** The streams that are still to be truncated. */
-    final NavigableMap<String, StreamOffsets> offsets;
-
-    long checkpointedMillis = Long.MAX_VALUE;
-
-    TruncationPoint(
-        long cutNumber, long createdMillis, NavigableMap<String, StreamOffsets> offsets) {
-      this.cutNumber = cutNumber;
-      this.createdMillis = createdMillis;
-      this.offsets = offsets;
-    }
-  }
-
   private static final int MAX_BARRIERS = 16;
-  private static final int MAX_TRUNCATION_POINTS = 32;
 
   private final OffsetPages offsets;
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
-  private final List<TruncationPoint> truncationPoints = new ArrayList<>();
+  private final TruncationSchedule truncation;
   private GroupOffsets committed;
-
-  private boolean grewSinceTruncationPoint = true;
 
   /** No later cut has a segment of this group. For loaded offsets, the first round supplies it. */
   private long lastSegmentCut;
@@ -64,6 +42,7 @@ public final class GroupProgress {
 
   public GroupProgress(OffsetPages offsets) {
     this.offsets = offsets;
+    this.truncation = new TruncationSchedule(offsets);
     this.committed = copyOffsets();
     this.lastSegmentCut = offsets.getOffsets().isEmpty() ? 0 : Long.MAX_VALUE;
   }
@@ -129,7 +108,7 @@ public final class GroupProgress {
   public void coverSegment(Segment segment, long cutNumber) {
     long truncated = offsets.get(segment.streamId()).truncated();
     offsets.put(segment.streamId(), new StreamOffsets(segment.endOffset(), truncated));
-    grewSinceTruncationPoint = true;
+    truncation.recordSegment(segment);
     if (!StreamIds.hasKind(segment.streamId(), StreamKind.WATERMARKS)) {
       lastSegmentCut = cutNumber;
     }
@@ -192,57 +171,26 @@ public final class GroupProgress {
     return bounds;
   }
 
-  /**
-   * Truncates what the join checkpointed at least {@code slackMillis} ago, as far as that changes
-   * at most {@code maxPageCount} further pages. Returns how many it changed.
-   */
-  public int advanceTruncation(
-      long checkpointedCut, long nowMillis, long slackMillis, int maxPageCount) {
-    boolean pointDue =
-        truncationPoints.isEmpty()
-            || nowMillis - truncationPoints.getLast().createdMillis >= slackMillis / 5;
-    if (grewSinceTruncationPoint && pointDue) {
-      TreeMap<String, StreamOffsets> retained = new TreeMap<>(offsets.getOffsets());
-      retained.values().removeIf(stream -> stream.covered() == stream.truncated());
-      addTruncationPoint(new TruncationPoint(lastSegmentCut, nowMillis, retained));
-    }
-    for (TruncationPoint point : truncationPoints) {
-      if (point.cutNumber <= checkpointedCut) {
-        point.checkpointedMillis = Math.min(point.checkpointedMillis, nowMillis);
-      }
-    }
-    int previousPageCount = offsets.getChangedPageCount();
-    while (!truncationPoints.isEmpty()
-        && truncationPoints.getFirst().checkpointedMillis <= nowMillis - slackMillis
-        && offsets.getChangedPageCount() - previousPageCount < maxPageCount) {
-      Map.Entry<String, StreamOffsets> stream =
-          truncationPoints.getFirst().offsets.pollFirstEntry();
-      if (stream == null) {
-        truncationPoints.removeFirst();
-      } else {
-        offsets.put(
-            stream.getKey(),
-            new StreamOffsets(getCovered(stream.getKey()), stream.getValue().covered()));
-      }
-    }
-    return offsets.getChangedPageCount() - previousPageCount;
+  /** Returns the bytes that the cuts cover and that are not truncated. */
+  public long countRetainedBytes() {
+    return offsets.getOffsets().values().stream()
+        .mapToLong(stream -> stream.covered() - stream.truncated())
+        .sum();
   }
 
-  /** A long outage of the join makes the points sparser, and not more numerous. */
-  private void addTruncationPoint(TruncationPoint point) {
-    if (truncationPoints.size() == MAX_TRUNCATION_POINTS) {
-      truncationPoints.remove(
-          IntStream.range(1, MAX_TRUNCATION_POINTS - 1)
-              .boxed()
-              .min(
-                  Comparator.comparingLong(
-                      index ->
-                          truncationPoints.get(index + 1).createdMillis
-                              - truncationPoints.get(index - 1).createdMillis))
-              .orElseThrow()
-              .intValue());
-    }
-    truncationPoints.add(point);
-    grewSinceTruncationPoint = false;
+  /** Lets the checkpoint of a cut of an earlier term truncate this group's {@code segments}. */
+  public void addInheritedCut(long cutNumber, List<Segment> segments) {
+    truncation.addInheritedCut(cutNumber, segments);
+  }
+
+  /**
+   * Truncates what the join checkpointed at least {@link LogLimits#truncationSlackMillis} ago, as
+   * far as that changes at most {@code maxPageCount} further pages. Returns how many it changed.
+   */
+  public int advanceTruncation(
+      long checkpointedCut, long nowMillis, LogLimits limits, int maxPageCount) {
+    truncation.addPointIfDue(lastSegmentCut, nowMillis, limits);
+    return truncation.truncateStreams(
+        checkpointedCut, nowMillis, limits.truncationSlackMillis(), maxPageCount);
   }
 }

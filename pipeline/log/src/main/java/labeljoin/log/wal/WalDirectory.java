@@ -61,6 +61,12 @@ public final class WalDirectory {
   private static final long FREE_FILE_LIFETIME_MILLIS = 60_000;
   private static final long TARGET_FILE_MILLIS = 10_000;
 
+  /**
+   * Two cuts may share a truncation point, the join applies a third meanwhile, and a checkpoint's
+   * merged files coexist with their inputs until it is committed (journal/disk-space.md).
+   */
+  private static final int JOIN_RESERVE_CUT_COUNT = 4;
+
   /** Larger writes create large folios, and each commit then costs the kernel a pass over one. */
   private static final int ZERO_WRITE_BYTES = 16 << 10;
 
@@ -222,13 +228,14 @@ public final class WalDirectory {
   }
 
   /**
-   * Returns the free space in which the join can store this log, or as much of it as the join
-   * applies before the first truncation: the cut that it checkpoints, and the next.
+   * Returns the free space in which the join can store this log, or as much of it as the join needs
+   * before the first truncation.
    */
   private long computeJoinReserveBytes() {
     return joinerMinBytes == 0
         ? 0
-        : joinerMinBytes + Math.min(getStoredBytes(), 2 * limits.maxCutBytes());
+        : joinerMinBytes
+            + Math.min(getStoredBytes(), JOIN_RESERVE_CUT_COUNT * limits.maxCutBytes());
   }
 
   private void freeFile(WalFile file) {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.limits.Limits;
+import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.Segment;
 import labeljoin.log.protocol.LogProtocol.GroupOffsets;
 import labeljoin.log.protocol.LogProtocol.StreamOffsets;
@@ -19,6 +21,7 @@ class FullSizeTest {
   private static final long STREAM_BYTES = 40_000L * 270 * 86_400 * 180;
   private static final long CUT_COUNT = 4L * 86_400 * 180;
   private static final int GROUP_COUNT = 100;
+  private static final LogLimits LIMITS = Limits.createDefault(1L << 30).log();
 
   private final Map<String, byte[]> metadata = new TreeMap<>();
 
@@ -55,15 +58,38 @@ class FullSizeTest {
     for (int sequence = 0; sequence < 18_000; sequence++) {
       progress.coverSegment(new Segment(createStreamId(sequence), 0, 0, STREAM_BYTES), CUT_COUNT);
     }
-    for (int round = 1; round <= 6; round++) {
+    for (int round = 0; round <= 6; round++) {
       progress.startRound(CUT_COUNT + round);
-      progress.advanceTruncation(CUT_COUNT, round, 0, 256);
+      progress.advanceTruncation(CUT_COUNT, round * LIMITS.truncationSlackMillis(), LIMITS, 256);
       Map<String, byte[]> puts = new TreeMap<>();
       progress.putChangedOffsets(puts);
       assertThat(puts).hasSizeLessThanOrEqualTo(256);
     }
     assertThat(progress.getCommitted().streams().values())
         .containsOnly(new StreamOffsets(STREAM_BYTES, STREAM_BYTES));
+  }
+
+  /** The cuts of a backlog of 500 GiB are made 10 ms apart, before the join checkpoints any. */
+  @Test
+  void truncatesEachCheckpointedCutOfABacklog() {
+    int cutCount = 1000;
+    long cutBytes = LIMITS.maxCutBytes();
+    GroupProgress progress = new GroupProgress(new OffsetPages(0, List.of()));
+    long nowMillis = 0;
+    for (int cut = 1; cut <= cutCount; cut++) {
+      progress.startRound(cut);
+      progress.coverSegment(
+          new Segment(createStreamId(0), 0, (cut - 1) * cutBytes, cut * cutBytes), cut);
+      nowMillis += 10;
+      progress.advanceTruncation(0, nowMillis, LIMITS, 256);
+    }
+    for (int cut = 1; cut <= cutCount; cut++) {
+      progress.advanceTruncation(cut, nowMillis, LIMITS, 256);
+      assertThat(progress.countRetainedBytes()).isEqualTo((cutCount - cut + 1) * cutBytes);
+      nowMillis += LIMITS.truncationSlackMillis();
+      progress.advanceTruncation(cut, nowMillis, LIMITS, 256);
+      assertThat(progress.countRetainedBytes()).isEqualTo((cutCount - cut) * cutBytes);
+    }
   }
 
   @Test
