@@ -12,7 +12,7 @@ and the log had left 64 MiB, where a joiner needs 256 MiB and a cut holds up to 
 | A fixed reserve of the joiner's minimum and one cut | 768 MiB, so a small disk could log nothing |
 | The log takes at most half of the free space | The whole backlog fits, but scoring would survive only half as long an outage |
 | A ballast file that the joiner deletes | One more file and state, for the same space |
-| **The minimum, plus the log's own size up to two cuts** | On the 800 MiB disks the log stops at 258 MiB instead of about 650 |
+| **The minimum, plus the log's own size up to two cuts** (now four, see below) | On the 800 MiB disks the log stops at 258 MiB instead of about 650 |
 
 ## Choice
 
@@ -23,6 +23,32 @@ Files that the log keeps for reuse are deleted as soon as the free space is belo
 In one run of the same test, scoring resumed between 20 and 30 s after the coordinators' start. The 258 MiB of log became 149 MiB of join files.
 
 If the join's files are larger than the log that they replace, as with the simulator's blocks of 32 rows, the disk is really too small, and the join stops again after some cuts.
+
+## Truncation through a backlog
+
+The simulator's test of this case began to fail after the log's commits were packed. The same disk then held a longer backlog (3,650 predictions instead of 3,308), but the fault was older:
+the test had one seed, and 17 of 31 seeds failed before too. Wrong guesses were the join's hard-linked versions and the simulated disk's accounting of links.
+
+A listing of the disks during the recovery showed checkpointed cuts of the backlog that were not truncated. The reserve assumes that each checkpoint frees its cut, which was false in three ways:
+
+1. The controller recorded a truncation point at most once a second (100 ms in the simulator). A backlog's cuts are made back to back, so they shared one point, and nothing was truncated until the join had stored them all.
+2. It kept 32 points and removed those closest in time, which are the backlog's. So a log of 500 GiB had gaps of 16 GiB or more, against a reserve of 1.25 GiB.
+3. The points were only in memory. A new controller had one, at the newest cut.
+
+A point is now also due after a sixteenth of a full cut, and is not removed if that would leave a gap of more than one cut. A new controller that finds more than one cut untruncated reads the cuts ahead of the checkpoint,
+and truncates by their segments. Storing the points in the metadata was rejected, since the cuts already hold the same offsets.
+
+| Build | Seeds of 31 in which scoring resumes |
+|---|---|
+| Before the packed commits | 14 |
+| With them | 10 |
+| Each checkpointed cut is truncated | 19 |
+| And a reserve of four cuts instead of two | 31 |
+
+In the third row's failures that were examined, either about 500 KiB were free and the checkpoint of the next cut of 128 KiB did not fit, or the log was empty and the other files left less than the minimum.
+Two cuts were too few in any case: two may share a point, the join applies a third during the 5 s before the truncation, and merged files coexist with their inputs until the commit.
+The larger reserve costs 1 GiB of log on a large disk, and nothing while the log is below 1 GiB. In the simulator it also shortens the backlog by about a quarter, which is part of the last row's gain.
+It is slack and no proof: a join that is larger than its log can still outgrow the disk, and then only more space helps.
 
 ## Placement
 
