@@ -5,7 +5,7 @@
 - **Fixed.** A scorer kept 32 old versions for `/v1/models/{version}/score` whatever their size, and an imported one can be large. Their artifacts now total at most 1/64 of the heap.
   `OldModelCacheTest` tests the new cache; the full heap was not reproduced.
 - **Fixed too.** Three imports of models with over a million nodes, within a minute, ended a node with a heap of 512 MiB; the other two had 316 MB live. A scorer holds every version of the last hour. A model may now take about a sixteenth of the heap,
-  and the compiler stops there, before it has allocated more. The sum over that hour is still unbounded.
+  and the compiler stops there, before it has allocated more. That refused models which 0.3.1 served, so [a check](check-0.4-features.md) replaced it with a limit on the sum.
 - **Not built.** Refusing a trainer whose heap is below the sample's worst case would stop training, and so expiry, on small clusters that train well today.
 - **Open.** The sample's records take up to 128 MiB on any heap, and a checkpoint is encoded in memory. With 512 MiB and every buffer full, a role fails, and the collection before it pauses the scorer.
   A sample that follows the heap would make a model depend on which trainer ran the round, so that a replay or `models reproduce` gave another one. Writing the checkpoint in pieces was not tried.

@@ -137,6 +137,8 @@ class CandidateTest {
     assertThat(fixture.reader.getManifests(0))
         .allMatch(manifest -> manifest.sha256().equals(first.sha256()));
     assertThat(fixture.traffic.getScored().getLast().reply().score()).isEqualTo(0.5f);
+    assertThat(fixture.cluster.getNode("n1").scorer().models().getResidentNodeCount())
+        .isEqualTo(model.loadModel().getNodeCount());
 
     assertTrainsWhileServing(
         fixture, fixture.runAdminCommand(admin -> admin.importModel(CONSTANT_MODEL)));

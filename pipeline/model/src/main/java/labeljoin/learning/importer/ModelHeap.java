@@ -11,11 +11,11 @@ import labeljoin.core.ServiceException;
 public record ModelHeap(long heapBytes, long residentNodeCount) {
   static final ModelHeap UNLIMITED = new ModelHeap(Long.MAX_VALUE, 0);
 
-  /** A loaded node takes about 100 bytes, and models may have half of the heap. */
-  private static final int HEAP_BYTES_PER_RESIDENT_NODE = 200;
+  /** A loaded node takes about 70 bytes, so models leave at least 30% of the heap. */
+  private static final int HEAP_BYTES_PER_RESIDENT_NODE = 100;
 
   /** Compiling and storing a model make temporary copies. */
-  private static final int HEAP_BYTES_PER_NEW_NODE = 250;
+  private static final int HEAP_BYTES_PER_NEW_NODE = 180;
 
   /** Throws {@code INVALID_ARGUMENT} unless a model of {@code nodeCount} nodes fits. */
   public void checkNodeCount(int nodeCount) {

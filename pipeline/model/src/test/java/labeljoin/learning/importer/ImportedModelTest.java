@@ -275,15 +275,15 @@ class ImportedModelTest {
     assertThat(ImportedModel.compileFile(file, schema, new ModelHeap(1 << 20, 0)).artifact())
         .isNotEmpty();
     assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, new ModelHeap(1 << 19, 0)))
-        .hasMessageContaining("more than 2097 nodes");
-    assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, new ModelHeap(1 << 20, 3000)))
-        .hasMessageContaining("the limit for a heap of 1 MiB that holds 3000 nodes");
+        .hasMessageContaining("more than 2912 nodes");
+    assertThatThrownBy(() -> ImportedModel.compileFile(file, schema, new ModelHeap(1 << 20, 6000)))
+        .hasMessageContaining("the limit for a heap of 1 MiB that holds 6000 nodes");
   }
 
   /** Release 0.3.1 served these on that heap. */
   @Test
-  void theDefaultHeapOfA2GibMachineReplacesOneLargestModelByAnother() {
-    assertThatCode(() -> new ModelHeap(1 << 30, 2_000_000).checkNodeCount(2_000_000))
+  void aHeapOf512MibReplacesOneLargeModelByAnother() {
+    assertThatCode(() -> new ModelHeap(512 << 20, 1_900_000).checkNodeCount(1_900_000))
         .doesNotThrowAnyException();
   }
 }
