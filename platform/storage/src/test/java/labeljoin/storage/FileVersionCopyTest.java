@@ -112,10 +112,9 @@ class FileVersionCopyTest {
     receiver.loop.execute(() -> receiver.store.verify(versions.getFirst()));
 
     for (FileRef version : versions.subList(1, VERSION_COUNT)) {
-      assertThat(
-              awaitCopy(startCopy(version, true, "n1"))
-                  || awaitCopy(startCopy(version, true, "n1")))
-          .isTrue();
+      if (!awaitCopy(startCopy(version, true, "n1"))) {
+        assertThat(awaitCopy(startCopy(version, true, "n1"))).isTrue();
+      }
       receiver.loop.execute(
           () ->
               receiver.store.deleteUnreferenced(
