@@ -61,6 +61,9 @@ final class SlotCaller {
   private long meanDeviationMicros;
   private boolean hasOutage;
 
+  /** By copy: whether the last of its calls that has ended has failed. */
+  private final boolean[] isFailing = new boolean[COPY_COUNT];
+
   SlotCaller(
       NodeContext context,
       EventLoop loop,
@@ -151,12 +154,22 @@ final class SlotCaller {
       callCopy(index, batch.withMode(batch.mode(), witnessIndex));
     }
 
-    /** The witness need not read while its confirmation may still complete the reader's answers. */
     private void hedge() {
       hedgeTo(standbyIndex);
-      if (fullAnswers[readerIndex] == null || confirmation != null) {
+      if (isWitnessReadNeeded()) {
         hedgeTo(witnessIndex);
       }
+    }
+
+    /**
+     * The witness's full answers complete either the standby's, or the reader's that it could not
+     * confirm. While a zone is down, any other read would add load to a copy that has no
+     * substitute.
+     */
+    private boolean isWitnessReadNeeded() {
+      return fullAnswers[readerIndex] == null
+          ? !isFailing[standbyIndex] || fullAnswers[standbyIndex] != null
+          : confirmation != null;
     }
 
     private void hedgeTo(int index) {
@@ -174,6 +187,7 @@ final class SlotCaller {
           context.getNetwork().call(nodeId, AggregateProtocol.COUNT, request, deadlineMillis, loop),
           answers -> handleAnswers(index, request, answers),
           _ -> {
+            isFailing[index] = true;
             if (!isStandbyCall(request)) {
               addFailure(index);
             }
@@ -186,6 +200,7 @@ final class SlotCaller {
 
     /** Whichever side has the newer placement passes it on, so neither needs the controller. */
     private void handleAnswers(int index, Batch request, Answers answers) {
+      isFailing[index] = false;
       if (answers.epoch() < placement.epoch()) {
         callCopy(index, request.withPlacement(Codec.encode(placement)));
       } else if (answers.epoch() > placement.epoch()) {
@@ -212,6 +227,10 @@ final class SlotCaller {
             return;
           }
         }
+      }
+      if (index == standbyIndex) {
+        hedgeTo(witnessIndex);
+        return;
       }
       Answers read = fullAnswers[readerIndex];
       if (read == null || confirmation == null) {

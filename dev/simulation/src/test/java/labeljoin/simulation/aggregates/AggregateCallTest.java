@@ -13,6 +13,7 @@ import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.core.config.Role;
 import labeljoin.node.NodeServices;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedNetwork;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,44 @@ class AggregateCallTest {
     sendPayments(caller, 50);
     assertThat(readCounts.get(reader.getId())).isGreaterThan(45);
     checkCounts();
+  }
+
+  /** Without the standby, every quorum includes the reader, so that read would only add load. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWitnessReadsForALateReaderOnlyIfTheStandbyCanAnswer(boolean hasStandbyReturned) {
+    SimulatedMachine standby = scorers.get(0);
+    String readerId = scorers.get(1).getId();
+    String witnessId = scorers.get(2).getId();
+    // The caller's own copy cannot stay in sync, so it refuses each batch and becomes the standby.
+    SimulatedNetwork.Filter dropsRepairs =
+        (senderId, _, endpoint, _) ->
+            senderId.equals(standby.getId()) && endpoint.name().equals("aggregates.sync");
+    simulator.getNetwork().setFilter(dropsRepairs);
+    sendPayments(standby, 100);
+
+    List<String> readingIds = new ArrayList<>();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, receiverId, endpoint, request) -> {
+              if (request instanceof AggregateProtocol.Batch batch) {
+                if (batch.mode() == AggregateProtocol.Mode.READ) {
+                  readingIds.add(receiverId);
+                }
+                return receiverId.equals(readerId);
+              }
+              return !hasStandbyReturned
+                  && dropsRepairs.shouldDrop(senderId, receiverId, endpoint, request);
+            });
+    simulator.runForMillis(2000);
+    sendPayment(standby);
+
+    assertThat(readingIds).contains(readerId);
+    assertThat(readingIds.contains(witnessId)).isEqualTo(hasStandbyReturned);
+    fixture.applyCuts();
+    assertThat(fixture.readAggregates(requestIds.getLast()).getFirst().get("card_count"))
+        .isEqualTo(hasStandbyReturned ? Double.valueOf(10) : null);
   }
 
   /** The reader fetches those batches from its peers only after the card's next payment. */
