@@ -50,6 +50,13 @@ Two cuts were too few in any case: two may share a point, the join applies a thi
 The larger reserve costs 1 GiB of log on a large disk, and nothing while the log is below 1 GiB. In the simulator it also shortens the backlog by about a quarter, which is part of the last row's gain.
 It is slack and no proof: a join that is larger than its log can still outgrow the disk, and then only more space helps.
 
+The reserve was chosen on those seeds. Of 31 new ones, 29 resumed scoring and passed the audit, and 7 of 12 with the controller killed during the recovery.
+In all 7 failures the log was truncated to 65 KiB or less, and the archive had grown to 1.3 MiB of the 2.3 MiB disk; in the one that was traced, at the trainer's checkpoint. The archive does not leave the joiner's minimum free.
+So the test's disk does not hold the steady state, and its last condition holds only because the log's truncation usually precedes that checkpoint. This is open.
+
+On real processes (one run, three tmpfs of 800 MiB, a loaded machine) the log stopped at 322 MiB. Scoring resumed 20 to 30 s after the coordinators' start, and no score failed in the 10 s after that.
+That backlog was within the reserve, so the run shows no regression, and does not exercise the three faults above.
+
 ## Placement
 
 A joiner reports its free space. It gives up copies below a tenth of their size, and takes one only if a fifth remains; the gap keeps copies from moving back. Weighting every joiner's load by its disk was rejected, since load is CPU too.
