@@ -1,69 +1,55 @@
-# Independent check of older disks and lineage in 0.4
+# Check of 0.4: the log's packed commits, and the join's growing block files
 
-The tester is a model, and wrote none of the code that it checked. It read the code, and then used three-node local clusters as a client and an operator do.
+The tester is a model that wrote neither change. It read both, and ran them on four cores of an overloaded machine, so no figure here is a speed.
+No run lost an acknowledged record or label.
 
-## Promises, and what was tried
+## Faults that were fixed
 
-Three clients sent payments and fraud labels throughout, and a fourth sent watermarks and flushes. At the end, the change feed had to show each acknowledged payment and label no later than the cut of
-any flush that began after its acknowledgement. Nodes were restarted by their `command`, from `/` and with an empty environment. A reboot is the deletion of the node's directory on tmpfs.
+All three were found by reading. Each test failed before its fix.
 
-| Promise | Trial | Result |
+| Fault | Fix | Test |
 |---|---|---|
-| Only a reboot needs an operator | Every node killed, and two started. `cluster stop`, then a start of all, with one killed at once; the same after an upgrade from 0.3.1 | Held |
-| | `cluster stop`, then a start of two nodes | Find 1 |
-| An emptied `data_dir` is refilled | After a kill, and after `cluster stop` | Held |
-| An older disk hides nothing | Two zones commit alone. One goes back, and starts beside the third while the other is down: its `data_dir` alone; with its identity and a reboot; with its identity after `cluster stop` | Held. No flush succeeded until the other zone returned |
-| A reboot beside an absent zone waits for `nodes confirm` | Without and with the command, then another restart. A reboot of all three needed no command | Held |
-| Clusters share nothing on tmpfs | Two clusters with the same node ids at once; a copy of a stopped cluster at another path; a copy restored to the same path | Held |
-| `RUNTIME_DIRECTORY` | Set to a missing directory; set to tmpfs, with a restart while a zone is down | Held |
-| Each cluster has its own backups | Two clusters in one directory: `restore --verify-only` without and with `--cluster`, and `backup prune` of one | Held |
-| A backup omits no archive file | By reading, and in the simulator | Find 2 |
+| A version of a block file ended at a page of 1 KiB. The next append rewrote the 4 KiB block that holds the committed checkpoint's directory. The log assumes that a power loss can destroy such a block, and the join did not | A version is padded to 4 KiB, which adds at most 3 KiB a checkpoint | `GrowingFileTest.aTornAppendDamagesNoCheckpoint` |
+| A replica that verified a file more slowly than its versions were replaced always found the damage in a name that was gone. Meanwhile new versions extended the damaged bytes, and counted as held | A fault in one version makes the others suspect. No copy extends a suspect until it is verified | `FileVersionCopyTest.repairsAFileWhoseVersionsAreReplacedFasterThanTheyAreVerified` |
+| An unreadable version was "repaired" by a link to a longer one, which has the same sectors | The same | `FileVersionCopyTest.doesNotReplaceAnUnreadableVersionByALinkToTheSameBytes` |
 
-The three runs with faults had 18,041 payments, 14,175 labels and 173 flushes after the fixes. No flush passed an acknowledged write.
+`JoinFaultTest` now also checks that no file keeps bytes after its longest version. Without `trimFiles`, 7 of its 12 cases fail.
 
-Not tried on a cluster: a full tmpfs, pauses, more than three nodes, and `recover-copy --newest`. `recover-copy` and a full restore ran only in the existing tests.
+## What the simulated disk does not model
 
-## Finds
+It tears a write into sectors of 512 B, but never changes a byte outside the write. So no cluster simulation needs `TailCopies`, or could have found the first fault;
+`WalFileWriterPropertyTest` has its own, stricter disk. Its read errors follow a path and not an inode, which hid the third.
 
-| | Find | Fix | Test, which failed before |
-|---|---|---|---|
-| 1 | `cluster stop` deleted the positions on tmpfs. Two zones then waited for `nodes confirm`, though no machine had rebooted | It keeps them, and writes a random id to tmpfs and to the identity directory. A start with another id counts as a reboot | `ClusterCommandTest.twoZonesRunAfterAStopWithoutConfirmation` |
-| 2 | The archive believed a coordinator whose identity directory had gone back too. With the other holder down, a backup's listing omitted an acknowledged file | The archive follows the log's rule: its position is on tmpfs too, and without it the coordinator counts only after a comparison with both peers, or `nodes confirm` | `ArchiveNodeTest.aListingDoesNotRelyOnACoordinatorThatLostFiles`, two new cases |
-| 3 | K3b and K28b still happen, but had lost their expected-to-fail tests | Both tests are back, and fail for their stated reasons | `ColdBlocksTest` |
+So the runs marked *strict* used a build with the fixes and three temporary changes: a torn simulated write may destroy its whole sector, every `PooledBytes` is pooled and
+overwritten on release, and a borrowed append frame is overwritten on release. They were not committed, since the first changes what every pinned seed does.
 
-For find 1, merely keeping the positions was rejected: every node of a cluster directory that is restored whole after `cluster stop` would have waited for the lost data. A new id at each start of a node was rejected too,
-since the positions would no longer expose an older identity directory after a kill.
+## Runs
 
-For find 2, `twoIntactCoordinatorsListTheFilesAfterAPowerLossAndARepair` now asserts the wait and then confirms, and the set-up of a copy confirms as a copy's agent does. No second model has checked those two changes.
-
-K3b and K28b have no fix by design: an immutable object cannot be both erased and kept, and only the lost row could identify its repetition.
-
-## Limits that remain
-
-- A local cluster's whole directory that goes back after a kill, with no `cluster stop` since the copy, is exposed on every node and needs `recover-copy`. Found by reading.
-- A node that alternates between two values of `RUNTIME_DIRECTORY` can believe an outdated position. Found by reading.
-
-## Changed tests
-
-Each was compared with its version before the change, except the set-up of the log's `FaultRun` and the new tests of state-113.
-
-| Tests | Verdict |
+| Run | Result |
 |---|---|
-| `DiskLossTest`, and the tests of `ZooKeeperServiceTest` for K2, log-112 and older disks | As strict or stricter: they assert the wait, the recovery, and that a confirmation overrides no evidence |
-| Tests that gained a confirmation | Right: each reboots a machine beside an absent zone, and keeps its assertions |
-| PROGRESS_UNDER_FAULT | Right under promise 1. It confirms only machines that have rebooted, outside the failed zone, so a restart that needs an operator still fails it, as does any wait once all zones are up. It also confirms those that were verified since, so only `DiskLossTest` and `ZooKeeperServiceTest` show that a verification outlasts a restart |
-| Tests deleted with the synced position | Right. No test now runs a real coordinator with an unwritable `metadata-position`; `formsNoQuorumFromADiskThatLacksOnlyWhatItHasJustAcknowledged` shows that safety does not need that file |
-| `BackupWriterTest`, `CopyRecoveryTest`, `AgentStorageTest`, log-71b | As strict, for the new rules |
-| The replacements for K3b and K28b | Weaker: find 3 |
-| The audit's deadlines with other clients ([find 5 of the inputs](check-0.4-inputs.md)) | Right: another client's watermark says nothing of this client's labels. Only `bench` and `replay` on a cluster with data lose those deadlines. They keep those of flushes, and the simulator keeps all |
+| Simulator, seeds 730000 to 730149 before the fixes, and 730300 to 730359 after | 210 passed |
+| Simulator, strict, 730150 to 730299 and 6000700 to 6000799 | 249 passed; 6000730 is lease-1 below |
+| Simulator, 6000800 to 6000839 | 39 passed; 6000812 is log-start-1 below |
+| `chaos` with all faults, seeds 730101 and 730102 before the fixes, 730104 after | Audits passed. None drew `rollback` |
+| Strict: release 0.3.1 at 1,500/s under its own `chaos --url`; `kill -9` of all; start of 0.4; `kill -9` of all; `cp -r` of the data; start; two backups | Audit passed, 257,598 records. No node logged damage |
+| Strict: restore of that backup, which has versions of growing files | The 256,948 examples of the 1h window are equal |
+| Strict: `checks` scenarios `power-loss` (ext4), `damage-3`, `cold-storage`, `backup` | Passed |
+| Strict: `checks.commit_latency` at 1,000/s with the third zone 60 and 150 ms away, and a kill | Audit passed; the median latency did not rise with the distance |
+| Strict: marker strings in records, two failovers, then `erase`, with a retention of 200 s; `grep` of all data directories every 9 s | Erased records were in 270 file names, and in none after about 30 s. Expiring ones were in 255, and in none within about 30 s of the last one's expiry. The control marker stayed |
 
-`RollbackTest` is now three classes of two unchanged cases each: itself, `ForkedHistoryTest` and `RecoveredCopyTest`. On a loaded machine they passed in 173, 146 and 217 s.
+## Read, without a finding
 
-## Bug scripts whose rule changed
+- The slot that a commit does not write always holds the shared block's acknowledged bytes, also after failed writes and when commits reach the slots.
+- A recycled log file has a new salt, so its old frames and slots fail their checksums. Only a filled file is recycled.
+- A borrowed frame is released when its append completes. Commits are serial, and the queued rest of a failed append is dropped.
+- A backup pins its versions on the owner. Disk use is summed from catalogs, so no link counts twice.
 
-The scripts of K2, K16 and K67 pass after the fixes. K3b, K25, K40 and operator-9 delete `metadata-position`, which a node refuses; the command for that is `recover-copy`. They were not run again.
+## Open
 
-| Scripts | Replacements |
-|---|---|
-| K3b | `ColdStorageTest.aMarkedCopyReadsTheBucketAndChangesNoObject`, and the two tests of rewritten objects in `ColdBlocksTest` |
-| K25, K40, operator-9 | `RollbackTest`, `RecoveredCopyTest`, `CopyRecoveryTest`, `BackupRestoreTest.aCopyOfTheDataDirectoriesIsRecoveredThroughABackup` |
+- **lease-1.** Two nodes of different zones that missed a command renew each other's lease while every informed node is down or unreachable. In seed 6000730, after a power loss everywhere,
+  a new scorer asked a coordinator that had been down, and refused the labels of an added source with 400. [The lease's journal](bug-history-9-stale-scorer-passes-added-partition.md)
+  had predicted it. Demanding a controller's lease would refuse watermarks in every outage of the coordinators, so a fix must treat refusals separately.
+  `StaleStateTest.twoScorersThatMissedAResizeDoNotRefuseTheAddedPartition` is expected to fail.
+- **log-start-1.** In seed 6000812 a node is killed 23 ms into its first start, and another zone becomes unreachable for good. The first returns unverified although its machine
+  has not rebooted, so cuts wait. By reading, `RollbackDetector` stores the verified groups only once it has a position. With `nodes confirm` the seed passes its audit.
+- Not run: a file system without hard links, which no node checks at its start, and block files near 2 GB. Each backup copies a partition's growing file whole.
