@@ -36,7 +36,7 @@ the end of a value for padding, which I accepted. It also drops a backslash that
 ## Second problem: a billion rows took three hours
 
 The target became 400,000 rows a second on 8 cores, or 20 µs a row for the command and the nodes together. A model made these measurements, with 4 million rows of 40 features from `import_rate.py`.
-The command and three new nodes shared 4 vCPUs of a VM with a load average of 30 to 78, which inflates every time. No run had 8 or 32 cores.
+The command and three new nodes shared 4 vCPUs of a VM with a load average of 30 to 78, which inflates every time. [check-0.4-import.md](check-0.4-import.md) has later runs on 8 cores.
 
 | Alternating runs | 4ee20148 | Now |
 |---|---|---|
