@@ -7,12 +7,14 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,6 +53,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
   private final Function<BatchScorer, ScoringCalls> scoringFactory;
   private final Map<BatchScorer, ScoringCalls> scoringByTrafficClass = new ConcurrentHashMap<>();
   private final ConnectionBalancer balancer;
+  private final EventLoopGroup clientThreads;
   private final HealthService health;
   private final ImportCalls imports;
   private final WorkerCalls workerCalls;
@@ -65,6 +68,7 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
     this.batchScorers = batchScorers;
     unreadReplies = api.scoring.memory.unreadReplies;
     balancer = resources.balancer();
+    clientThreads = resources.clientThreads();
     authorizer = resources.authorizer();
     tls = resources.tls() == null ? null : resources.tls().deriveValue(GrpcApi::createTlsContext);
     messageTimeout = requestTimeout.multipliedBy(3);
@@ -151,11 +155,17 @@ public final class GrpcApi extends ChannelInitializer<Channel> implements AutoCl
         .toList();
   }
 
-  /** Stops listening, and closes every connection. */
+  /** Stops listening, and closes every connection. The workers get no task after it returns. */
   @Override
   public void close() {
     health.close();
     channels.close().awaitUninterruptibly();
+    // Netty completes a close before it queues channelInactive, which cancels the calls. The first
+    // task follows the close, and the second follows channelInactive.
+    for (EventExecutor loop : clientThreads) {
+      loop.submit(() -> {}).awaitUninterruptibly();
+      loop.submit(() -> {}).awaitUninterruptibly();
+    }
   }
 
   @Override
