@@ -17,6 +17,7 @@ Each test failed before its fix.
 | Check | Size | Result |
 |---|---|---|
 | Load steps on one scorer with 8 `client` threads: pipelined HTTP (half-closed without TLS), grpcio's unary calls (gzip, changing metadata, cancellations), streams, a slow export, an aggregate and SIGTERM. With TLS also a revocation and 0.3.1's Java client | Two runs of 45 s with the first two fixes, with and without TLS: 1.0 million replies, 6,001 moves | Each reply equals its record, and each record its request. No call hung, and the revoked token got no further score. Without TLS, 0.7% of the aggregate values were missing; none was wrong |
+| The same with all three fixes, TLS and the real policy | One run of 36 s: 0.55 million replies | The same, and no `RejectedExecutionException`. 2.8% of the aggregate values were missing |
 | Raw HTTP/2: table size updates, Huffman strings, CONTINUATION, padding, priorities, gzip, cancellations, split writes, and 15 kinds of malformed input | 1,600 seeded connections, on both versions | The same replies and errors, except that an unknown pseudo-header resets its stream, where 4ee20148 ended the connection (41 cases) |
 | JSON numbers: float32 midpoints at 9 to 40 digits, exponents, long integers; 78 edge cases | 187,104 stored values, on both versions | The same exported values and the same errors |
 | A model that 0.3.1 learned, after a restart of its cluster on 0.4 | 1,000 single rows, and a batch of 640 | The same scores |
