@@ -30,7 +30,7 @@ overwritten on release, and a borrowed append frame is overwritten on release. T
 | Simulator, seeds 730000 to 730149 before the fixes, and 730300 to 730359 after | 210 passed |
 | Simulator, strict, 730150 to 730299 and 6000700 to 6000799 | 249 passed; 6000730 is lease-1 below |
 | Simulator, 6000800 to 6000839 | 39 passed; 6000812 is log-start-1 below |
-| `chaos` with all faults, seeds 730101 and 730102 before the fixes, 730104 after | Audits passed. None drew `rollback` |
+| `chaos` with all faults, seeds 730101 and 730102 before the fixes, 730104 after | Audits passed. None drew `rollback`, so seed 730105 ran only that, four times, and passed |
 | Strict: release 0.3.1 at 1,500/s under its own `chaos --url`; `kill -9` of all; start of 0.4; `kill -9` of all; `cp -r` of the data; start; two backups | Audit passed, 257,598 records. No node logged damage |
 | Strict: restore of that backup, which has versions of growing files | The 256,948 examples of the 1h window are equal |
 | Strict: `checks` scenarios `power-loss` (ext4), `damage-3`, `cold-storage`, `backup` | Passed |
