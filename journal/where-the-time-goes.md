@@ -49,6 +49,62 @@ What follows from that:
 2. **The tail is a slow machine's.** A quorum hides a slow replica, but not a slow scorer, and a fixed hedge delay of 12 ms below the median spends the hedges on ordinary calls. Callers must move work away from the slow scorer.
 3. **No machine is busy, but a call costs four times its limit,** and half of that is the `client` and `peer-scoring` threads. Each wake-up also risks a wait for the host.
 
-## The network workload on nine machines
+## After the speed work, on one machine
 
-With three nodes, every scorer holds a copy of every key. Only more machines show whether the calls to the copies scale, and what a killed node costs at the full rate.
+Three nodes and the caller on an idle VM of 32 vCPUs. The columns at 40,000/s are three alternating runs of 120 s with 20 million pending predictions; that at 400,000/s is one run of 20 s. All passed their audits.
+
+| | 0.3.1, 40,000/s | 9e2b02b1, 40,000/s | Limit | 78f666ee, 400,000/s |
+|---|---|---|---|---|
+| **A request, p50** | 5.6, 5.3, 5.3 ms | 4.1, 4.0, 3.8 | 2.2 | 9.8 |
+| **p99** | 11.8, 11.5, 11.1 ms | 8.8, 8.8, 7.9 | 3.2 | 109 |
+| **CPU of a call** | 81, 70, 70 µs | 73, 74, 66 | 20; 12 at high rates | 20.6 |
+| `client` | 29.8, 27.5, 27.3 | 22.0, 22.4, 20.0 | 12 | 10.0 |
+| `peer-scoring` | 9.5, 8.5, 8.5 | 11.8, 10.7, 10.3 | 1.5 | 1.6 |
+| `log-commit` | 7.5, 6.8, 7.0 | 5.8, 5.2, 5.0 | 1.3 | 0.9 |
+| `join-store` | 7.1, 5.0, 5.1 | 5.9, 5.8, 5.6 | 3 | 2.9 |
+| `join-files`, `peer`, `log-read` | 11.0, 7.6, 7.6 | 6.7, 6.3, 5.9 | 1 | 2.1 |
+| `learner` | 4.8, 4.4, 4.0 | 6.0, 8.6, 5.7 | 0.8 | 0.8 |
+| The optimizing compiler | 1.8, 1.5, 1.6 | 3.4, 3.4, 3.3 | 0 | 0.7 |
+| The nodes' share of the cores | 9 to 10% | 8 to 9% | | 26% |
+| Why the last were last | Syncs, in the run with late seconds | The same | | 81% of the late requests overlapped a slow sync |
+
+The limits are those of roofline.md and of the bare log, from earlier runs on such a VM.
+
+**The cost of a call did not fall,** and its target was 40 µs. The `client`, `log-commit` and file threads gained about 10 µs, and these took it back:
+
+- The tick of 3 ms instead of 4 makes a third more wake-ups and messages (commit-path.md). A tick of 4 ms would save about 3 µs and add 0.4 ms to the median. Latency is the product's promise, so it stays at 3.
+- The history now loads in about 15 s instead of 60, and on other threads. So the compiler's work and the learner's first large fits probably fall into the measurement. No run was long enough to separate that.
+- The trainer now monitors the features, which scans the join.
+
+A wrong guess was that gains on four busy cores would carry over. The same threads cost more on a large idle VM, probably since each wake-up finds a halted vCPU and cold caches.
+
+The learner's budget is 6% of a core once rows are sampled, but a window that has just begun to close forced one fit after another. Now only growth of all windows together forces a sampled fit. The learner took 16 µs in one run before that, and 5.7 in one
+after it, on different VMs, so the gain is not established. It is still at 23 to 34% of a core in these runs.
+
+## The network workload
+
+Each row is one run with 20 million cards and 80 million past payments, at 80,000/s.
+
+| Machines | Commit | Result | Why the last were last |
+|---|---|---|---|
+| One of 32 vCPUs, 30 s | 34541a1e | 149 µs: `client` 52, `aggregates` 45, `peer-scoring` 13, compaction 11. The p50 was 11 ms, the p99 344, and `on_time_share` 81%; 2.6% lacked values. 51 B of memory and 409 B of disk a card and copy | Syncs of the log, beside unpaced compactions, and the host, which took 6% |
+| Nine of 8 vCPUs, and one caller | 60848e90 | The caller reached only 61,000/s. The audit passed, with 3.6 million values | The caller's VM lost 46% to its host, and sent 186 MB/s through its tunnel |
+| The same, and four callers, for 120 s with a kill | 60848e90 | One caller's results were collected, and its audit passed: a p50 of 32 ms, a p99 of 133, and `on_time_share` 21%. Values were missing only 2 to 6 s after the kill, for up to 15% of a second's requests | Slower machines, and waiting for them: see below |
+
+With three nodes, every scorer holds a copy of every key. Only more machines show whether the calls to the copies scale, and what a killed node costs at the full rate. The bare log had a p50 of 9 ms and a p99 of 201 on three of the nine, so they cannot show 25 ms.
+In the minute before the kill, on the six nodes whose samples were collected:
+
+| | Best node | Median | Worst node |
+|---|---|---|---|
+| A call to the copies, mean | 8.3 ms | 9.3 | 12.8 |
+| Such calls over 25 ms | 3% | 4% | 10% |
+| Scored until durable, p50; p99 | 6.7; 24 ms | 7.3; 24 | 9.3; 47 |
+| Cores waiting for the VM's host | 2% | 13% | 34% |
+
+A node's cores computed for 14 to 25% of the time, were in the kernel and the tunnels for 21 to 25%, and were idle for 30 to 53%. No thread was saturated. A request waits for three round trips and for its slowest slot, so any slow machine delays the requests of all.
+
+## What stands in the way
+
+- **40 µs at 40,000/s.** The sockets alone take 10 to 11 µs at this tick, and replication 15 to 18. Both are mostly per tick: replication takes 2.5 µs at 400,000/s. Fewer threads on the path, or a longer tick, would have to pay for it.
+- **400,000/s within 25 ms.** The cores are three quarters idle, and the log's syncs wait on one shared disk. Batches at 600,000/s did not start, since their history loaded at 485,000/s.
+- **Aggregates at half of Valkey's cost.** They add 74 µs against Valkey's 48 to 54. The index alone takes 25 to 33 (aggregates-storage.md), each row is stored a second time from the join, and 48 more values are encoded and logged.
