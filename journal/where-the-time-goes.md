@@ -88,8 +88,8 @@ Each row is one run with 20 million cards and 80 million past payments, at 80,00
 | Machines | Commit | Result | Why the last were last |
 |---|---|---|---|
 | One of 32 vCPUs, 30 s | 34541a1e | 149 µs: `client` 52, `aggregates` 45, `peer-scoring` 13, compaction 11. The p50 was 11 ms, the p99 344, and `on_time_share` 81%; 2.6% lacked values. 51 B of memory and 409 B of disk a card and copy | Syncs of the log, beside unpaced compactions, and the host, which took 6% |
-| The same, 60 s | 78f666ee | **The audit failed.** Only the end of its output was kept, which does not name the check | The host took 5% |
-| The same, 60 s with a kill | 78f666ee | 162 µs; a p50 of 16 ms and a p99 of 272. 60 to 100% of each second's replies lacked values before the kill, and nearly all after it. The audit passed | Syncs of the log, on a calm host |
+| The same, 60 s | 78f666ee | **The audit failed.** Only the end of its output was kept, which does not name the check. Three overloaded runs with 1.5 million cards, on 8 to 14 cores, then passed theirs | The host took 5% |
+| The same, 60 s with a kill | 78f666ee | 162 µs; a p50 of 16 ms and a p99 of 272. 59 to 100% of each second's replies lacked values before the kill, and nearly all after it. The audit passed | Syncs of the log, on a calm host |
 | Nine of 8 vCPUs, and one caller | 60848e90 | The caller reached only 61,000/s. The audit passed, with 3.6 million values | The caller's VM lost 46% to its host, and sent 186 MB/s through its tunnel |
 | The same, and four callers, for 120 s with a kill | 60848e90 | One caller's results were collected, and its audit passed: a p50 of 32 ms, a p99 of 133, and `on_time_share` 21%. Values were missing only 2 to 6 s after the kill, for up to 15% of a second's requests | Slower machines, and waiting for them: see below |
 
