@@ -346,7 +346,7 @@
         <version>3.14.1</version>
         <configuration>
           <compilerArgs>
-            <!-- Otherwise each concatenation generates classes at its first use, which for an error's message is on a request's thread during a fault. See journal/late-seconds.md. -->
+            <!-- Otherwise each concatenation generates classes at its first use, which for an error's message is on a request's thread during a fault. See journal/decisions/late-seconds.md. -->
             <arg>-XDstringConcat=inline</arg>
           </compilerArgs>
         </configuration>

@@ -1,57 +1,0 @@
-# The calibration corrects as little as some explanation of the counts allows
-
-## Problem
-
-During a finding, the gate forced the payments outside risen segments to an anchor's level. That took a new feature for an attack (gate-11, 2.4 times the fraud rate). Other defects were in the [independent check](check-0.4-gate.md).
-One model wrote the traffic, the gate and these measurements. Each figure is one run.
-
-## Choices
-
-| Bug | Choice | Other options |
-|---|---|---|
-| gate-11, learning-4 | The counts may be about all payments, or about those that have not moved apart since the anchor or since the exposure's model. The factor is the one nearest to 1 in that range, or to the last factor during a finding. Features that an anchor lacked are masked, which deleted three special cases | Preferring the exposure model's level passed a stale factor of 1.31. A likelihood test on sampled frauds was estimated to lack power with 150 of them, and was not built |
-| gate-12 | A factor under 5% is not applied. Ordinary scores rise only as far as their own share of the frauds supports | Not measured apart on the matrix |
-| gate-13 | A losing source's frauds are also compared with the exposure's model | |
-| gate-14 | Four fifths of the level's jumps are small, and a fault's prior is 0.3% a day, not 1% | Either alone still gave a false finding, as did smaller jumps and a higher least drift |
-| K9 | A declared fault publishes the anchor again, if the candidate has learned a segment from it | |
-| admin-26 | With one source, a plain `models resume` waits for twice the median delay | Waiting only while the cause is ambiguous gave 0.17. Ignoring the command would break its documented use |
-| K20 | A new merchant's only source is assumed to be its only one, if that already exceeds the usual rate | In six runs, the highest ratio fell from 1.7-2.8 to at most 1.25. A risky merchant that every source covers gives 0.7 for a day longer, or until a weekly file. `--all` declares that |
-
-A fault of every source whose labels return was briefly served at 3.3, since likelier jumps explained the return. It is now judged at the level before it.
-
-## Tuning
-
-Seeds 1 to 48 without the 10 in which a merchant joins, and with recorded candidates.
-
-| Variant | Days off by over 1.25 | Mean absolute log ratio |
-|---|---:|---:|
-| The learner alone | 24.0% | |
-| The new calibration | 11.9% | 0.110 |
-| With gate-14's priors | 12.0% | 0.108 |
-| With the 5% rule for every factor, and the later fixes | 12.3% | 0.108 |
-| That with 0.3 of the level's error in the tolerance | 11.8% | 0.105 |
-| The row before without weekday factors, postponed days, redundancy by source, an estimated drift and the wait for another source, all at once | 13.9% | 0.115 |
-
-Without any of the level's error, noise moved a calibrated model by 8%, so half of it counts. The five mechanisms stay; they were not removed one at a time.
-
-## Fresh seeds, from 2001
-
-The matrix now also has one source, a policy, a null feature and a signal that overfits, so the earlier figures are not comparable. Release 0.3.1 was not run on it.
-
-| | Without declarations | With true ones |
-|---|---:|---:|
-| Runs | 50 | 49 |
-| Days off by over 1.25 | 9.5% | 7.6% |
-| The same for the learner's own candidates | 18.9% | 18.5% |
-| Runs with a day off by over 1.6 | 10 | 7 |
-| Real changes followed within 7 days | 19 of 25 | 21 of 25 |
-
-## Open
-
-- The targets with declarations, 5% and no run above 1.6, are missed. Most skewed runs are pilots.
-- After an import, a pilot's unmatched labels were a finding for weeks, which held 16 days of seed 2047 and 19 of seed 2039. A [later check](check-0.4-gate-plain-traffic.md) fixed that.
-- Seeds 2026 and 2050 have a false `feed_changed` for 24 and 12 days. Both have a large merchant and repeated reports.
-- With one source, a real change without a statement is held where the learner follows it. In seed 2025, a statement during a pilot did not end that.
-- Where a policy declines overfitted scores, the learner's ratio stays near 1.3 (seed 39). The gate measures approved payments only.
-- The gate has about 4,850 lines and 86 constants, against 3,667 and 71 in release 0.3.1.
-- The learner's fits are 80% of a run's CPU time, so neither the matrix nor `CalendarTrafficTest` became cheaper.
