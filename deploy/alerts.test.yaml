@@ -162,7 +162,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: "n1"}
             exp_annotations:
-              summary: The certificate of n1 or its authority expires within 30 days. Replace the authority.
+              summary: The certificate of n1 or its authority expires within 30 days. Run labeljoin certificates renew.
   - name: A bucket that fails for five minutes fires
     interval: 1m
     input_series:

@@ -72,7 +72,7 @@ groups:
         expr: labeljoin_certificate_remaining_seconds < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: The certificate of {{ $labels.instance }} or its authority expires within 30 days. Replace the authority.
+          summary: The certificate of {{ $labels.instance }} or its authority expires within 30 days. Run labeljoin certificates renew.
       - alert: LabeljoinColdStorageFailing
         expr: labeljoin_cold_storage_failing > 0
         for: 5m

@@ -16,7 +16,7 @@ from checks.traffic import Traffic
 RATE = 60
 RECOVERY_SECONDS = 120
 PROBE_LIMIT_SECONDS = 2.0
-# By docs/log.md, an append that began before the scorer noticed its peers' failure fails after this long.
+# By docs/internals/log.md, an append that began before the scorer noticed its peers' failure fails after this long.
 STALLED_APPEND_SECONDS = 3
 
 Step = Callable[[Session, random.Random], None]

@@ -117,3 +117,19 @@ A scorer that is itself short of CPU sheds too: 11% lacked values in the first 1
 - **Each live row is stored twice,** from the scorer and from the join.
 - **The standby's call** is half of the messages. It could share a packet with the log's append, and needs no reply; the peer network has neither.
 - **Stalls that all copies share.** They get the same rows, so they flush and merge at the same time, and then no hedge helps.
+
+## The rules in release 0.4
+
+| Copy | By default | Stores the rows, and answers |
+|---|---|---|
+| Reader | In the scorer's zone | Every key: with its rows if it has up to 256 in the longest window, and otherwise, or for frauds, with the values |
+| Witness | In the next zone | Only the small keys of those of its batches that the reader may not have fetched yet. It names the batches and cuts that it assumes the reader to have |
+| Standby | In the third | Nothing |
+
+The scorer checks that assumption against the reader's reply, merges the rows by id, and computes the values. If the check fails, or a copy fails or is late by a few milliseconds, the others read every key,
+and any two such answers suffice. The late copy is then the standby for at least a second. A value is missing if two copies have not answered within 200 ms. After that, the slot's deadline is 10 ms until two answer again.
+
+A scorer sends one call for each slot and tick, for all of its threads. A copy divides its keys among *shards*, each with an index, a store and a thread: 2 from 8 cores on, and 4 from 32.
+
+Each thread of a scorer has at most 512 requests in progress. If more have waited for 200 ms without a break, or for 1 s if their caller set `wait_on_overload`, the excess gets no values and reaches the copies through the join.
+A copy refuses batches while one has waited for 200 ms, so an overloaded copy delays no append of the log.

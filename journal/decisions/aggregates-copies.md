@@ -1,5 +1,7 @@
 # Aggregates: copies, and when one may answer
 
+**In release 0.4.** The quorum and its rules for staying in sync hold. Since [aggregates-calls.md](aggregates-calls.md), one copy reads and a second only confirms it.
+
 A value must include every prediction that was acknowledged before its request, count none twice, and survive the loss of a zone without a pause.
 [The design](../../docs/internals/aggregates.md) is a quorum of three derived copies. This page has the options for each part. They were compared by argument and in the
 simulator; none has been timed against another yet.

@@ -1,5 +1,7 @@
 # Point-in-time aggregates for imports and replays
 
+**In release 0.4.** The command computes the values, with its own merge sort. RocksDB, which the first tables name, is gone: see [Speed](#speed) and [aggregates-storage.md](aggregates-storage.md).
+
 ## Problem
 
 An old request reads no copy, so every imported row had missing aggregates. A model trained on history then knew none of them.

@@ -1,5 +1,7 @@
 # Aggregates in the interfaces, and how they are checked
 
+**In release 0.4.** These decisions hold. RocksDB, which the warm-up's row names, was replaced by [a store of our own](aggregates-storage.md#a-store-of-our-own).
+
 An aggregate is an entry of the schema, so the log, the join and the learner carried it unchanged. The price was that every list of the schema showed it as a caller's feature:
 records, exports, the client's schema and the import's columns. The warm-up sent aggregates, got a 400, and gave up. All of this was written and tested by a model.
 

@@ -1,5 +1,7 @@
 # Aggregates: moving slots, and changing the declarations
 
+**In release 0.4.** Moves work as described. The runs used the index on RocksDB; [aggregates-calls.md](aggregates-calls.md) has the faster build.
+
 Slots were fixed on the initial scorers, so a removed scorer left its slots with two copies for good. Aggregates could not be added either. Both need new state that is built beside
 live traffic, and a switch that loses no acknowledged request. A model wrote and tested all of this. The options were compared by argument; only the chosen one was built.
 
@@ -43,3 +45,14 @@ Nine to twelve nodes shared four cores with the client.
 |---|---|
 | `checks local aggregate-faults`, seeds 1 and 2 | 407,693 and 396,173 values, of which 69% had one right answer. None was wrong. None was missing, but after the full restart and on a paused or cut-off node's own calls |
 | `aggregates add` over 1.16 million predictions, with the starter set, six scorers and 1,500 payments a second | 128 s, with the cores saturated: about 22 µs for each row and copy. 3% of the payments lacked a key's values meanwhile, in a run that began with two copies still catching up |
+
+## The steps in release 0.4
+
+| Step | Requests go to | It ends when |
+|---|---|---|
+| Build | The old slots | The new copies have read the join, on threads of their own, and are in sync with each other |
+| Write to both | Both. A request has values only if two copies of each have stored it | Two copies of each old slot know this epoch, 4 s have passed, and the new copies have applied a flush from then |
+| Serve | The new slots. The old stores are deleted | |
+
+A copy answers only a batch of its node's newest epoch. Whichever side is behind gets the placement from the other, and the batch is sent again, so scoring needs no controller.
+The quorums of two successive epochs share a copy, so a scorer cannot keep reading an old slot once a request has bypassed it. A restarted copy asks the controller for the epoch before it answers.

@@ -1,5 +1,8 @@
 # Aggregates: hot keys and floods
 
+**In release 0.4.** The bounds hold, but the findings on RocksDB and the figures predate [the present store](aggregates-storage.md#a-store-of-our-own). [Shedding](aggregates-calls.md#overload) has
+replaced the behavior under overload.
+
 The question was whether one merchant with 15%, a device with 1,000 payments a second, or keys that never repeat make a node hot or its memory unbounded. A model read the code for unbounded state, and then measured.
 
 ## Found by reading

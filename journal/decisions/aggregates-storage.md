@@ -1,5 +1,8 @@
 # Aggregates: rows in a B-tree, not tiles
 
+**In release 0.4.** A small key is a packed list and a large key a B-tree, both in [a store of our own](#a-store-of-our-own). The first sections describe the earlier pages in RocksDB, which is no
+longer a dependency.
+
 The plan was a packed list for a small key, and tiles of summed rows for a large one. Working through the contract gave tiles four special cases:
 
 - Adding to a tile is not idempotent, and a row arrives up to three times: from its scorer, from a peer and from the join.
@@ -99,3 +102,18 @@ Of 29 µs, answers are 9, other requests 3, the join's rows 3, compaction and th
 - **Large keys:** 0.6 of them cost as much to answer as the 2.4 small ones. The distinct count of a minute is rebuilt every 1.5 s, which reads 40 rows for each row that arrives. The profile is otherwise flat, and mostly cache misses in `Rows.findRow`.
 - **Compaction** is a fifth to a third. Each row is written twice, since the join repeats it, and then merged about twice more.
 - **Disk:** a list takes about 23 B a row and 20 B a key. The 24 B need keys with many rows, or shorter hashes of keys.
+
+## The store in release 0.4
+
+Each shard of a copy has a `HashStore` in `aggregates/` of the data directory: a log-structured map whose sorted runs are ordered by the keys' hashes. It holds keyed hashes of keys, ids and counted values, and the numbers that are summed.
+It has no write-ahead log, is flushed at least every 30 s, and names the cut that it reflects. Every bucket has a checksum, and a copy with a damaged store is rebuilt from the join.
+
+| Operation | Work |
+|---|---|
+| Store a row | An append to the key's value in the memtable, without a read |
+| Read a small key | A filter of each run, and one bucket of each run that has the key. The scorer applies the appended rows to the key's list, as a compaction does |
+| Read a large key | Its B-tree by time and id is cached in the heap. Inner pages have their children's counts, sums and maxima, so these are exact at any size. Views keep the totals of each window's middle, and a sketch of its distinct values that is rebuilt when the window has moved by about a 30th |
+| Find an attempt with another time | A large key also stores the time of each request id, for `dedupe_window` |
+| Miss the page cache | The kernel fetches the bucket, and a timer tries that batch again. Other batches go on. A run whose reads have long been hits is read through a mapping |
+| Compact | Runs are merged when their sizes are close, or when their extra reads have cost as much as the merge. Compaction is paced at three times the rate of writes, or 10 MB/s a shard, so that it leaves the disk to the log |
+| Expire | A merge of all runs drops the rows that are older than their longest window and two retry horizons, and those of expired predictions. It runs after a day, or a 64th of `retention` if that is shorter, and more often for short windows |

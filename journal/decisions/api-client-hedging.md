@@ -1,5 +1,7 @@
 # Hedging in the Java client
 
+**In release 0.4.** The client hedges as described. It also sends fewer batches to a scorer that is slow but not silent: see [hedge-delay.md](hedge-delay.md).
+
 ## Problem
 
 A paused scorer keeps its connections open, so only the caller can avoid it. The target is at most 100

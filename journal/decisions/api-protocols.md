@@ -1,5 +1,8 @@
 # The cost of HTTP and gRPC
 
+**In release 0.4.** HTTP keeps these fast paths. gRPC no longer runs on grpc-java's server ([grpc-on-frames.md](grpc-on-frames.md)), sockets are polled at the log's tick
+([commit-path.md](commit-path.md)), and the thread count follows the load ([client-threads.md](client-threads.md)).
+
 ## Problem
 
 The whole pipeline has 65 µs of CPU per HTTP request and 12 µs per authorization on a gRPC stream.

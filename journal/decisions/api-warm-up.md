@@ -1,5 +1,7 @@
 # Warming up the scoring path
 
+**In release 0.4.** The warm-up still uses the real servers. It now also [warms the log, for up to 6 s](thread-priorities.md#warm-up), and [a private index of aggregates](aggregates-interfaces.md).
+
 ## Problem
 
 In a probe made before the design, a cold JVM under full load had a p99 of 600 ms for 3 s. A restarted

@@ -1,5 +1,7 @@
 # Backup and restore
 
+**In release 0.4.** The design holds. Each cluster now has its own backups in a location, and a copy of the data directories needs `recover-copy`: see [explicit-lineage.md](explicit-lineage.md).
+
 ## Problem
 
 The only backup was a copy of every stopped data directory. It needed downtime and the identity directories, brought revoked tokens back, used cut numbers twice,
@@ -50,3 +52,30 @@ the second cost, and are the next step; only the chosen option was built.
 A backup cannot know of a later revocation, so a restore issues new tokens and a new authority. Watermarks needed one flag per source: a connector's batches already carry
 their offsets, and the controller already refuses one after a gap. A scorer of a restored cluster answers 503 until it has that flag and the backup's model, since the
 defaults of a new cluster would have accepted a watermark and scored with version 0.
+
+## The steps in release 0.4
+
+| Step | What happens |
+|---|---|
+| Offsets | The controller reads the connectors' offsets and then flushes, so the cut has every label before them |
+| Cut | It announces the next cut as the backup's. Each partition's owner writes an extra checkpoint there, so the log is not needed |
+| Metadata | The controller reads the metadata before it makes another cut, and then lists the archive |
+| Copy | The command reads the files through a scorer, four at a time, and verifies each. A damaged one is read from another replica. Meanwhile the cluster deletes none of them, cold objects included. That ends 60 s after the command is killed |
+| Commit | The manifest is written last |
+
+The command prints the cluster's id and its cut, which holds all that was acknowledged before it started. It reads back the files that the location already has, and copies those that are missing or damaged. Only a verified copy replaces a stored file. After a
+failover it starts again with a new cut, at most four times. One backup runs at a time.
+
+A listing of the location may lag, since the object `indexes/CLUSTER_ID` names every backup. A read must return an object's latest content. Nothing is deleted until
+that object is `--keep` old, since it may lack an earlier backup.
+
+If a write fails, as in a full location, the command deletes the expired backups that are older than the newest intact one, and tries once more.
+
+`backup prune` deletes the expired backups by this machine's clock, and needs no cluster. Each cluster's newest intact one stays, since it may be its only copy.
+`--include-newest` deletes it too once it has expired; do not use that while a backup runs. `--cluster ID` limits the command to one cluster. `backup` itself deletes
+another cluster's backups only once all are older than `retention`, so that none can be restored.
+
+- The new numbers rest on the wall clocks of the new coordinators. A cluster can be restored for 16 years after its first `init`.
+- A directory keeps all objects side by side, and lists them slowly beyond some 100,000.
+
+After a restore, cut numbers continue from the milliseconds since the first `init`, and version numbers from four times the seconds.

@@ -1,5 +1,8 @@
 # Telling a broken feed from an attack
 
+**In release 0.4.** These checks still watch each partition. Only a spike of fraud labels defers rounds, and an outage stops publishing alone. Changes of a whole source are judged by
+[the nowcast](gate-nowcast.md), which also takes declared calendars.
+
 ## Problem
 
 A feed whose labels stop while its watermark advances teaches the model that fraud has ended. One

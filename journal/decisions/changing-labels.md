@@ -1,5 +1,8 @@
 # Changing delays, reversals, cold starts and declines
 
+**In release 0.4.** The forests for each step and the delay prior hold. An explicit policy has replaced the probes of a blocked attack ([exploration.md](exploration.md)), and
+[the nowcast](gate-nowcast.md) bounds the mean score.
+
 Figures are predicted over true fraud rate, in memory and without the [gate](../../docs/gate.md), on tuning seeds 1 and 2. The streams have 5,000 payments a day and 1.5% fraud.
 
 ## One maturity forest for each step

@@ -1,5 +1,7 @@
 # Batching at the client or at the writer
 
+**In release 0.4.** The intervals hold. The writer's tick is now 3 ms, and is shared with the polling of sockets: see [commit-path.md](commit-path.md).
+
 **Problem.** At 40,000/s the log's cost is per message, not per record (log-group-commit.md). With the client's 1 ms batches, three
 writers each sent a batch to two peers every 4 ms: 1,000 gRPC messages and 1,500 appends a second. The threads for peers, commits and
 clients took 29 µs of 67 per authorization.

@@ -1,5 +1,8 @@
 # Cold storage: blocks in a bucket, read without blocking
 
+**In release 0.4.** The design holds. An uploaded file now has only blocks that expire together, and the mixed objects of 0.3.0 are rewritten once: see [explicit-lineage.md](explicit-lineage.md) and
+[the last section](#changes-since-release-030).
+
 ## Problem
 
 622 billion predictions took 168 TB of NVMe on 36 joiners, for work that needs 4 cores. 78 of a prediction's 87 bytes are its block, which is read
@@ -64,9 +67,27 @@ A billion predictions, and local state larger than the page cache: the object se
 | Late label | The index names a row, and one ranged read of about 2 KB confirms it: the ids of its 64-row miniblock. From a batch's third miniblock of a block on, or if the ids are free text, all the block's ids are read. The join stops at the first label that needs a read, starts the reads of up to 16,384 queued entries together, and resumes |
 | Look-up | One ranged read of the block. An unknown id needs none |
 | Training and exports | A cursor reads its blocks ahead. Training reads only the sampled blocks, and those with a row that has had a fraud label |
-| Erasure | A file that has both expired and live rows is downloaded, [rewritten](../../docs/join-storage.md#merging-and-expiry) and uploaded again |
+| Erasure | A file that has both expired and live rows is downloaded, [rewritten](../../docs/internals/join.md#storage) and uploaded again |
 | Deletion | Every hour, or 1/180 of `retention` if that is less, an owner lists its objects. It deletes those that no committed checkpoint names or ever can, if it found the same a period earlier |
 
 No thread waits for the bucket. A read that takes twice as long as usual is sent a second time, for at most one read in ten.
 Each partition uses up to 1/128 of the heap for each of its cache, the reads of queued entries, an upload and a training cursor.
 A joiner with an empty disk copies the index, the labels and the hot period from another zone, and nothing from the bucket.
+
+## Changes since release 0.3.0
+
+A partition's owner uploads an old block file as objects of 2 to 8 MiB, and reads them back. The local copies are deleted once a committed checkpoint names the objects. A late label or a look-up then
+takes one ranged read, and an unknown id takes none. Objects that no checkpoint can name are deleted within a few hours. An uploaded file has only blocks that expire within a twentieth of `retention` of each other, so
+it is deleted whole. Any other, as release 0.3.0 wrote them, is downloaded, split and uploaded again once, after the upgrade. The replaced object stays until the erasure of its first row is due. A joiner with an empty disk copies nothing from the bucket.
+
+| Fault | Effect |
+|---|---|
+| Only some joiners fail | Each joiner reads the object `probe` every 5 s. After four failures in a row, its partitions move, if another joiner's probes succeed. It then gets them back after four successes in a row, as it does after a restart |
+| A damaged or truncated reply | It fails its page checksums or its length, and is read again |
+| A lost reply to a write | The same bytes are written to the same key again |
+| An owner fails during an upload | Its successor uploads the file under other keys, and deletes the first ones later |
+| Another copy of the cluster has written objects | Each key names the metadata's commit before its upload. A partition that finds an unknown commit deletes nothing, expired objects included, and the status names the prefix. Remove those objects once the other copy is given up. A key from before release 0.3.1 names no commit, and counts as unknown if its cut follows the upgrade |
+| The bucket has lost an object | The listing finds it, and the status names its prefix. Whatever needs it waits until you put it back, and backups fail unless an earlier one has it. `declare-data-lost` gives up its predictions alone, for up to 256 objects of each joiner in one call. To give up a damaged object, delete it first |
+
+- The change feed reads cold rows cut by cut, so catching up takes at least one round trip to the bucket for each cut that revised one.
+- If a partition splits before its files are uploaded, both halves upload them.

@@ -1,6 +1,9 @@
 # The controller's protocol in release 0.3.0
 
-[The manual](../../docs/control.md) explains the design. This entry records the rules and constants that were chosen, for whoever changes them.
+**In release 0.4.** The election, the heartbeats and the cuts work as described, with [later additions](#changes-since-release-030). The second time for deletion is gone, and the cluster clock never
+steps back with a correction: see [verified-clock-steps.md](verified-clock-steps.md).
+
+[The manual](../../docs/internals/control.md) explains the design. This entry records the rules and constants that were chosen, for whoever changes them.
 
 ## Election
 
@@ -97,7 +100,7 @@ If every zone steps back, nothing expires, no version is published, and a time t
 Data is in `zookeeper/` of the data directory. The server binds the node's host on base port + 3 (client), + 4 (quorum) and + 5
 (election), all with mutual TLS if the cluster has TLS. It has no admin server. The three newest snapshots are kept.
 Followers give up on a silent leader after 1 s. After any failed write the server writes nothing more, and is restarted within the process.
-It is stopped while the node's [disk is stalled](../../docs/faults.md#disks). A write above 384 KiB is committed in parts, and becomes visible with the last.
+It is stopped while the node's [disk is stalled](../../docs/faults.md#survived-without-an-operator). A write above 384 KiB is committed in parts, and becomes visible with the last.
 
 | A coordinator starts with | It |
 |---|---|
@@ -114,3 +117,62 @@ To use a database in `damaged/` again, stop the node and rename that directory t
 
 Every node learns that zxid with its state entries, and writes it to `metadata-position` in its identity directory within about 200 ms. If a coordinator is absent and
 no quorum is running, a starting one first waits 3 s for the other nodes, or 10 s if fewer than a majority answer. Its log says what it waits for.
+
+## Changes since release 0.3.0
+
+On SIGTERM a node stops serving clients, gives its join partitions and then its term to other nodes, and exits within about 7 s. It skips that handover unless a majority of the coordinators keeps running.
+
+Every node sends the controller heartbeats, and the replies carry what has changed: the members, the features, the newest cut. A node is *down* after 1.5 s without one, or once the
+controller's call to it, which is due every 2 s (4 s from 24 members), has failed for 3 s. So a node is up, and a standby reaches it, only with connections in both directions. Without a controller, a node
+keeps its last view and learns from its peers.
+
+The controller polls the log every 250 ms, less often above 125 members, and at once for a flush. After 8 flushes in a row, their cuts are 50 ms apart, or 5 ms for each member if that is longer. It commits a cut if the log has grown or a watermark or frontier has moved. Since
+expiry follows a cut's time, an idle cluster also gets one every 1 to 10 s. The newest cuts are in ZooKeeper, and older ones in the archive. If the archive is unavailable,
+cuts stop once ZooKeeper holds 1,024.
+
+### The lease on the cluster state
+
+A node's copy of the features, sources and tokens may prove a request invalid only while the node holds a *lease*. An operator's command returns once every node has its change or has lost its lease.
+
+| | |
+|---|---|
+| Length | 1.4 s from the request, by monotonic and by wall time, so a suspend of the machine ends it |
+| Renewed by | The reply to a heartbeat, if that controller has started a commit in the last 2.5 s; or peers of another zone that all lack a controller. So two nodes that missed a command and reach only each other keep the old state |
+| Without it | Valid payments are scored. An unknown feature or token gets 503. A watermark, an added partition, an admin call, and a label batch or read with a token first fetch the state of the coordinators and of scorers in other zones, and get 503 if no other zone answers |
+
+### Clocks
+
+A scorer whose own clock is more than 750 ms off uses the agreed time, and `status` names it. While the time is not confirmed, scoring, labels and cuts go on for any time that is in range by either
+zone. Watermarks, other times and `GET /v1/status` get 503, imports stop before they send anything, and no model is published and no feature or policy changed.
+
+A forward step of a node's wall clock may be a suspend of its machine. Its time is then not confirmed, and its writes wait, until the controller or a peer has checked it. If every zone has made the step, cuts pause for about 2 s.
+
+If a watermark from the future is logged all the same, the controller clamps it, and `status` names the partition until its next watermark, which counts as usual.
+
+| Every zone's time is ahead of the cluster clock, and | The cluster clock |
+|---|---|
+| One machine has not rebooted, and has counted that time to within 1 minute. Stopped processes and a suspend count | Follows |
+| Every machine has rebooted, and the step is at most 10 minutes | Follows |
+| It is the first start after a restore or after the upgrade from a release before 0.4, and the step is shorter than `retention` | Follows |
+| None of these holds, as after a long power failure, or a pause of every virtual machine | Is *held*: it goes on from its last time, and `status` reports `clock_step_unconfirmed` with both times |
+
+While it is held, payments and labels of either time are accepted. Expiry and frontiers go by the held time, and watermarks are clamped to it. No trained model is published, and no feature or policy changed.
+A rollback, pin or promotion takes effect at the held time, so a retry of a payment of the later time gets that version.
+
+### ZooKeeper and forks
+
+| A coordinator starts with | It |
+|---|---|
+| An empty directory | Does not vote, and is refilled by a running quorum |
+| Too little free space, or a file that it cannot read | Waits, while the node's other roles run. A file whose reads have failed for 20 s counts as damage |
+| Damage, or content that keeps differing from the leader's digest | Waits until a majority serves and agrees on the content, moves the database to `zookeeper/damaged/`, and goes on as if empty |
+| A database that has every transaction that it has acknowledged, by its position on tmpfs | Votes at once |
+| A database that lacks one | Accepts only a leader that already serves, or that has the newest transaction known to any reachable node. Every node keeps that number in `metadata-position` of its identity directory |
+| No position, after a reboot | The same. It forms a new quorum only while every coordinator answers, or a majority that knows its disks to be current, and none of them is newer than the leader; or after `nodes confirm` |
+
+A later damaged database replaces `damaged/`, and the first is then kept in `damaged-first/`. To use such a database again, stop the node and rename that directory to `version-2`, in place of the current one. A leader from which a majority differs counts as the damaged one, and a leader that a majority cannot connect to stays out of the next election. If a majority still waits on a digest mismatch,
+`-Dzookeeper.digest.enabled=false` on every coordinator lets them serve what they have.
+
+Each term has a random id. The metadata counts its commits and lists the last 200 terms, and every node keeps the history that it has acted on in `cluster/history`. Nodes whose histories
+name different terms for one commit refuse each other's connections, and the status names the refused node. A coordinator follows no ZooKeeper leader that refuses it or lacks commits that
+it knows of, and stops its own server while a majority has the other branch. Both branches are thus kept, until an operator chooses one.

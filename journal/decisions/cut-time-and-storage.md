@@ -1,5 +1,8 @@
 # The time of a cut, and where cuts are kept
 
+**In release 0.4.** Cuts are stored as described. The cluster clock is no longer the median of nodes: [zones agree on it](time-by-zones.md), and it
+[follows only verified steps](verified-clock-steps.md). A clamped watermark no longer stalls its partition ([K35](../bugs/0.3.1/K35-future-watermark-stalls-partition.md)).
+
 ## Time
 
 Cut time expires data and bounds watermarks, and it never moves back, so one wrong reading is permanent. It is the lower median of the

@@ -1,5 +1,8 @@
 # Delay correction and calibration
 
+**In release 0.4.** Each row is still trained on its newest window, with an exposure by features. The cold start now begins from [a delay prior](changing-labels.md#a-delay-prior). The quality gate
+that this entry names is now [a comparison with a constant](imported-history-and-stale-models.md), followed by [the nowcast](gate-nowcast.md).
+
 ## Problem
 
 On the generator, the 1-day window shows 45% of the final fraud, and 20% in the slowest segment. A

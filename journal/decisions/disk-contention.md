@@ -1,5 +1,8 @@
 # The latency at 600,000/s, and the disk that three nodes share
 
+**In release 0.4.** The small syncs, the spare files and `--log-dir` hold. Since these runs, log entries have become [smaller](log-entry-columns.md) and block files are
+[no longer merged](join-write-once.md).
+
 ## Problem
 
 At 600,000/s the p99 of a second was 17 to 35 ms until about 50 million predictions were stored, and then 100 ms to several seconds.

@@ -1,5 +1,7 @@
 # Disks that hang, and calls that fail
 
+**In release 0.4.** The watchdog and the rules for discarding data hold. [The last section](#slow-disks) has the rule for a disk that is slow but answers.
+
 ## Hung disks
 
 An outside check hung the fsyncs of a node that was controller and ZooKeeper leader. The archive's client shared a loop with the local replica, so no cut was
@@ -77,3 +79,10 @@ A failed call says nothing about a file: it is not taken for absence, damage or 
 | A scorer deletes a model file | A schedule that does not name it |
 
 A node that cannot read `log/state`, or a position in its identity directory, does not start.
+
+## Slow disks
+
+A **slow** disk of a joiner or coordinator makes it give up its join partitions, and `status` calls it stalled. Its ZooKeeper server goes on. That is when five syncs of one byte in a row have each taken over 500 ms, and 8 times as long as those of the other zones.
+It gets partitions again 30 s after that has ended, or within 10 s if a joiner or coordinator of another zone is down or slow as well.
+
+A node that cannot write its positions to its identity directory logs that, and acknowledges no archive file until the writes succeed.

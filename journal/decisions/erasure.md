@@ -47,3 +47,17 @@ The check in `erasure-check.md` found that the command could report success and 
 - The store's test failed after splits: the id index was asked to prefetch the hash of a tombstone outside its range.
 - A table's write buffer is inline in the manifest, and never expires on a quiet cluster. A purge therefore flushes each buffer first.
 - The auditor took a revision of another client's prediction for a repeat, since it does not know that client's features.
+
+## The steps in release 0.4
+
+| Step | What happens |
+|---|---|
+| Select | The joiners compare each record with the value's keyed hash. The controller commits the ids |
+| Log | A scorer appends a tombstone for each id. The shuffle gives it to every partition, since any may hold an alias of the id |
+| Apply | The id's partition marks its rows with that cut. Clients' reads omit them at once, and the aggregates and the trainer get a removal with the cut's other changes. A partition that replays the log answers no client before it has applied that cut |
+| Purge | Once the trainer's checkpoint has passed the cut, and 3/64 of `retention` too, each partition rewrites its files. The trainer's earlier checkpoints are deleted by then |
+
+- The erasures of each 64th of `retention` rewrite every partition's labels and aliases once, and the block files that hold an erased row or were inherited in a split.
+- A large key's `max` and `distinct_count` keep an erased value until it leaves the window. A discarded write counts in aggregates until its cut is applied.
+
+Another id has an erased id's 64-bit hash with a chance of one in 10^19. For 3/64 of `retention`, a repeated `--feature` selects the same ids again.

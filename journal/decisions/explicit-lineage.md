@@ -27,3 +27,12 @@ Five open bugs came from guessing where data is from. Each guess had two situati
   and never download again.
 - **Manifests after `declare-data-lost` have the note `data_lost_until_cut`** (K28b). Only a lost row could identify its repetition, so the counts cannot be made exact; the
   [attempt](../bugs/0.3.1/K28b-lost-payment-counts-twice.md) broke two other cases. `ColdBlocksTest.aLostPaymentThatIsScoredAgainLooksLikeANewUseOfItsId` builds a retry and a new use whose surviving files are equal, so both get an example. The note has no range of event times, since a lost part of the log or a lost partition has none that survives.
+
+## What the nodes detect in release 0.4
+
+| What went back | What the nodes do |
+|---|---|
+| Every data directory | ZooKeeper waits for the newer data. Scorers go on logging, with the current tokens |
+| The same, without `metadata-position` in the identity directory | The node refuses to start, and names `recover-copy` |
+| The data directories of every coordinator, while another node has newer data | ZooKeeper waits, and no log is truncated. Stop that node before you recover from the copy |
+| Data and identity directories, while every node with newer data was down | They wait for the other zones. If every coordinator went back, or after a wrong `nodes confirm`, they form a quorum on the older history. When a newer node returns, the two sides refuse each other, and the status names it |

@@ -1,5 +1,8 @@
 # New fraud patterns as additive terms
 
+**In release 0.4.** Patterns are still additive terms. The trees for recent periods are [deleted](blended-boosting.md), and [the nowcast](gate-nowcast.md) has replaced the quality gate that this entry
+names.
+
 ## Problem
 
 The learner closed 92.5% of the log-loss gap from the 1-day window to the oracle on one unused seed, against

@@ -1,5 +1,8 @@
 # Segments, and a single source, in the gate
 
+**In release 0.4.** Segments are still compared with a reference model. The mean score, also with one source, now follows [the nowcast](gate-nowcast.md), and no change matures into a baseline.
+[gate-calibration.md](gate-calibration.md) has the present rules and figures.
+
 ## Problem
 
 A source that swapped `fraud` and `legit` left a risky segment at 0.26 of its true rate in one cluster run of three. And with one source of fraud labels, the gate only warned.

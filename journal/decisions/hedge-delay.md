@@ -1,5 +1,7 @@
 # The hedge delay
 
+**In release 0.4.** The delays of 12 and 8 ms are minimums, and the delay [follows the latency](#following-the-latency). The log's tick is now [3 ms](commit-path.md).
+
 ## Problem
 
 A gateway's call waits for the log's 4 ms tick, so its p99 is 10 to 11 ms. A delay of 8 ms hedged ordinary calls. That costs the nodes CPU time,

@@ -1,5 +1,8 @@
 # Constants, tokens and removed nodes
 
+**In release 0.4.** Constants, tokens and removed nodes work as described. Any node can now be [replaced](node-replacement.md), the [configuration has versions](versioned-configuration.md), and
+releases from 0.4 on [can run together](rolling-upgrades.md).
+
 ## Problem
 
 Reviews showed three faults with one cause: what the cluster must agree on lived in a file that operators edit, or nowhere. Rotating a token with jq 1.6
@@ -37,3 +40,8 @@ certificate's common name. A node that lacks the section serves only coordinator
 
 A 0.2.0 node closes a connection with another protocol version without a word, which looks like a node that is down. So a starting node follows silence with a
 hello in the old version, and exits before any component has opened its data if that is answered.
+
+## A change of the tokens in release 0.4
+
+Each change has reached the live nodes when the command returns, and others get it when they reach any peer. Until then they check only scoring, the status and the metrics by their old tokens, and answer other calls with 503. A scorer that reached no other scorer for a second fetches the tokens before it scores again. A revocation also ends the calls in progress:
+a request whose body has not arrived, a stream of batches after its pending replies, and a streamed read. A node with an empty disk answers 503 until it has received the tokens.

@@ -1,5 +1,7 @@
 # Block files that grow with their partition
 
+**In release 0.4.** The limit on a block file's size holds, but files [grow to it](join-write-once.md) and are not merged.
+
 ## Problem
 
 No run can reach a real deployment's size, so the structures were followed through on paper: 40,000 authorizations a second for 180

@@ -1,5 +1,7 @@
 # Id index: an ordered hash table on disk, with filters that are never stored
 
+**In release 0.4.** The tables and their filters hold. Those that have left the dedupe window now move into [three levels](join-index-levels.md).
+
 ## Problem
 
 Every record must be checked against the dedupe window without a read, and every label must find its row among hundreds of millions.

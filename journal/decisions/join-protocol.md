@@ -1,6 +1,9 @@
 # The join's protocol in release 0.3.0
 
-[The manual](../../docs/join.md) explains the design. This entry records the rules and constants that were chosen, for whoever changes them.
+**In release 0.4.** Placement, shuffle, checkpoints and the archive work as described, with [later additions](#changes-since-release-030). Scoring no longer reads logged answers from the join: see
+[old-requests.md](old-requests.md).
+
+[The manual](../../docs/internals/join.md) explains the design. This entry records the rules and constants that were chosen, for whoever changes them.
 
 ## Partitions
 
@@ -96,3 +99,21 @@ same copying and scrubbing code as checkpoints, and need no controller.
   digests, lists only the buckets that differ, and copies what it lacks.
 - A deletion is a bound per directory that only rises. Coordinators adopt the higher bound before they copy anything, so
   an older disk cannot bring a deleted file back.
+
+## Changes since release 0.3.0
+
+On a nearly full disk, an owner writes a checkpoint as soon as the entries would take a quarter of the space above 256 MiB, and waits for its commit.
+
+| Fault | Effect |
+|---|---|
+| The owner has under 256 MiB free, or its store fails or stalls for 15 s | Its partitions move. A long cut is no stall, and neither is a wait for another partition |
+| The owner reaches no scorer that has a log stream | Its partitions move after 15 s, and return once such a scorer answers |
+| A joiner's free space above 256 MiB is under a tenth of its copies | Copies move to the joiner of its zone with the most space. A joiner takes one only if a fifth remains free, unless a lost copy has no other place |
+| Every joiner fails on one record or label, through a bug | The join waits, and `status` names the entry. Once it does for two joiners, or the only live one, `join quarantine ENTRY --yes` skips it, also in each replay. Its bytes stay in the owner's directory `quarantine` until you delete them; neither expiry nor `erase` does |
+
+A look-up goes to one owner, and is retried for 10 s. A scan, such as an export, has a cursor in every partition, and ends only when each has sent its last page. If an owner fails
+after its first page, the scan fails, so export by `shard` or time range to limit what is repeated. A joiner gives the cursors of exports a quarter of its heap, and refuses more with 503. Builds of aggregates, and the scans that follow the cuts, have separate limits.
+If only the reader's link to an owner is broken, another joiner relays its reads. A consumer may read as slowly as it needs to, within the time to leave a reply unread.
+
+A backup lists the archive on all zones but one. A coordinator with an empty or older disk, which `archive-position` in its identity directory exposes, or with a damaged file, does not count until it has
+copied what it lost. So while another zone is down as well, a backup fails. One that has rebooted counts once it has compared its files with both others, or after `nodes confirm`.

@@ -1,5 +1,7 @@
 # Join state: stable row ids, and labels filed by row
 
+**In release 0.4.** Row ids and the filing of labels hold. A prediction now [expires only after its last example](expiry.md), and block files are [not merged](join-write-once.md).
+
 ## Problem
 
 A partition holds far more predictions than fit in memory, and most never get a label. The trainer reads a time slice of every

@@ -1,6 +1,8 @@
 # The join store's layout in release 0.3.0
 
-[The manual](../../docs/join-storage.md) explains the design. This entry records the files, encodings and constants that were chosen, for whoever changes them.
+**In release 0.4.** The encodings and the index hold. [The last section](#changes-since-release-030) has the files that were added, and the present periods of expiry.
+
+[The manual](../../docs/internals/join.md#storage) explains the design. This entry records the files, encodings and constants that were chosen, for whoever changes them.
 
 ## Files
 
@@ -81,3 +83,31 @@ Files are dropped whole, once all their rows had expired (blocks: by `dedupe_win
 times, as imported history does, is rewritten without its expired records once the oldest has waited a twentieth of `retention`. So disk
 use levels off somewhat above one `retention` of data, and it grows while the trainer does not advance. A training query about
 earlier cuts gives its original result or `EXPIRED`.
+
+## Changes since release 0.3.0
+
+Files consist of checksummed pages of 1 KB, and no byte of one is ever changed. A manifest lists those of a checkpoint. The newest block file grows across checkpoints, so a block is
+written once. Each checkpoint pads it to 4 KiB and names its length by a hard link, `NAME_vSIZE_CHECKSUM.blocks`, and a replica copies only the new bytes. So the data directory needs a file system with hard links.
+
+| Extension | Content |
+|---|---|
+| `held`, `aliases`, `conflicts` | Labels without a prediction, aliases, and an alias's conflicts beyond 64 |
+| `uses` | The id hash and time of each prediction that has had a label, for three times `retention` |
+| `late` | A copy of each label event that is dated after its prediction's `dedupe_window`, for a later use of the id |
+| `labelids` | For a row beyond those 64, a tree over its label ids, so that an event reads one path |
+| `tombstones`, `erased` | The hash of every erased id of the cluster, and this partition's erased rows |
+| `journal`, `cuts`, `expiry` | What each cut changed, its time and frontiers, and its expiry time if that is postponed |
+
+A block file ends at 128 MB, or up to 2 GB in a large partition, or after 1/36 of `retention`. Other files of similar size are merged in the background. A prediction is *live* until a cut's `expiry_time` passes it.
+
+A file is deleted once all its rows had expired at the trainer's checkpoint, and 3/64 of `retention` has passed for reproductions. One that mixes times is rewritten without its expired rows after a fortieth of `retention`. So disk use
+levels off somewhat above one `retention` of data, and it grows while training does not advance.
+
+These limits were measured on releases 0.1.0 and 0.2.0, except that of label ids:
+
+- CPU per prediction rose by about 0.8 µs from 10 to 320 million rows in one partition. Larger partitions have not been measured.
+- Load history in roughly ascending time. In random order the results are the same, but every training round reads the key columns of all its blocks.
+- One partition applies all events of one id, at about 110,000 a second, or 3,000 to 6,000 a second if one payment has 50,000 label ids. A prediction claims its held events within one cut: ten million delayed that cut by 87 s, and kept 4 GB of
+  files meanwhile. Scoring does not wait.
+- Free text is not compressed, and neither is a feature in a block where under a quarter of its values are present.
+- After a split, both halves keep the inherited blocks until they expire.

@@ -1,5 +1,8 @@
 # Watermarks for a Kafka topic
 
+**In release 0.4.** The two rules for a watermark hold. The cluster now [stores the offsets](source-positions.md) too, and [derives the watermarks](source-facts.md) from them. The first rejected
+message holds its partition.
+
 A watermark that is too high makes the model train on missing fraud, and one that never moves stops training. The connector has to
 tell an idle partition from a blocked one.
 

@@ -1,5 +1,7 @@
 # Throttling labels
 
+**In release 0.4.** Replies are still delayed to limit the rate. The base rate now also falls with the join's lag, on a scorer that scores nothing too, which closes the gap in the last paragraph.
+
 ## Problem
 
 A replay sent 8.6 million labels in 10 s, and the p99 of scoring rose to 105 ms. Labels already had their own connections and a small

@@ -1,5 +1,7 @@
 # Reaching and measuring the benchmark's steady state
 
+**In release 0.4.** The schedule holds. An old payment now [gets the version of its time](old-requests.md), so `replay` names `model_version`. Gateways pipeline their HTTP requests.
+
 **Problem.** The benchmark needs 20 million pending predictions with all five windows closing. At
 40,000/s, sending them on time takes 500 s, and the cluster clock does not stop for a preload.
 

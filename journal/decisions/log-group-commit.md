@@ -1,5 +1,8 @@
 # Group commit of the log
 
+**In release 0.4.** Writers are still aligned to a tick. It is now 3 ms, includes the polling of sockets ([one-tick.md](one-tick.md)), and ends when the last thread has scored
+([commit-path.md](commit-path.md)).
+
 ## Problem
 
 The whole pipeline may use 32 µs of CPU per authorization at 40,000/s, with a p99 under 10 ms. The first log used 34 to 39 µs by

@@ -1,6 +1,9 @@
 # The log's protocol in release 0.3.0
 
-[The manual](../../docs/log.md) explains the design. This entry records the rules and constants that were chosen, for whoever changes them.
+**In release 0.4.** Streams, barriers and repair work as described, with [later additions](#changes-since-release-030). The tick is now [3 ms](commit-path.md), small commits
+[share a block](log-small-commits.md), and the log [leaves more free space](disk-space.md).
+
+[The manual](../../docs/internals/log.md) explains the design. This entry records the rules and constants that were chosen, for whoever changes them.
 
 ## Streams and groups
 
@@ -128,3 +131,31 @@ overtake their acknowledged records.
 
 Metrics: `labeljoin_log_commit_seconds`, `labeljoin_log_stored_bytes`, `labeljoin_log_streams` and
 `labeljoin_log_repaired_bytes_total`.
+
+## Changes since release 0.3.0
+
+To share fsyncs, a busy scorer reads its sockets every 3 ms, at the same instants as the others, and sends one batch when those requests are scored. An idle one sends at once.
+A commit waits up to 1 ms for a batch that is due, and a scorer's own batch up to a round trip. The batches of a distant zone join the next commit.
+
+The controller replaces a group when a member drains, or has been unable to write for 20 s, provided that a spare scorer exists. It also replaces a group that has held part of an interrupted call for 20 s, which releases the files with that part.
+
+If no group has had two usable members for 20 s, the controller forms one from two scorers in different zones and an absent third. Scoring then resumes, while watermarks wait for the old groups.
+
+The log is truncated 5 s after the join has checkpointed a cut in two zones, also cut by cut through a backlog, and after a change of the controller. From its start until the controller has polled it, a replica discards nothing for a peer's truncation or
+deleted group, since that peer may be newer than the metadata and the join.
+
+Each commit takes one fsync, and then writes its position to tmpfs, where it exposes any older disk until the machine reboots. The identity directory and the peers
+get that position in the background, and expose most older disks after a reboot.
+
+| Event | The replica is up to date again after |
+|---|---|
+| A restart of the process | It has copied from each member that answers within 3 s, and from at least one |
+| A reboot | It has copied from both other members. After `nodes confirm`, as for a restart |
+| An empty or older disk, or damage to `state` or the end of the log, at a start | A refill from both other members, which must not be suspect |
+| Damage to the rest of the log at a start | The same, or every peer has answered and it has copied the lost range from any |
+| Damage that a read or the scrubber finds | It has copied the lost range from any peer, or can read it again, also after a restart |
+
+In `log/`, each `.wal` file holds checksummed commits and is preallocated to at most 64 MiB. Small commits share a 4 KiB block, and each also writes a copy of it, from which a start repairs a torn write.
+`state` lists the files, groups and positions. `reserve` is deleted on a full disk, so
+that `state` can still be saved. The log leaves 64 MiB free. Only the join's checkpoints truncate it, so on a joiner's disk it leaves 256 MiB plus its own size, up to 2.25 GiB in all. Below that it
+keeps no file for reuse.

@@ -1,5 +1,8 @@
 # How a scorer knows the current model version
 
+**In release 0.4.** Freshness works as described, but only a peer of another zone counts. The late announcement that was left open is [fixed](../bugs/0.3.1/K14-version-announced-late.md), and each
+scorer keeps [every retained version](old-requests.md).
+
 ## Problem
 
 A retry must get the same version from any scorer, with no coordinator on the scoring path. A scorer

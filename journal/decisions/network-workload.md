@@ -46,3 +46,17 @@ Three nodes and the driver shared four saturated cores of a busy VM, so no run h
 
 At these rates most of that is the fixed cost of each tick, and of the driver's wake-ups. Neither the learner nor the monitors of scores and features stood out with 200 inputs. The generator takes 2.5 µs for a payment's values, and 0.9 µs in the
 reference workload, which is 0.2 and 0.4 cores at 80,000 and 400,000/s. So it was left as it is. Only a run at full size can show what limits the rate.
+
+## The workload in release 0.4
+
+| Part | What it is |
+|---|---|
+| Payment | 144 floats, 8 strings, and the ids of a card and its device. Cards are uniform, with 0.4 devices each; 2% of payments have a new card and device |
+| Aggregates | 48: count, sum, maximum and distinct count over 1m, 1h, 1d and 30d, for the card, the device and the merchant. `--no-aggregates` omits them, to measure their cost |
+| Model | 500 full trees of depth 8 over all 200 inputs, generated from the seed and imported. The learner trains a candidate every minute |
+| History | `--past-payments` (4) of each card over 28 days, with labels and without aggregates. All but the newest million have only their ids and amount. With 0, a run on `--url` uses an earlier run's history |
+| Bursts | For 5 s of every 10, one device gets 1,000 payments a second, or a quarter of a lower rate |
+| Repeats | 2% of requests also go to another zone at once. 0.5% are sent again within 30 s, and those calls are not measured |
+
+The streaming audit also reads the record of every live payment, and compares aggregates with rule 14: the card's and device's of every payment in a burst and of 20,000 others, and some of their merchants'.
+That takes 5 bytes for each of the client's live payments, and under 1 for each payment of the run. Another client's live payments only raise the upper bound, and a cluster that had data has none.

@@ -1,5 +1,7 @@
 # One tick for polling, replication and commit
 
+**In release 0.4.** There is still one tick. It is now 3 ms, and has no polls in between: see [commit-path.md](commit-path.md).
+
 ## Problem
 
 With gateway callers, `peer-scoring` and `log-commit` took 28 to 34 µs per call at 40,000/s on an 8-core VM, twice as much as with batches. A `client` thread polled every 2 ms and

@@ -1,5 +1,7 @@
 # Overload
 
+**In release 0.4.** [One shedder and one pool](#one-shedder-and-one-pool) is the present design. The earlier sections describe the two rules that it replaced.
+
 ## Problem
 
 A lane that is short of CPU queues requests in its socket buffers, where no limit on accepted requests

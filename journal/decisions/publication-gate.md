@@ -1,6 +1,7 @@
 # A gate that does not trust the learner
 
-Its anchor no longer decides the level: see `gate-nowcast.md`.
+**In release 0.4.** [The nowcast](gate-nowcast.md) has replaced the anchor and the baseline as the bound on the mean score, and no change matures any more. The correction by one factor, the checks of
+segments and partitions, and the warning on high scores without labels remain. The thresholds and figures below are of release 0.3.0.
 
 ## Problem
 

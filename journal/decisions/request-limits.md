@@ -1,5 +1,8 @@
 # Bounding requests in progress
 
+**In release 0.4.** Partial messages are still charged to a budget, but by [our own gRPC server](grpc-on-frames.md), to an account of [`MemoryPool`](overload.md#one-shedder-and-one-pool). The fix for
+a half-closed client holds.
+
 ## Unfinished gRPC messages
 
 **Problem.** gRPC limited each message to 16 MiB, but a connection may have 1,024 calls, and the deframer returns flow-control credit

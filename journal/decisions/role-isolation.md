@@ -1,5 +1,7 @@
 # A role fails alone
 
+**In release 0.4.** Roles are supervised as described. Scoring [no longer uses the join's client](old-requests.md), and `join quarantine` skips an entry on which every joiner fails.
+
 Any exception or a full heap stopped the process. Rounds and cuts are replayed, so the node that took over stopped too, and with it its scorer.
 
 ## Exceptions

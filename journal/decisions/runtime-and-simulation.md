@@ -1,5 +1,8 @@
 # One runtime interface, and a simulator under it
 
+**In release 0.4.** The runtime interface and the simulator hold. [CONTRIBUTING.md](../../CONTRIBUTING.md#simulation) has the present ranges of seeds. The harness's fault in seed 906938 is
+[fixed](../bugs/0.3.1/K61-permanent-fault-after-healing.md).
+
 ## Problem
 
 Five components (log, join, training, control, archive) had to be written at the same time, fit together, and be testable under
@@ -146,7 +149,7 @@ return, and a scorer without its group. `HungDiskTest` and `RoleFailureTest` sta
 ### Real processes
 
 `bin/labeljoin chaos` injects seeded faults into a local cluster under HTTP and gRPC load, and audits the history. With `--url` it drives and audits a
-cluster on other machines. [promises.md](../../docs/promises.md) lists each promise and its black-box check.
+cluster on other machines. [promises.md](../../docs/faults.md#how-it-is-checked) lists each promise and its black-box check.
 
 `RoleIsolationTest` plants exceptions and runaway allocations in real nodes. Tests of the `server` and `runtime` modules fail on any Netty buffer that is not released, and tests of real clusters on a leak that a node logs.
 

@@ -1,5 +1,7 @@
 # Stream positions and added partitions
 
+**In release 0.4.** The controller still commits each batch's offsets. It no longer stores a watermark with them, but [derives it](source-facts.md).
+
 ## Problem
 
 A review reproduced four ways in which a watermark passed labels that had not arrived: a partition added to the topic (14 of 30 labels), a topic that

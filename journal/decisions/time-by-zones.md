@@ -1,5 +1,7 @@
 # Time is agreed by zones
 
+**In release 0.4.** Zones agree on the time as described. The second time for deletion, and the undoing of a step, were replaced by [verified steps](verified-clock-steps.md).
+
 ## The problem
 
 An outside review lost all 200 acknowledged payments of a nine-node cluster. One zone's clocks were 200 days fast, and a new controller took the median of

@@ -1,5 +1,7 @@
 # Exactly-once training without trusting the trainer
 
+**In release 0.4.** Rounds are committed and replayed as described. A base checkpoint is now kept for 3/64 of the retention: see [expiry.md](expiry.md).
+
 ## Problem
 
 A trainer can be killed or paused at any point, and a former one can wake up. No example may be

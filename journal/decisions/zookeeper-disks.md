@@ -1,5 +1,7 @@
 # Coordinators with empty, older or damaged disks
 
+**In release 0.4.** The vote gate and the handling of damage hold. A server whose position on tmpfs proves its disk current skips the gate: see [reboots-fail-closed.md](reboots-fail-closed.md).
+
 ## Problem
 
 ZooKeeper assumes that a disk keeps what was synced. A server that returns with less can form a quorum with a stale one, and the

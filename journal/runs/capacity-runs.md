@@ -129,7 +129,7 @@ These are estimates for 180 days of retention. At 40,000/s, each of the 72 parti
 |---|---|---|
 | Failover | About 3.5 s, or 4.5 s on six joiners | Detection takes 1.5 s. Then the new owner reads the dedupe window's index once: 1.6 to 1.9 s for 90 million ids, measured on one store with a cold page cache. It grows with the ids in the window, not with the rest |
 | Checkpoint, restart | About 1,300 files a partition: 4 to 8 ms of CPU a checkpoint, and 20 ms to find them | Measured with as many, smaller files |
-| Look-up; a late label | 3 reads of the [index](../../docs/join-storage.md#index), and one of a block or the bucket | Counted with as many, smaller files |
+| Look-up; a late label | 3 reads of the [index](../../docs/internals/join.md#storage), and one of a block or the bucket | Counted with as many, smaller files |
 | The row's earlier labels | One more read for each run of `annotations` that covers the row | A run is at most 1 GB, so this still grows, by about one read for each 2.4 billion rows within 60 days. Local reads are synchronous, so joiners need SSDs |
 | Replacing a joiner's disk | 19 hours for 4.7 TB, or 15 hours for 3.5 TB on six joiners | Copies are limited to 64 MiB/s. Two copies remain meanwhile |
 

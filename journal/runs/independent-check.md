@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the auditor were written with the product, and share its assumptions. A model that had written none of the product
-listed the [promises](../../docs/promises.md) and wrote `checks/`, from the contract and the docs alone. It read product code only afterwards, to fix what it found.
+listed the [promises](../../docs/faults.md#how-it-is-checked) and wrote `checks/`, from the contract and the docs alone. It read product code only afterwards, to fix what it found.
 
 ## What a client can prove
 
@@ -182,6 +182,6 @@ It failed once too, with 7.2 s for a joiner, at a load average over 130.
 - Rate and size: the load is about 70 scores a second, 270 in `latency`. No scenario is meant to reach the 4 MiB from which a deleted file's blocks are reused.
 - Overload, and partitions on one machine.
 - Promise 5 says that a scorer needs one live peer in another zone. With more than one scorer per zone, that peer must be in its replica group, or else it needs
-  two of [another group](../../docs/log.md#non-member-writers). `guest-writes` tests only that weaker statement.
+  two of [another group](../../docs/internals/log.md#streams-and-groups). `guest-writes` tests only that weaker statement.
 - Wrong clocks in one zone while another is down, which only the simulator injects.
 - A feed whose labels stop while its watermark advances holds training by design, so no scenario stops its labels and then expects a model.
