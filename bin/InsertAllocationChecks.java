@@ -24,7 +24,7 @@ import java.lang.constant.MethodTypeDesc;
  *
  * Code can retain memory without bound only by allocating an object or array, by storing into an
  * array, or by adding to a collection. A call precedes each of these. The JVM has no other way to
- * stop one thread that allocates; see journal/role-isolation.md.
+ * stop one thread that allocates; see journal/decisions/role-isolation.md.
  */
 
 final ClassDesc CHECK = ClassDesc.of("labeljoin.core.runtime.AllocationCheck");

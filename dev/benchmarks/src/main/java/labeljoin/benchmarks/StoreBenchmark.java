@@ -43,7 +43,7 @@ import labeljoin.server.runtime.FileDisk;
 import labeljoin.testkit.TestClusters;
 
 /**
- * Measures one join partition on real files; see docs/join-storage.md. It spreads the predictions
+ * Measures one join partition on real files; see docs/internals/join.md. It spreads the predictions
  * over 80 days and reports the thread's CPU time in the last 20, when all five windows are closing.
  *
  * <p>Arguments: {@code DIRECTORY PREDICTION_COUNT LABEL_PERCENT reference|slim|held}. With {@code

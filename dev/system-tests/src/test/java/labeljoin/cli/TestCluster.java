@@ -65,7 +65,7 @@ public final class TestCluster implements AutoCloseable {
     cluster.startAll();
   }
 
-  /** Starts what {@link #backUp} copied, as docs/deployment.md says for taking a backup of it. */
+  /** Starts what {@link #backUp} copied, as docs/runbook.md says for taking a backup of it. */
   public void restore(Path backup) throws IOException, InterruptedException {
     cluster.stop();
     LocalCluster.deleteRecursively(directory.resolve("data"));

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Sends the {@link RequestBatch batches} of all threads to the copies, in rounds of one call for
  * each slot, since a call costs far more than a request in it. While the log has ticks, the threads
  * read their requests at each tick, and the last one to finish starts the round. Any other round
- * keeps a distance from the previous one. journal/aggregates-calls.md has the gain.
+ * keeps a distance from the previous one. journal/decisions/aggregates-calls.md has the gain.
  */
 abstract class BatchSender implements Aggregates {
   private static final long MIN_ROUND_INTERVAL_MICROS = 1000;

@@ -20,7 +20,8 @@ import labeljoin.log.writer.ReplicatingWriter;
  * doubt starts a new stream. Nothing here waits for the controller, whose part is {@link
  * LogCoordinator}.
  *
- * <p>All protocol state is on one loop, which never touches the disk. docs/log.md has the protocol.
+ * <p>All protocol state is on one loop, which never touches the disk. docs/internals/log.md has the
+ * protocol.
  */
 public final class LogNode {
   private final LogWriter writer;

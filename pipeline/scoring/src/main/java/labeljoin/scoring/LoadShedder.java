@@ -9,8 +9,8 @@ import labeljoin.core.runtime.Clock;
  *
  * <p>A backlog is first taken for a burst, and answered. Once it has lasted too long, calls are
  * admitted only in the first quarter of each short period, so that refusals drain the queue and
- * scoring goes on even if they cannot. That ends with a second of few refusals. journal/overload.md
- * has the measurements.
+ * scoring goes on even if they cannot. That ends with a second of few refusals.
+ * journal/decisions/overload.md has the measurements.
  */
 final class LoadShedder {
   /**

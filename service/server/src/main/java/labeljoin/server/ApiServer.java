@@ -39,7 +39,7 @@ public final class ApiServer implements AutoCloseable {
   /**
    * If this property is false, a scorer reports ready without a warm-up. That saves a few CPU
    * seconds per start, for tests and for hundreds of nodes on one machine; see
-   * journal/api-warm-up.md.
+   * journal/decisions/api-warm-up.md.
    */
   private static final String WARM_UP_PROPERTY = "labeljoin.warmup";
 

@@ -186,7 +186,7 @@ public final class NodeProcess implements AutoCloseable {
         guard);
   }
 
-  /** Only as many of them serve as the load needs; see journal/client-threads.md. */
+  /** Only as many of them serve as the load needs; see journal/decisions/client-threads.md. */
   private static int chooseClientThreadCount(int processorCount) {
     return Math.min(16, Math.ceilDiv(processorCount, 3));
   }

@@ -298,7 +298,8 @@ public final class BenchCommand extends LoadCommand {
   }
 
   /**
-   * A gateway's call waits for the log's tick, so 8 ms is near its p99; see journal/hedge-delay.md.
+   * A gateway's call waits for the log's tick, so 8 ms is near its p99; see
+   * journal/decisions/hedge-delay.md.
    */
   private Duration chooseHedgeDelay() {
     double defaultMillis = usesGateways() ? 12 : 8;
@@ -309,7 +310,7 @@ public final class BenchCommand extends LoadCommand {
 
   /**
    * The batches of a single client do not overlap, so its interval replaces the log's linger
-   * instead of adding to it; see journal/client-batch-interval.md.
+   * instead of adding to it; see journal/decisions/client-batch-interval.md.
    */
   private Duration chooseBatchInterval(int rate) {
     double defaultMillis = clientCount == 1 && rate <= MAX_UNOVERLAPPED_RATE ? 4 : 1;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param maxRecycledBytes freeing blocks occupies the device, and the log's syncs wait. The disk
  *     reuses deleted files or frees them slowly, up to a limit that larger runs would exceed. So
- *     the store frees those in steps itself. See journal/disk-contention.md
+ *     the store frees those in steps itself. See journal/decisions/disk-contention.md
  */
 record StoreFiles(Disk disk, String directory, long maxRecycledBytes) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);

@@ -36,7 +36,7 @@ final class SegmentFetcher {
 
   /**
    * A catch-up has one request of this size in flight per remote holder, since bursts of megabytes
-   * delay the holder's appends. See journal/join-shuffle.md.
+   * delay the holder's appends. See journal/decisions/join-shuffle.md.
    */
   private static final int CATCH_UP_REQUEST_BYTES = 128 << 10;
 

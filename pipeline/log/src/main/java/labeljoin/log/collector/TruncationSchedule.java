@@ -15,7 +15,7 @@ import labeljoin.log.protocol.LogProtocol.StreamOffsets;
  * Maps checkpointed cuts to the offsets at which one group's streams may be truncated.
  *
  * <p>The log leaves a joiner on its disk the space for a few cuts. So consecutive points are at
- * most about one cut's bytes apart, however large the backlog (journal/disk-space.md).
+ * most about one cut's bytes apart, however large the backlog (journal/decisions/disk-space.md).
  */
 final class TruncationSchedule {
   /** Offsets that the cuts up to {@code cutNumber} cover. */

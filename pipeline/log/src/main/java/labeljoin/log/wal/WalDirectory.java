@@ -63,7 +63,7 @@ public final class WalDirectory {
 
   /**
    * Two cuts may share a truncation point, the join applies a third meanwhile, and a checkpoint's
-   * merged files coexist with their inputs until it is committed (journal/disk-space.md).
+   * merged files coexist with their inputs until it is committed (journal/decisions/disk-space.md).
    */
   private static final int JOIN_RESERVE_CUT_COUNT = 4;
 

@@ -18,7 +18,7 @@ import labeljoin.learning.model.RetiredFeatures;
  * expected fraud among the explored payments of their period, weighted by the inverse of {@code
  * approve_probability}. An unmeasured payment keeps its logged score.
  *
- * <p>journal/exploration.md compares this with weights on the explored rows themselves.
+ * <p>journal/decisions/exploration.md compares this with weights on the explored rows themselves.
  */
 final class DeclinedOutcomes {
   /** A period ends once its explored rows are expected to have this many frauds. */

@@ -23,7 +23,7 @@ import labeljoin.learning.model.Input;
  * before any row lacks the feature.
  *
  * <p>The offsets of correlated features do not add up. So each set of features that is missing
- * together gets a further one. journal/missing-values.md has the alternatives.
+ * together gets a further one. journal/decisions/missing-values.md has the alternatives.
  */
 final class MissingValues {
   private static final int DRAWN_ROW_COUNT = 4096;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link Forest} at the present time, laid out for scoring. It returns the same bits as {@link
  * Forest#computeMargin} with an event time of {@link Long#MAX_VALUE}. Thread-safe.
- * journal/scoring-by-column.md has the measurements.
+ * journal/decisions/scoring-by-column.md has the measurements.
  *
  * <p>Each record becomes {@link Operands}. The trees of a block then descend together, one level at
  * a time, in a {@link TreeHeap}. All rows pass one block before the next, so that it stays in the

@@ -37,7 +37,8 @@ public record LogLimits(
     long replacementDelayMillis,
     long maxStreamsPerGroup) {
   /**
-   * The group commit policy of a busy log. journal/log-group-commit.md has the measurements.
+   * The group commit policy of a busy log. journal/decisions/log-group-commit.md has the
+   * measurements.
    *
    * @param lingerMicros the time between two batches of a writer
    * @param commitWaitMicros the longest that a batch waits for a late producer, and a commit for

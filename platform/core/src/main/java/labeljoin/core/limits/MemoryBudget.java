@@ -2,10 +2,7 @@ package labeljoin.core.limits;
 
 import labeljoin.core.request.RequestRules;
 
-/**
- * Every buffer and cache whose size follows the heap. {@code MemoryBudgetTest} adds them up, and
- * docs/internals/architecture.md lists them.
- */
+/** Every buffer and cache whose size follows the heap. {@code MemoryBudgetTest} adds them up. */
 public enum MemoryBudget {
   /** Scored records that await the log. */
   UNLOGGED_RECORDS(32, 1 << 20, 32 << 20),

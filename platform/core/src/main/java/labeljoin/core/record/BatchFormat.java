@@ -3,7 +3,7 @@ package labeljoin.core.record;
 /**
  * The body of a {@link LogEntries#BATCH} entry: up to 64 records by column, in about half of their
  * size. Any row can be read without the others, and without the schema.
- * journal/log-entry-columns.md has the measurements.
+ * journal/decisions/log-entry-columns.md has the measurements.
  *
  * <pre>
  * body:    row count (u8) | id hashes (i64 each) | time of scoring (i64) | request ids

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Polls an event loop's sockets at each tick of the log, and not at every event. A wake-up costs
  * more than a small request, which would wait for the tick anyway. Tasks and timers are not
- * delayed, nor is anything while the log has no ticks. journal/one-tick.md has the gain.
+ * delayed, nor is anything while the log has no ticks. journal/decisions/one-tick.md has the gain.
  */
 final class CoalescingIoHandler extends ForwardingIoHandler {
   private static final IoHandlerContext NON_BLOCKING =

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>On a VM whose host allocates memory on demand, the first write to a huge page takes about 10
  * ms. A collection that copies into new pages would spend nine tenths of its pause on those faults.
  * {@code -XX:+AlwaysPreTouch} is no alternative: it delays the start, and touches an expansion
- * inside a pause. journal/garbage-collector.md has the measurements.
+ * inside a pause. journal/decisions/garbage-collector.md has the measurements.
  *
  * <p>ZGC's heap is a shared memory file. G1's heap and tables are the mappings that {@code
  * -XX:+UseTransparentHugePages} has marked. Without that option under G1, or before Linux 5.14,

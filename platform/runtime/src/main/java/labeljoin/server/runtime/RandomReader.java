@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy from a mapping is several times cheaper than a system call, but blocks on a page that
  * is not cached. So the mapping is used only after a long series of reads has hit the page cache,
  * and every 32nd read remains a system call that tests this. When pages start to miss, about 32
- * reads wait for the device before one of those tests notices. journal/aggregates-storage.md has
- * the gain.
+ * reads wait for the device before one of those tests notices.
+ * journal/decisions/aggregates-storage.md has the gain.
  */
 final class RandomReader {
   private static final int MIN_REQUIRED_HIT_COUNT = 512;

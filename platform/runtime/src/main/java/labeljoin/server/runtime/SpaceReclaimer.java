@@ -29,10 +29,10 @@ import org.slf4j.LoggerFactory;
  * Deletes files without freeing many blocks at once. Thread-safe.
  *
  * <p>A file system that discards freed blocks occupies the device meanwhile, and the log's fsyncs
- * wait: 17 ms for 64 MiB on a virtual disk (journal/disk-contention.md). So a large file is only
- * renamed, to a <em>recycled file</em> that a new file in its directory may overwrite. A background
- * thread truncates each unused recycled file in steps. A file that is still open in this process,
- * or has another hard link, is never changed.
+ * wait: 17 ms for 64 MiB on a virtual disk (journal/decisions/disk-contention.md). So a large file
+ * is only renamed, to a <em>recycled file</em> that a new file in its directory may overwrite. A
+ * background thread truncates each unused recycled file in steps. A file that is still open in this
+ * process, or has another hard link, is never changed.
  */
 final class SpaceReclaimer {
   static final long STEP_BYTES = 4 << 20;

@@ -6,7 +6,7 @@ package labeljoin.server.runtime;
  * <p>A request passes about eight thread wake-ups on two nodes. On busy cores each may wait out
  * another thread's time slice of several milliseconds. Niceness divides the CPU time, but does not
  * shorten that wait; a shorter slice does, since it lets the waking thread preempt.
- * journal/thread-priorities.md has the measurements.
+ * journal/decisions/thread-priorities.md has the measurements.
  */
 public final class ThreadPriorities {
   private static final long INTERACTIVE_SLICE_NANOS = 500_000;

@@ -77,7 +77,7 @@ final class NodeCommandLine {
     boolean sharesCores = coreCount < nodeCount;
     if (sharesCores) {
       // Profiling and the optimizing compiler would take the cores from requests for minutes; see
-      // journal/jit-compilers.md.
+      // journal/decisions/jit-compilers.md.
       options.add("-XX:TieredStopAtLevel=1");
     }
     if (nodeCount > 3 && coreCount < CROWDED_CORES_PER_NODE * nodeCount) {

@@ -13,7 +13,7 @@ import labeljoin.core.runtime.Clock;
  * load. It is enforced by delaying replies, which slows a sender without holding its labels in
  * memory. The base rate falls with the join's lag, but never to 0, so labels need no joiner.
  * Batches share the rate equally, so a live feed's small batch does not wait behind a replay's
- * large ones. journal/label-throttle.md has the measurements.
+ * large ones. journal/decisions/label-throttle.md has the measurements.
  */
 public final class LabelThrottle {
   /**

@@ -3,8 +3,8 @@ package labeljoin.server.connection;
 /**
  * Decides how many event loops should share the busy connections. Each further loop costs wake-ups,
  * cold caches and smaller batches, so a moderate load is cheapest on one. The count rises at once,
- * and falls only after a steady period. journal/client-threads.md has the measurements. Not
- * thread-safe.
+ * and falls only after a steady period. journal/decisions/client-threads.md has the measurements.
+ * Not thread-safe.
  */
 final class ActiveLoopCount {
   /** Loads are in cores. A poll's duration, which adds to the latency, grows with them. */

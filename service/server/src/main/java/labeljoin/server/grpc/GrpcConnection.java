@@ -28,7 +28,7 @@ import org.slf4j.event.Level;
 /**
  * The server side of one HTTP/2 connection, on its event loop. The stream table and flow control
  * are here, since Netty's and grpc-java's general ones cost a small call several times as much as
- * scoring it; see journal/grpc-on-frames.md.
+ * scoring it; see journal/decisions/grpc-on-frames.md.
  *
  * <p>The connection's receive window is refilled at once, so a stream that is not being read never
  * blocks another. Memory is bounded by the {@link MemoryPool} instead.

@@ -168,7 +168,7 @@ public final class DataDirectory implements AutoCloseable {
   private void checkPositionIsKept() {
     if (AgentStorage.isPositionMissing(disk, identityDisk)) {
       throw ServiceException.invalid(
-          "the identity directory %s lacks %s, so the data in %s may be an older copy, on which the cluster would reuse cut numbers and accept revoked tokens. If the other nodes have their data, empty this data directory. Otherwise run `labeljoin recover-copy`; see \"Copies and snapshots\" in docs/deployment.md"
+          "the identity directory %s lacks %s, so the data in %s may be an older copy, on which the cluster would reuse cut numbers and accept revoked tokens. If the other nodes have their data, empty this data directory. Otherwise run `labeljoin recover-copy`; see \"Copies and snapshots\" in docs/runbook.md"
               .formatted(identityPath, AgentStorage.POSITION_PATH, path));
     }
   }
