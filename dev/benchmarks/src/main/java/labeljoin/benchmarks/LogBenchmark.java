@@ -39,7 +39,7 @@ import labeljoin.log.LogNode;
 import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.StreamIds;
 import labeljoin.server.peer.PeerNetwork;
-import labeljoin.server.runtime.ProcessContext;
+import labeljoin.server.process.ProcessContext;
 import labeljoin.server.runtime.PrometheusMetrics;
 import labeljoin.server.runtime.RuntimeDirectory;
 import labeljoin.testkit.FakeClusterState;

@@ -17,9 +17,9 @@ import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.client.Protocol;
 import labeljoin.workload.client.ScoreClient;
 import labeljoin.workload.client.Transport;
-import labeljoin.workload.load.ClientShare;
 import labeljoin.workload.load.TrafficRun;
 import labeljoin.workload.traffic.ArrivalSchedule;
+import labeljoin.workload.traffic.ClientShare;
 import labeljoin.workload.traffic.TrafficGenerator;
 
 /**

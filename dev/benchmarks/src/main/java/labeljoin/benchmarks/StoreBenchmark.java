@@ -36,9 +36,9 @@ import labeljoin.core.runtime.Disk;
 import labeljoin.join.store.Checkpoint;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.HashRange;
-import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.StoreFile;
 import labeljoin.join.store.StoreOptions;
+import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.server.runtime.FileDisk;
 import labeljoin.testkit.TestClusters;
 

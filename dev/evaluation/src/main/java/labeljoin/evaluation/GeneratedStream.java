@@ -8,9 +8,11 @@ import labeljoin.core.config.DelayPrior;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.traffic.Payment;
 import labeljoin.workload.traffic.ScheduledLabel;
@@ -50,11 +52,11 @@ record GeneratedStream(
         pipeline.sources().stream()
             .map(
                 source ->
-                    new PipelineConfig.LabelSource(
+                    new LabelSource(
                         source.name(), source.partitionCount(), source.minDelayMillis()))
             .toList(),
         pipeline.windows().stream()
-            .map(window -> new PipelineConfig.Window(window.name(), window.lengthMillis()))
+            .map(window -> new Window(window.name(), window.lengthMillis()))
             .toList(),
         pipeline.retentionMillis(),
         pipeline.dedupeWindowMillis(),

@@ -3,6 +3,7 @@ package labeljoin.evaluation;
 import java.util.List;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.Window;
 
 /** A treatment of delayed labels. */
 public enum Method {
@@ -12,9 +13,8 @@ public enum Method {
   MATURE_ONLY("mature labels alone"),
   FAKE_NEGATIVES("fake-negative weighting");
 
-  private static final PipelineConfig.Window INSTANT_WINDOW = new PipelineConfig.Window("0s", 0);
-  private static final PipelineConfig.Window FRESH_DAY_WINDOW =
-      new PipelineConfig.Window("1d", 86_400_000);
+  private static final Window INSTANT_WINDOW = new Window("0s", 0);
+  private static final Window FRESH_DAY_WINDOW = new Window("1d", 86_400_000);
 
   private final String title;
 
@@ -28,7 +28,7 @@ public enum Method {
 
   /** Returns {@code config} with the windows that this method trains on. */
   PipelineConfig selectWindows(PipelineConfig config) {
-    List<PipelineConfig.Window> windows =
+    List<Window> windows =
         switch (this) {
           case PRODUCT -> config.windows();
           case ORACLE, FAKE_NEGATIVES -> List.of(INSTANT_WINDOW);

@@ -9,12 +9,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.model.Model;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.evaluation.PaymentStream.Delivery;
@@ -39,8 +40,7 @@ class AddedSourceTest {
   private final PipelineConfig initialConfig = stream.getConfig();
   private final PipelineConfig finalConfig =
       initialConfig.applyChange(
-          ConfigChange.addSource(
-              new PipelineConfig.LabelSource("added", 1, 0, CHANGE_DAY * DAY), null));
+          ConfigChange.addSource(new LabelSource("added", 1, 0, CHANGE_DAY * DAY), null));
   private final OfflineJoin join = new OfflineJoin(stream, finalConfig);
   private final TrainerDriver trainer = new TrainerDriver(initialConfig);
   private final PredictionRecord record = new PredictionRecord(initialConfig.initialSchema());

@@ -9,9 +9,11 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
 
 /**
  * Payments at a constant rate, of which the fifth with the highest amount has 80% of the fraud.
@@ -40,11 +42,9 @@ record PlainStream(
             List.of(
                 new Schema.Feature("amount", FeatureType.FLOAT64, false),
                 new Schema.Feature("noise", FeatureType.FLOAT32, false))),
-        List.of(
-            new PipelineConfig.LabelSource("customer", 1, 0),
-            new PipelineConfig.LabelSource("issuer", 1, 0)),
+        List.of(new LabelSource("customer", 1, 0), new LabelSource("issuer", 1, 0)),
         Arrays.stream(windows.split(" "))
-            .map(name -> new PipelineConfig.Window(name, Times.parseDuration("window", name)))
+            .map(name -> new Window(name, Times.parseDuration("window", name)))
             .toList(),
         Times.parseDuration("retention", "180d"),
         86_400_000,

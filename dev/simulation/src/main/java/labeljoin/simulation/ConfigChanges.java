@@ -12,11 +12,11 @@ import java.util.function.Consumer;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.PipelineConfig.LabelSource;
-import labeljoin.core.config.PipelineConfig.Window;
 import labeljoin.core.config.Times;
+import labeljoin.core.record.ConfigChange;
+import labeljoin.core.record.LabelSource;
+import labeljoin.core.record.Window;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.Pipeline;
@@ -93,7 +93,7 @@ final class ConfigChanges {
   }
 
   private static PipelineConfig getConfig(SimulatedScorer scorer) {
-    return PipelineConfig.getCurrent(scorer.services().context(), scorer.services().state());
+    return scorer.services().state().getConfig(scorer.services().context());
   }
 
   private void sendNext(SimulatedClients clients, long firstSendTime) {

@@ -13,6 +13,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.Label;
@@ -61,7 +62,7 @@ public final class SimulatedClients {
     config = cluster.getTypes().config();
     random = simulator.getRandom().split();
     history = new History(simulator::getEventTime);
-    for (PipelineConfig.LabelSource source : simulator.getCluster().config().labelSources()) {
+    for (LabelSource source : simulator.getCluster().config().labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
         feeds.add(new Feed(source, partition));
       }
@@ -76,7 +77,7 @@ public final class SimulatedClients {
   }
 
   /** Starts the feeds of a source that was added. They label some earlier payments too. */
-  void addSource(PipelineConfig.LabelSource source) {
+  void addSource(LabelSource source) {
     for (int partition = 0; partition < source.partitionCount(); partition++) {
       Feed feed = new Feed(source, partition);
       feeds.add(feed);
@@ -289,11 +290,11 @@ public final class SimulatedClients {
 
   /** One source partition. It sends each batch until it is acknowledged. */
   private final class Feed {
-    private final PipelineConfig.LabelSource source;
+    private final LabelSource source;
     private final int partition;
     private final List<Label> unsent = new ArrayList<>();
 
-    Feed(PipelineConfig.LabelSource source, int partition) {
+    Feed(LabelSource source, int partition) {
       this.source = source;
       this.partition = partition;
     }

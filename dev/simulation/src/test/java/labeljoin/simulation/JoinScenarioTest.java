@@ -13,7 +13,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
-import labeljoin.join.cluster.PartitionTable;
+import labeljoin.join.partition.PartitionTable;
 import labeljoin.node.NodeServices;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;

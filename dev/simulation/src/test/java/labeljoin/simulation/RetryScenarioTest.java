@@ -15,7 +15,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.join.cluster.PartitionTable;
+import labeljoin.join.partition.PartitionTable;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;

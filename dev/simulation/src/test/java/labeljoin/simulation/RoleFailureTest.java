@@ -11,7 +11,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.EntryId;
 import labeljoin.core.record.LogEntries;
-import labeljoin.join.cluster.Quarantine;
+import labeljoin.join.partition.Quarantine;
 import labeljoin.node.Node;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;

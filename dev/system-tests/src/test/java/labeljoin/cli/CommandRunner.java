@@ -1,6 +1,7 @@
 package labeljoin.cli;
 
 import java.util.List;
+import labeljoin.cli.common.UsageException;
 import labeljoin.testkit.CommandOutput;
 
 /** Runs the {@code labeljoin} command in the test's process. */

@@ -26,7 +26,7 @@ public enum PlantedBug {
           "boolean isUpToDate(long groupId) {",
           "boolean isUpToDate(long groupId) { if (true) return true;")),
   STALE_CHECKPOINT_OWNER(
-      "pipeline/join/src/main/java/labeljoin/join/cluster/CoordinatorTerm.java",
+      "pipeline/join/src/main/java/labeljoin/join/coordinator/CoordinatorTerm.java",
       Map.of(
           "if (record.ownerId().equals(nodeId)) {",
           """

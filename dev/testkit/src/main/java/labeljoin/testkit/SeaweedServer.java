@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import labeljoin.core.storage.BucketLocation;
+import labeljoin.core.config.BucketLocation;
 
 /** A SeaweedFS process with one S3 bucket, on loopback and without telemetry. */
 public final class SeaweedServer implements AutoCloseable {

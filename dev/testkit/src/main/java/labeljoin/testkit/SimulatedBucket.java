@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.storage.BlobStore;
-import labeljoin.core.storage.BucketLocation;
+import labeljoin.core.config.BucketLocation;
+import labeljoin.core.runtime.BlobStore;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -264,7 +264,7 @@ public final class SimulatedNetwork {
         return message;
       }
       byte[] encoded = Codec.encode(Objects.requireNonNull(message, endpoint.name()));
-      if (encoded.length > Endpoint.MAX_MESSAGE_BYTES) {
+      if (encoded.length > Codec.MAX_MESSAGE_BYTES) {
         simulator.fail(
             new AssertionError(endpoint.name() + " has a message of " + encoded.length + " bytes"));
       }

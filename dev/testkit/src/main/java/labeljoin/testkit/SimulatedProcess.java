@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.limits.Limits;
+import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Disk;
@@ -16,8 +18,6 @@ import labeljoin.core.runtime.MetadataStore;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RuntimeStore;
-import labeljoin.core.storage.BlobStore;
-import labeljoin.core.storage.BucketLocation;
 import org.jspecify.annotations.Nullable;
 
 /**

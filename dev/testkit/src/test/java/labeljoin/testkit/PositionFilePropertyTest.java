@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 import labeljoin.core.format.Envelope;
-import labeljoin.core.format.PositionFile;
+import labeljoin.core.storage.PositionFile;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;

@@ -12,7 +12,6 @@ import labeljoin.core.format.ByteReader;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
 
 /** A schema with look-up by feature name. Immutable. */
 public final class FeatureIndex {
@@ -118,7 +117,7 @@ public final class FeatureIndex {
   }
 
   private ServiceException refuseUnknown(String name) {
-    String message = "features has the unknown feature " + RequestRules.quoteName(name);
+    String message = "features has the unknown feature " + ServiceException.quoteName(name);
     return isSchemaCurrent.getAsBoolean()
         ? ServiceException.invalid(message)
         : ServiceException.unavailable(

@@ -14,13 +14,14 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.NodeSpec;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
@@ -142,13 +143,12 @@ public final class AdminClient {
    *
    * @param before the source directly above it in precedence; null for the highest precedence
    */
-  public CompletableFuture<?> addSource(
-      PipelineConfig.LabelSource source, @Nullable String before) {
+  public CompletableFuture<?> addSource(LabelSource source, @Nullable String before) {
     return sendCommand(AdminService.ADD_SOURCE, new ConfigChange.NewSource(source, before));
   }
 
   /** Adds a window for the predictions whose event time is after this command. */
-  public CompletableFuture<?> addWindow(PipelineConfig.Window window) {
+  public CompletableFuture<?> addWindow(Window window) {
     return sendCommand(AdminService.ADD_WINDOW, window);
   }
 

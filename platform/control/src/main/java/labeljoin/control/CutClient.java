@@ -16,7 +16,6 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
@@ -200,8 +199,7 @@ public final class CutClient implements Cuts {
         && progress != null
         && summary.number() > 0
         && summary.number() < progress.joinedCut()
-        && summary.time()
-            < PipelineConfig.getCurrent(context, state).getRetainedTime(newest.time())) {
+        && summary.time() < state.getConfig(context).getRetainedTime(newest.time())) {
       throw createExpired(summary.number());
     }
     return summary;

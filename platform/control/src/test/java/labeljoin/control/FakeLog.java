@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.LogCollector;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Codec;
-import labeljoin.core.log.LogCollector;
 import labeljoin.core.log.Segment;
 
 /** One stream and the watermarks, which a test changes directly. A barrier takes two rounds. */

@@ -13,6 +13,7 @@ public final class ServiceException extends RuntimeException {
   /** The reason for an import's batch that was not stored because the join lags. */
   public static final String JOIN_BEHIND = "join_behind";
 
+  private static final int MAX_QUOTED_CHARS = 128;
   private static final long serialVersionUID = 1;
   private final ErrorCode code;
   private final String reason;
@@ -34,6 +35,12 @@ public final class ServiceException extends RuntimeException {
 
   public static ServiceException unavailable(String message) {
     return new ServiceException(ErrorCode.UNAVAILABLE, message);
+  }
+
+  /** Quotes a name that the caller sent, truncated so that an error message stays small. */
+  public static String quoteName(String name) {
+    boolean truncated = name.length() > MAX_QUOTED_CHARS;
+    return '"' + (truncated ? name.substring(0, MAX_QUOTED_CHARS) + "..." : name) + '"';
   }
 
   /** Returns the cause of {@code failure} without the wrappers that futures add. */

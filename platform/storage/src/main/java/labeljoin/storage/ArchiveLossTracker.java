@@ -7,9 +7,9 @@ import java.util.Set;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
-import labeljoin.core.format.PositionFile;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.storage.PositionFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
 import labeljoin.core.runtime.EventLoop;
-import labeljoin.core.storage.BlobStore;
 import org.jspecify.annotations.Nullable;
 
 /**

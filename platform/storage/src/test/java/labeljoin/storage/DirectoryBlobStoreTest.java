@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.storage.BlobStore;
+import labeljoin.core.runtime.BlobStore;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;

@@ -14,6 +14,7 @@ import labeljoin.cli.cluster.InitCommand;
 import labeljoin.cli.cluster.NodeCommand;
 import labeljoin.cli.cluster.RecoverCopyCommand;
 import labeljoin.cli.cluster.RestoreCommand;
+import labeljoin.cli.common.UsageException;
 import labeljoin.cli.connector.AliasesCommand;
 import labeljoin.cli.connector.ExamplesCommand;
 import labeljoin.cli.connector.LabelsCommand;

@@ -2,6 +2,7 @@ package labeljoin.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -34,7 +35,10 @@ class ArchitectureTest {
 
   private static final String MODEL =
       "learning.model learning.learner learning.gate learning.importer learning.declaration learning.quality";
-  private static final String RUNTIME = "server.runtime server.peer server.security server.s3";
+  private static final String RUNTIME =
+      "server.runtime server.peer server.security server.s3 server.process";
+  private static final String JOIN =
+      "join.partition join.coordinator join.joiner join.shuffle join.checkpoint join.cold join.query";
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
@@ -47,14 +51,14 @@ class ArchitectureTest {
     "log, core",
     "aggregates, core",
     "join.store, core",
-    "join.cluster, core storage join.store",
+    JOIN + ", core storage join.store",
     MODEL + ", core",
     "learning.serving, core storage learning.model",
     "scoring, core",
     "learning.trainer, core learning.serving learning.report " + MODEL,
     "learning.report, core learning.declaration learning.quality",
-    "node, core storage control aggregates log join.cluster learning.serving learning.trainer learning.report learning.quality scoring",
-    "server, core storage control scoring join.cluster learning.trainer learning.importer learning.declaration learning.report learning.quality node api client",
+    "node, core storage control aggregates log join.partition join.coordinator join.joiner join.shuffle join.query join.checkpoint learning.serving learning.trainer learning.report learning.quality scoring",
+    "server, core storage control scoring join.checkpoint join.cold join.partition learning.trainer learning.importer learning.declaration learning.report learning.quality node api client",
     "client api,",
     "adminclient,",
     "connectors, core client api aggregates.index aggregates.store join.store",
@@ -91,6 +95,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void packagesHaveNoCycle() {
+    slices().matching("labeljoin.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
   void modelIsPureComputation() {
     noClasses()
         .that()
@@ -106,7 +115,7 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideOutsideOfPackages(
-            "labeljoin.core.runtime", "labeljoin.server.runtime", "labeljoin.node.role")
+            "labeljoin.core.runtime", "labeljoin.server.process", "labeljoin.node.role")
         .should()
         .callMethodWhere(
             DescribedPredicate.describe(

@@ -16,6 +16,8 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.model.TrainingProgress;
+import labeljoin.core.record.LabelSource;
+import labeljoin.core.record.Window;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,7 @@ final class ClusterMetrics {
 
   /** Adds the gauges of the sources and windows that have none yet. */
   private void addConfigGauges() {
-    PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    PipelineConfig config = state.getConfig(context);
     for (; sourceCount < config.labelSources().size(); sourceCount++) {
       addWatermarkGauges(config, sourceCount);
       addSourceGauges(config, sourceCount);
@@ -71,7 +73,7 @@ final class ClusterMetrics {
   }
 
   private void addWatermarkGauges(PipelineConfig config, int sourceIndex) {
-    PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
+    LabelSource source = config.labelSources().get(sourceIndex);
     for (int partition = 0; partition < source.partitionCount(); partition++) {
       int feedIndex = config.getFeedIndex(sourceIndex, partition);
       addLastValueGauge(
@@ -138,7 +140,7 @@ final class ClusterMetrics {
   }
 
   private void addWindowGauges(PipelineConfig config, int windowIndex) {
-    PipelineConfig.Window window = config.windows().get(windowIndex);
+    Window window = config.windows().get(windowIndex);
     addLastValueGauge(
         "frontier_lag_seconds",
         "Cluster clock less the frontier and the window's length; NaN before the first frontier.",

@@ -12,7 +12,7 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
 import labeljoin.core.runtime.Network;
-import labeljoin.join.cluster.JoinBackup;
+import labeljoin.join.checkpoint.JoinBackup;
 import labeljoin.node.backup.BackupProtocol;
 import labeljoin.storage.FileRef;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -15,7 +15,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.server.api.ScorerApi;
-import labeljoin.server.api.WarmUp;
+import labeljoin.server.warmup.WarmUp;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

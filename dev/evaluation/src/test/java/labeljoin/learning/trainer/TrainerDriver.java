@@ -14,6 +14,9 @@ import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
+import labeljoin.learning.trainer.feed.FeedMonitor;
+import labeljoin.learning.trainer.protocol.Statements;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 
 /** Runs rounds through the feed monitor, the learner and the gate, without a cluster. */

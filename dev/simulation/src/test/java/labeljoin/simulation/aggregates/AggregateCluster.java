@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import labeljoin.aggregates.placement.Placement;
-import labeljoin.core.aggregate.AggregateStatus;
+import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.control.agent.AgentProtocol;
-import labeljoin.core.aggregate.AggregateStatus;
+import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.config.Role;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedNetwork;

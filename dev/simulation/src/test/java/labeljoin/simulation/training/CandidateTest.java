@@ -15,8 +15,8 @@ import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.importer.ImportedModel;
-import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
 import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
 

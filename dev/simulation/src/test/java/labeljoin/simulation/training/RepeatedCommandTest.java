@@ -9,6 +9,7 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.simulation.training.SteadyTraffic.FeedMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +65,7 @@ class RepeatedCommandTest {
     fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
     fixture.simulator.runForMillis(2000);
 
-    CompletableFuture<ModelAdmin.PauseState> resume =
+    CompletableFuture<TrainingProtocol.PauseState> resume =
         fixture.startAdminCommand(ModelAdmin::acceptFeeds);
     fixture.simulator.runForMillis(3000);
 

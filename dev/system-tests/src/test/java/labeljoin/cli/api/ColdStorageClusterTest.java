@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
-import labeljoin.core.storage.BucketLocation;
+import labeljoin.core.config.BucketLocation;
 import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.server.s3.S3BlobStore;
 import labeljoin.testkit.SeaweedServer;

@@ -13,7 +13,7 @@ import java.sql.Statement;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import labeljoin.cli.TableOptions;
+import labeljoin.cli.common.TableOptions;
 import labeljoin.connectors.label.LabelFile;
 import labeljoin.connectors.table.NamedRow;
 import labeljoin.connectors.table.RowReader;

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.cli.Main;
 import labeljoin.cli.TestCluster;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.cli.tools.ToolsMain;
 import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.testkit.CommandOutput;

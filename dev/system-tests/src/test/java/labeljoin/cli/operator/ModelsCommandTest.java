@@ -23,7 +23,7 @@ import labeljoin.api.v1.ExplanationRequest;
 import labeljoin.api.v1.ModelCandidate;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.client.LabeljoinClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

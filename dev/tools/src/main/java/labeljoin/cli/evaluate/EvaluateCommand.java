@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.core.config.Times;
 import labeljoin.evaluation.CostMeasurement;
 import labeljoin.evaluation.DisturbedScenario;

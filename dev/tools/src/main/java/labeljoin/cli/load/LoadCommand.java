@@ -3,7 +3,7 @@ package labeljoin.cli.load;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.concurrent.Callable;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.traffic.TrafficGenerator;
 import org.jspecify.annotations.Nullable;

@@ -18,11 +18,11 @@ import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.client.Protocol;
 import labeljoin.workload.client.RecordingClient;
 import labeljoin.workload.load.BackgroundTasks;
-import labeljoin.workload.load.ClientShare;
 import labeljoin.workload.load.ClusterMonitor;
 import labeljoin.workload.load.Measurement;
 import labeljoin.workload.load.TrafficRun;
 import labeljoin.workload.traffic.ArrivalSchedule;
+import labeljoin.workload.traffic.ClientShare;
 import labeljoin.workload.traffic.FeedFault;
 import labeljoin.workload.traffic.TrafficGenerator;
 

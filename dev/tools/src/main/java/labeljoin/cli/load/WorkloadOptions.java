@@ -1,7 +1,7 @@
 package labeljoin.cli.load;
 
 import java.util.List;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.bench.BenchmarkSettings;
 import labeljoin.workload.bench.Fault;

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import labeljoin.cli.PaymentOptions;
+import labeljoin.cli.common.PaymentOptions;
 import labeljoin.connectors.sort.ExternalSorter;
 import labeljoin.connectors.table.Table;
 import labeljoin.workload.api.Pipeline;

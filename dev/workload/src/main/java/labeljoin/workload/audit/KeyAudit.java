@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import labeljoin.workload.load.ReplyLog;
 import labeljoin.workload.traffic.CardNetwork;
 import labeljoin.workload.traffic.CardNetwork.KeyKind;
 

@@ -13,7 +13,6 @@ import labeljoin.workload.api.Prediction;
 import labeljoin.workload.api.RecordReader;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ServedRecord;
-import labeljoin.workload.load.ReplyLog;
 import labeljoin.workload.traffic.CardNetwork;
 import labeljoin.workload.traffic.CardNetwork.KeyKind;
 

@@ -1,6 +1,5 @@
 package labeljoin.workload.audit;
 
-import labeljoin.workload.load.ReplyLog;
 import labeljoin.workload.traffic.CardNetwork;
 import labeljoin.workload.traffic.TrafficGenerator;
 

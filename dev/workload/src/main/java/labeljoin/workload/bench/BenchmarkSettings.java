@@ -4,7 +4,7 @@ import static labeljoin.workload.api.Pipeline.DAY;
 
 import java.time.Duration;
 import labeljoin.workload.client.Protocol;
-import labeljoin.workload.load.ClientShare;
+import labeljoin.workload.traffic.ClientShare;
 import org.jspecify.annotations.Nullable;
 
 /**

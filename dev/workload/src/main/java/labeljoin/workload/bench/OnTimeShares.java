@@ -2,8 +2,8 @@ package labeljoin.workload.bench;
 
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import labeljoin.workload.audit.ReplyLog;
 import labeljoin.workload.load.Measurement;
-import labeljoin.workload.load.ReplyLog;
 import labeljoin.workload.traffic.ArrivalSchedule;
 
 /**

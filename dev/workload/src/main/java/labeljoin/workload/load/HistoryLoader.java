@@ -11,6 +11,7 @@ import labeljoin.adminclient.ClusterException;
 import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.client.HttpCluster;
 import labeljoin.workload.client.ImportClient;
+import labeljoin.workload.traffic.ClientShare;
 import labeljoin.workload.traffic.TrafficGenerator;
 
 /**

@@ -11,6 +11,7 @@ import labeljoin.adminclient.ClusterException;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.Pipeline;
+import labeljoin.workload.traffic.ClientShare;
 import labeljoin.workload.traffic.LabelFeeds;
 import labeljoin.workload.traffic.TrafficGenerator;
 

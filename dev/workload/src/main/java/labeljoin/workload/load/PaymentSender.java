@@ -14,6 +14,7 @@ import labeljoin.adminclient.ClusterException;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.ScoreClient;
+import labeljoin.workload.traffic.ClientShare;
 import labeljoin.workload.traffic.Payment;
 import labeljoin.workload.traffic.TrafficGenerator;
 

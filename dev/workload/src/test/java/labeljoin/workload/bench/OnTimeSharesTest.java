@@ -2,9 +2,9 @@ package labeljoin.workload.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import labeljoin.workload.load.ClientShare;
-import labeljoin.workload.load.ReplyLog;
+import labeljoin.workload.audit.ReplyLog;
 import labeljoin.workload.traffic.ArrivalSchedule;
+import labeljoin.workload.traffic.ClientShare;
 import org.junit.jupiter.api.Test;
 
 class OnTimeSharesTest {

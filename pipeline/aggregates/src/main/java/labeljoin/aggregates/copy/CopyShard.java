@@ -11,7 +11,6 @@ import labeljoin.aggregates.store.DamagedStoreException;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
@@ -83,8 +82,7 @@ final class CopyShard {
         () ->
             Math.min(
                 MAX_SWEEP_PERIOD_MILLIS,
-                PipelineConfig.getCurrent(context, copyContext.state()).retentionMillis()
-                    / SWEEPS_PER_RETENTION);
+                copyContext.state().getConfig(context).retentionMillis() / SWEEPS_PER_RETENTION);
     maintenance =
         new IndexMaintenance(
             index,

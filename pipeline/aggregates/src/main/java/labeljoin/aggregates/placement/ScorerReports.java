@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import labeljoin.aggregates.placement.PlacementProtocol.CopyReport;
 import labeljoin.aggregates.placement.PlacementProtocol.Report;
-import labeljoin.core.aggregate.AggregateStatus;
-import labeljoin.core.aggregate.AggregateStatus.State;
+import labeljoin.core.cluster.AggregateStatus;
+import labeljoin.core.cluster.AggregateStatus.State;
 
 /** The replies to one poll of the scorers. */
 record ScorerReports(Map<String, Report> reportsByNodeId) {

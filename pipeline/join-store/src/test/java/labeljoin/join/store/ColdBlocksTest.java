@@ -16,6 +16,7 @@ import labeljoin.core.config.ConfigParser;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.BeforeEach;

@@ -22,6 +22,7 @@ import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.testkit.Fuzzer;
 import org.junit.jupiter.api.Test;
 

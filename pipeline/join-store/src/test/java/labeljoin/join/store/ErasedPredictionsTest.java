@@ -28,6 +28,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -24,6 +24,7 @@ import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.format.FileVersion;
 import labeljoin.core.runtime.DiskFile;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 
 /** The block file to which a store appends across checkpoints. */

@@ -24,6 +24,7 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 
 /** The join's rules, each with its expected result written out. */

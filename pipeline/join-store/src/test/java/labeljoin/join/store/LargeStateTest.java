@@ -22,6 +22,7 @@ import labeljoin.core.join.Outcome;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 
 /** State that is many times the store's memory budget. */

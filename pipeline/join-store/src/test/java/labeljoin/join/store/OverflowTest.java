@@ -23,6 +23,7 @@ import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 
 /** One request id with far more label events and records than the store's memory holds. */

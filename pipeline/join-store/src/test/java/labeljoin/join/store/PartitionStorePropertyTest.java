@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -23,7 +22,11 @@ import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelSource;
+import labeljoin.core.record.Window;
+import labeljoin.join.store.partition.PartitionStore;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -143,11 +146,11 @@ class PartitionStorePropertyTest {
       if (kind == 0) {
         int beforeIndex = random.nextInt(-1, config.labelSources().size());
         return ConfigChange.addSource(
-            new PipelineConfig.LabelSource(name, random.nextInt(1, 4), 0, fixture.time),
+            new LabelSource(name, random.nextInt(1, 4), 0, fixture.time),
             beforeIndex < 0 ? null : config.labelSources().get(beforeIndex).name());
       } else if (kind == 1 && config.windows().size() < PipelineConfig.MAX_WINDOW_COUNT) {
         return ConfigChange.addWindow(
-            new PipelineConfig.Window(name, random.nextInt(1, 40) * TICK / 2, fixture.time));
+            new Window(name, random.nextInt(1, 40) * TICK / 2, fixture.time));
       }
       return ConfigChange.setRetention(
           random.nextInt(20, 80) * TICK, fixture.cut == 0 ? Times.NONE : fixture.time);

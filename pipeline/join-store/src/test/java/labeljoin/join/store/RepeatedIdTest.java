@@ -18,6 +18,7 @@ import labeljoin.core.join.AliasConflict;
 import labeljoin.core.record.Alias;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -1,8 +1,8 @@
 package labeljoin.log.replica;
 
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.LogCollector;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 

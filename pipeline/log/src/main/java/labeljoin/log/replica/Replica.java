@@ -8,7 +8,6 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.ReplicaGroups;
@@ -74,7 +73,7 @@ public final class Replica implements ReplicaView {
     WalDirectory directory =
         new WalDirectory(
             context,
-            () -> PipelineConfig.getCurrent(context, clusterState),
+            () -> clusterState.getConfig(context),
             limits,
             loop,
             context.createLoop(Loop.LOG_ALLOCATION),

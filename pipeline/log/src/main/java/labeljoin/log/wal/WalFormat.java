@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.Envelope;
-import labeljoin.core.runtime.Endpoint;
 import labeljoin.log.protocol.Chunk;
 
 /**
@@ -106,8 +106,7 @@ final class WalFormat {
       return 0;
     }
     int length = ByteReader.getInt(bytes, index + 4);
-    return length < FRAME_HEADER_BYTES
-            || length > Math.min(availableBytes, Endpoint.MAX_MESSAGE_BYTES)
+    return length < FRAME_HEADER_BYTES || length > Math.min(availableBytes, Codec.MAX_MESSAGE_BYTES)
         ? 0
         : length;
   }

@@ -5,6 +5,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.Observations;
+import labeljoin.learning.learner.tree.TreeNode;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 

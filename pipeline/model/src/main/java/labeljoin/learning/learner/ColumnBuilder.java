@@ -10,6 +10,8 @@ import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.tree.Column;
 import labeljoin.learning.model.Input;
 import labeljoin.learning.model.MerchantCodes;
 import org.jspecify.annotations.Nullable;

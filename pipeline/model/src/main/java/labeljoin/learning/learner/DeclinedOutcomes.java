@@ -6,6 +6,13 @@ import java.util.List;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
+import labeljoin.learning.learner.tree.Booster;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.Observations;
+import labeljoin.learning.learner.tree.TreeGrower;
+import labeljoin.learning.learner.tree.TreeNode;
 import labeljoin.learning.model.RetiredFeatures;
 
 /**

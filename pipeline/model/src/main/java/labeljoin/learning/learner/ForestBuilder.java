@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.TreeNode;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 

@@ -8,6 +8,22 @@ import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.learner.maturity.DeclaredCoverage;
+import labeljoin.learning.learner.maturity.DevelopmentFactors;
+import labeljoin.learning.learner.maturity.ExposureCheck;
+import labeljoin.learning.learner.maturity.MaturityModel;
+import labeljoin.learning.learner.maturity.ReversalBursts;
+import labeljoin.learning.learner.maturity.SourceMixCorrection;
+import labeljoin.learning.learner.pattern.BlockedPatterns;
+import labeljoin.learning.learner.pattern.FraudPattern;
+import labeljoin.learning.learner.pattern.ValuePatterns;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
+import labeljoin.learning.learner.sample.ValueWatch;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.Dataset;
+import labeljoin.learning.learner.tree.Observations;
+import labeljoin.learning.learner.tree.TreeNode;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.Input;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +59,8 @@ final class ForestFit {
 
   /**
    * @param sampledRows those of {@code sample}; at least one is labeled
-   * @param steps see {@link FraudCounts#summarizeSteps}
-   * @param blends whether to try a {@link Blend}
+   * @param steps see {@code FraudCounts.summarizeSteps}
+   * @param blends whether to try a {@code Blend}
    */
   ForestFit(
       PipelineConfig config,

@@ -1,6 +1,7 @@
 package labeljoin.learning.learner;
 
 import java.util.List;
+import labeljoin.learning.learner.sample.SampledRow;
 
 /**
  * The shares of each class that the trees are not fitted to. They serve the quality gate and the

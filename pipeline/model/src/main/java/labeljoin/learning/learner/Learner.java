@@ -16,7 +16,14 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
 import labeljoin.learning.declaration.Declarations;
+import labeljoin.learning.learner.maturity.FraudCounts;
+import labeljoin.learning.learner.pattern.BlockedPatterns;
+import labeljoin.learning.learner.sample.OutcomeMasks;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
+import labeljoin.learning.learner.sample.ValueWatch;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Forest;
 import labeljoin.learning.model.MerchantTable;
@@ -34,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Changes update a bounded {@link TrainingSample}, and each {@link ForestFit} starts from that
  * sample alone. Nothing accumulates in the weights, so neither the order of the changes nor the
  * size of a round can skew the model, and a corrected label leaves no trace. A row trains with the
- * label of its longest emitted window, and the {@link MaturityModel} says how much of the final
+ * label of its longest emitted window, and the {@code MaturityModel} says how much of the final
  * fraud that window shows, so a young negative is weak evidence.
  *
  * <p>The sample bounds the cost of a fit. Fits are limited to a share of one core, by counting
@@ -116,7 +123,7 @@ public final class Learner {
   private Declarations declarations = Declarations.NONE;
 
   /**
-   * The number of further fits that try no {@link Blend}, because the last ones gained nothing. It
+   * The number of further fits that try no {@code Blend}, because the last ones gained nothing. It
    * is -1 after a gain, since the holdout rejects a useful blend by chance in one fit of ten.
    */
   private int blendPauseCount;
@@ -380,7 +387,7 @@ public final class Learner {
     TreeMap<String, String> notes = new TreeMap<>();
     List<String> maturities = new ArrayList<>();
     List<String> priorSteps = new ArrayList<>();
-    List<PipelineConfig.Window> windows = config.windows();
+    List<Window> windows = config.windows();
     for (int step = 0; step < windows.size() - 1; step++) {
       maturities.add(
           String.format(

@@ -7,6 +7,9 @@ import java.util.function.ToLongFunction;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
 import labeljoin.learning.model.MerchantCodes;
 import labeljoin.learning.model.MerchantTable;
 
@@ -27,7 +30,7 @@ final class MerchantHistory {
       TrainingSample sample,
       List<SampledRow> rows,
       MerchantStatistics merchants) {
-    List<PipelineConfig.Window> windows = config.windows();
+    List<Window> windows = config.windows();
     ToLongFunction<SampledRow> getReportTime =
         row ->
             row.eventTime()

@@ -12,6 +12,12 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.Dataset;
+import labeljoin.learning.learner.tree.MaskedForest;
+import labeljoin.learning.learner.tree.Observations;
+import labeljoin.learning.learner.tree.TreeGrower;
+import labeljoin.learning.learner.tree.TreeNode;
 import labeljoin.learning.model.Input;
 
 /**

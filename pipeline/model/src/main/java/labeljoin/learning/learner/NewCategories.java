@@ -4,6 +4,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.Dataset;
+import labeljoin.learning.learner.tree.TreeNode;
 import labeljoin.learning.model.Input;
 import labeljoin.learning.model.RiskTable;
 

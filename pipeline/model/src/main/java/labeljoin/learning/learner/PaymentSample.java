@@ -3,6 +3,10 @@ package labeljoin.learning.learner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
+import labeljoin.learning.learner.tree.Column;
+import labeljoin.learning.learner.tree.Observations;
 import labeljoin.learning.model.Input;
 
 /**

@@ -1,6 +1,7 @@
 package labeljoin.learning.learner;
 
 import java.util.Locale;
+import labeljoin.learning.learner.tree.Observations;
 import labeljoin.learning.model.Forest;
 import org.jspecify.annotations.Nullable;
 

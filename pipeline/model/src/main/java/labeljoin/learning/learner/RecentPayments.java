@@ -11,6 +11,8 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.record.Threshold;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
 
 /** A weighted sample of the payments of the newest week, declined ones included. Immutable. */
 public final class RecentPayments {

@@ -6,6 +6,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.learning.learner.maturity.DevelopmentFactors;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.tree.Column;
 import labeljoin.learning.model.Input;
 import labeljoin.learning.model.RiskTable;
 

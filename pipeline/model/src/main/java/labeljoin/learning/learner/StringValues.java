@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.learning.learner.tree.Column;
 import labeljoin.learning.model.Input;
 
 /**

@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.sample.TrainingSample;
+import labeljoin.learning.learner.sample.ValueWatch;
+import labeljoin.learning.learner.tree.Observations;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -2,6 +2,7 @@ package labeljoin.learning.learner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import labeljoin.learning.learner.maturity.FraudCounts;
 import org.junit.jupiter.api.Test;
 
 class FraudCountsTest {

@@ -14,8 +14,10 @@ import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.MerchantTable;
 
@@ -33,8 +35,8 @@ final class LearnerDriver {
           0L,
           1,
           SCHEMA,
-          List.of(new PipelineConfig.LabelSource("issuer", 1, 0)),
-          List.of(new PipelineConfig.Window("1h", HOUR)),
+          List.of(new LabelSource("issuer", 1, 0)),
+          List.of(new Window("1h", HOUR)),
           4320 * HOUR,
           24 * HOUR,
           HOUR / 4,

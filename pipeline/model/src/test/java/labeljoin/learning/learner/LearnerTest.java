@@ -18,6 +18,8 @@ import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.learner.sample.SampledRow;
+import labeljoin.learning.learner.tree.Observations;
 import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 

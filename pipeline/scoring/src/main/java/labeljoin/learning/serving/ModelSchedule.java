@@ -3,6 +3,8 @@ package labeljoin.learning.serving;
 import java.util.List;
 import java.util.stream.Stream;
 import labeljoin.core.config.Times;
+import labeljoin.core.model.Manifest;
+import labeljoin.core.runtime.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ public record ModelSchedule(List<PublishedVersion> versions) {
 
   /** The wall time from a version's commit to its {@code effective_from}. */
   public static final long LEAD_MILLIS = 1500;
+
+  /** The most that a slow commit adds to {@link #LEAD_MILLIS}. */
+  public static final long MAX_EXTRA_LEAD_MILLIS = 5000;
 
   /**
    * How long a peer's answer is valid. A version is announced more than this before it is
@@ -90,5 +95,11 @@ public record ModelSchedule(List<PublishedVersion> versions) {
       firstIndex--;
     }
     return new ModelSchedule(List.copyOf(versions.subList(firstIndex, versions.size())));
+  }
+
+  /** Returns whether a release up to 0.3.1 published {@code manifest} at a wrong, future time. */
+  public static boolean isFromUndoneStep(Manifest manifest, long now, ClusterClock clock) {
+    long maxLeadMillis = LEAD_MILLIS + MAX_EXTRA_LEAD_MILLIS + 2 * ClusterClock.MAX_SKEW_MILLIS;
+    return manifest.effectiveFrom() - now > clock.toEventDuration(maxLeadMillis);
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
@@ -151,7 +150,7 @@ final class VersionHistory {
     CutSummary cut = state.get(StateKeys.NEWEST_CUT);
     return cut == null || cut.number() == 0
         ? Times.NONE
-        : PipelineConfig.getCurrent(context, state).getRetainedTime(cut.time());
+        : state.getConfig(context).getRetainedTime(cut.time());
   }
 
   private void addVersion(PublishedVersion version) {

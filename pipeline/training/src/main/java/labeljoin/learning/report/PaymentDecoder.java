@@ -12,7 +12,6 @@ import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
 import labeljoin.learning.quality.Payment;
 import labeljoin.learning.report.QualityQuery.Subject;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,7 @@ final class PaymentDecoder {
         && List.of(FeatureType.STRING, FeatureType.BOOL).contains(record.getType(amountIndex))) {
       throw ServiceException.invalid(
           "amount_feature "
-              + RequestRules.quoteName(schema.features().get(amountIndex).name())
+              + ServiceException.quoteName(schema.features().get(amountIndex).name())
               + " must be a float32, float64 or int64 feature");
     }
   }
@@ -191,7 +190,7 @@ final class PaymentDecoder {
       throw ServiceException.invalid(
           field
               + " "
-              + RequestRules.quoteName(name)
+              + ServiceException.quoteName(name)
               + (DerivedFeatures.NAMES.contains(name)
                   ? " depends on the model version; name a feature or an aggregate"
                   : " is not a feature or an aggregate of this cluster"));

@@ -16,13 +16,17 @@ import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.learner.RoundResult;
 import labeljoin.learning.serving.ModelFiles;
+import labeljoin.learning.serving.ModelPeriods;
 import labeljoin.learning.serving.ModelSchedule;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
-import labeljoin.learning.trainer.TrainingProtocol.Candidate;
-import labeljoin.learning.trainer.TrainingProtocol.Publish;
-import labeljoin.learning.trainer.TrainingProtocol.PublishTables;
-import labeljoin.learning.trainer.TrainingProtocol.StageLearner;
+import labeljoin.learning.trainer.protocol.CandidateList;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Publish;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.PublishTables;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.StageLearner;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,7 +173,7 @@ final class CandidateUploader {
     ModelSchedule schedule = state.get(ServingProtocol.SCHEDULE);
     PublishedVersion newest = schedule == null ? null : schedule.getNewest();
     return Math.max(
-        VersionLedger.computePeriod(context, state.getSchema().configChanges(), cutTime),
+        ModelPeriods.computePeriod(context, state.getSchema().configChanges(), cutTime),
         newest == null ? 0 : newest.files().period());
   }
 

@@ -1,6 +1,7 @@
 package labeljoin.learning.trainer;
 
 import labeljoin.core.format.Envelope;
+import labeljoin.learning.trainer.feed.FeedMonitor;
 import org.jspecify.annotations.Nullable;
 
 /**

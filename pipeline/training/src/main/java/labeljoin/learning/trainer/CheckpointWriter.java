@@ -8,8 +8,11 @@ import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.learner.Learner;
-import labeljoin.learning.trainer.TrainingProtocol.CommitCheckpoint;
-import labeljoin.learning.trainer.TrainingProtocol.RecoveryPoint;
+import labeljoin.learning.trainer.feed.FeedMonitor;
+import labeljoin.learning.trainer.protocol.CheckpointPointer;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.CommitCheckpoint;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.RecoveryPoint;
 
 /**
  * Writes a checkpoint when a standby's replay would otherwise take too long, or when the last one

@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Sha256;
@@ -41,20 +40,26 @@ import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.Input;
 import labeljoin.learning.model.RetiredFeatures;
 import labeljoin.learning.serving.ModelFiles;
+import labeljoin.learning.serving.ModelSchedule;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.VersionReader;
-import labeljoin.learning.trainer.CandidateList.Entry;
-import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
-import labeljoin.learning.trainer.CandidateReader.Summary;
 import labeljoin.learning.trainer.ModelCopier.Source;
-import labeljoin.learning.trainer.TrainingProtocol.Candidate;
-import labeljoin.learning.trainer.TrainingProtocol.EndPin;
-import labeljoin.learning.trainer.TrainingProtocol.NewestVersion;
-import labeljoin.learning.trainer.TrainingProtocol.Pause;
-import labeljoin.learning.trainer.TrainingProtocol.PublishChosen;
-import labeljoin.learning.trainer.TrainingProtocol.RecoveryQuery;
-import labeljoin.learning.trainer.TrainingProtocol.Resume;
-import labeljoin.learning.trainer.TrainingProtocol.SetPinned;
+import labeljoin.learning.trainer.protocol.CandidateList;
+import labeljoin.learning.trainer.protocol.CandidateList.Entry;
+import labeljoin.learning.trainer.protocol.CandidateReader;
+import labeljoin.learning.trainer.protocol.CandidateReader.LoadedCandidate;
+import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.EndPin;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.NewestVersion;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Pause;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.PauseState;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.PublishChosen;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.RecoveryQuery;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Resume;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.SetPinned;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +67,6 @@ import org.jspecify.annotations.Nullable;
  * thread, and fail with a {@link ServiceException}.
  */
 public final class ModelAdmin {
-  /** Whether training is paused after a command, and whether that accepted the label feeds. */
-  public record PauseState(boolean paused, boolean feedsAccepted) {}
-
   /**
    * The result of training a version again.
    *
@@ -74,7 +76,6 @@ public final class ModelAdmin {
   public record Reproduction(
       int version, String expectedSha256, @Nullable String actualSha256, long roundCount) {}
 
-  static final long RETRY_TIMEOUT_MILLIS = 20_000;
   private static final String ROLLBACK_NOTE = "rollback_of";
   private static final String PIN_NOTE = "pin_of";
 
@@ -91,7 +92,9 @@ public final class ModelAdmin {
       NodeContext context, ClusterState state, Cuts cuts, JoinReader joinReader, Archive archive) {
     services = new TrainerServices(context, state, cuts, joinReader, archive);
     loop = context.createLoop(Loop.MODEL_ADMIN);
-    scope = new TaskScope(context.getClock(), state, loop, loop, RETRY_TIMEOUT_MILLIS);
+    scope =
+        new TaskScope(
+            context.getClock(), state, loop, loop, TrainingProtocol.COMMAND_TIMEOUT_MILLIS);
     versions = new VersionReader(state, archive, loop);
     candidates = new CandidateReader(state, archive, loop);
     files = new ModelCopier(archive, scope);
@@ -364,7 +367,7 @@ public final class ModelAdmin {
 
   private boolean isEffectiveSoon(Manifest manifest) {
     ClusterClock clock = services.context().getClusterClock();
-    return !VersionPublisher.isFromUndoneStep(manifest, clock.getEventTime(), clock);
+    return !ModelSchedule.isFromUndoneStep(manifest, clock.getEventTime(), clock);
   }
 
   private CompletableFuture<PublishedVersion> readVersion(int version) {
@@ -403,7 +406,7 @@ public final class ModelAdmin {
   private Source describeImported(ImportedModel model) {
     List<WindowSummary> windows =
         Collections.nCopies(
-            PipelineConfig.getCurrent(services.context(), services.state()).windows().size(),
+            services.state().getConfig(services.context()).windows().size(),
             new WindowSummary(Times.NONE, 0, 0, 0));
     ModelFiles names = new ModelFiles(0, Sha256.computeHash(model.artifact()), List.of());
     return new Source(

@@ -3,7 +3,7 @@ package labeljoin.learning.trainer;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.serving.ModelFiles;
-import labeljoin.learning.trainer.TrainingProtocol.Candidate;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a model's files within the archive. Use it on the scope's loop. */

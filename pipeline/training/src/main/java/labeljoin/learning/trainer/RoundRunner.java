@@ -18,7 +18,11 @@ import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.gate.PublicationGate;
 import labeljoin.learning.learner.Learner;
-import labeljoin.learning.trainer.TrainingProtocol.RoundQuery;
+import labeljoin.learning.trainer.feed.FeedMonitor;
+import labeljoin.learning.trainer.protocol.CheckpointPointer;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.RoundQuery;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +104,7 @@ final class RoundRunner {
         "get configuration version " + version,
         () ->
             CompletableFuture.completedFuture(
-                clusterState.getSchema().getConfig(initialConfig, version)));
+                initialConfig.getVersion(clusterState.getSchema(), version)));
   }
 
   /**

@@ -11,6 +11,7 @@ import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.learning.learner.Learner;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,7 +21,7 @@ import labeljoin.learning.model.MerchantTable;
 import labeljoin.learning.report.QualityReader;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.VersionReader;
-import labeljoin.learning.trainer.TrainingProtocol.ThresholdQuery;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.ThresholdQuery;
 
 /** Computes the thresholds of a decline rate, on the trainer's node. Thread-safe. */
 final class ThresholdFitter {
@@ -63,8 +63,7 @@ final class ThresholdFitter {
                     .thenComposeAsync(
                         model -> {
                           Schema schema = services.state().getSchema();
-                          PipelineConfig config =
-                              PipelineConfig.getCurrent(services.context(), services.state());
+                          PipelineConfig config = services.state().getConfig(services.context());
                           return fitDays(
                               new QualityReader(
                                   services.joinReader(),

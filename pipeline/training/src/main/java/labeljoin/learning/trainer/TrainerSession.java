@@ -22,10 +22,13 @@ import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
 import labeljoin.learning.trainer.RoundRunner.FinishedRound;
-import labeljoin.learning.trainer.TrainingProtocol.Assignment;
-import labeljoin.learning.trainer.TrainingProtocol.BeginRound;
-import labeljoin.learning.trainer.TrainingProtocol.RecoveryPoint;
-import labeljoin.learning.trainer.TrainingProtocol.Report;
+import labeljoin.learning.trainer.feed.FeedMonitor;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Assignment;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.BeginRound;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.RecoveryPoint;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Report;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -465,7 +468,7 @@ final class TrainerSession {
   }
 
   private PipelineConfig getConfig() {
-    return PipelineConfig.getCurrent(services.context(), services.state());
+    return services.state().getConfig(services.context());
   }
 
   private Assignment getAssignment() {

@@ -20,6 +20,8 @@ import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.Learner;
 import labeljoin.learning.learner.RecentPayments;
 import labeljoin.learning.learner.RoundResult;
+import labeljoin.learning.trainer.protocol.Statements;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 
 /**

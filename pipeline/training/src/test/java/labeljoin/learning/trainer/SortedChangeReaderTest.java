@@ -21,6 +21,7 @@ import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.learning.learner.Learner;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;

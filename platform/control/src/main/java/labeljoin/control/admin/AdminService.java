@@ -17,13 +17,13 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.NodeSpec;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.Window;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.Endpoint.TrafficClass;
@@ -92,9 +92,8 @@ public final class AdminService {
   public static final Endpoint<ConfigChange.NewSource, Empty> ADD_SOURCE =
       new Endpoint<>(
           "admin.add-source", 1, ConfigChange.NewSource.class, Empty.class, TrafficClass.CONTROL);
-  public static final Endpoint<PipelineConfig.Window, Empty> ADD_WINDOW =
-      new Endpoint<>(
-          "admin.add-window", 1, PipelineConfig.Window.class, Empty.class, TrafficClass.CONTROL);
+  public static final Endpoint<Window, Empty> ADD_WINDOW =
+      new Endpoint<>("admin.add-window", 1, Window.class, Empty.class, TrafficClass.CONTROL);
   public static final Endpoint<NewRetention, Empty> SET_RETENTION =
       new Endpoint<>(
           "admin.set-retention", 1, NewRetention.class, Empty.class, TrafficClass.CONTROL);

@@ -4,14 +4,13 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.PipelineConfig.LabelSource;
-import labeljoin.core.config.PipelineConfig.Window;
 import labeljoin.core.config.Times;
 import labeljoin.core.record.Aggregate;
+import labeljoin.core.record.ConfigChange;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
+import labeljoin.core.record.Window;
 
 /** Which changes of the configuration are valid. */
 final class ConfigRules {
@@ -48,7 +47,7 @@ final class ConfigRules {
       throw ServiceException.invalid(
           "before names the unknown source %s; the sources are %s"
               .formatted(
-                  RequestRules.quoteName(added.before()),
+                  ServiceException.quoteName(added.before()),
                   config.labelSources().stream().map(LabelSource::name).toList()));
     } else if (config.labelSources().size() >= PipelineConfig.MAX_SOURCE_COUNT) {
       throw createConflict(

@@ -20,7 +20,6 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.AggregateParser;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
@@ -30,11 +29,14 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Aggregate;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Schema;
 import labeljoin.core.record.Threshold;
+import labeljoin.core.record.Window;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -202,20 +204,18 @@ public final class SchemaRegistry {
   }
 
   CompletableFuture<?> addSource(ConfigChange.NewSource request) {
-    PipelineConfig.LabelSource source = request.source();
+    LabelSource source = request.source();
     return changeConfig(
         time ->
             ConfigChange.addSource(
-                new PipelineConfig.LabelSource(
+                new LabelSource(
                     source.name(), source.partitionCount(), source.minDelayMillis(), time),
                 request.before()));
   }
 
-  CompletableFuture<?> addWindow(PipelineConfig.Window window) {
+  CompletableFuture<?> addWindow(Window window) {
     return changeConfig(
-        time ->
-            ConfigChange.addWindow(
-                new PipelineConfig.Window(window.name(), window.lengthMillis(), time)));
+        time -> ConfigChange.addWindow(new Window(window.name(), window.lengthMillis(), time)));
   }
 
   /** The earlier retention ends with the last cut that {@code cuts} has begun to commit. */

@@ -8,6 +8,8 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.record.LabelSource;
+import labeljoin.core.record.Window;
 
 /**
  * The label effects of a prefix of cuts, by window. Its size does not grow with time. Not
@@ -37,8 +39,7 @@ public final class DeliveryHistory {
   void setConfig(PipelineConfig config) {
     this.config = config;
     watermarkPlanner.setConfig(config);
-    for (PipelineConfig.Window window :
-        config.windows().subList(windows.size(), config.windows().size())) {
+    for (Window window : config.windows().subList(windows.size(), config.windows().size())) {
       windows.add(new WindowHistory(window.lengthMillis()));
       // The join recorded no effects for a window before it was added.
       windows.getLast().skipTo(window.startTime());
@@ -117,8 +118,7 @@ public final class DeliveryHistory {
     return windows.get(windowIndex);
   }
 
-  private static int computeCountedWindowMask(
-      PipelineConfig config, PipelineConfig.LabelSource source) {
+  private static int computeCountedWindowMask(PipelineConfig config, LabelSource source) {
     return IntStream.range(0, config.windows().size())
         .filter(window -> source.minDelayMillis() < config.windows().get(window).lengthMillis())
         .map(window -> 1 << window)

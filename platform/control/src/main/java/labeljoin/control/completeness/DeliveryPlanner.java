@@ -6,6 +6,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
+import labeljoin.core.record.LabelSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,7 @@ public final class DeliveryPlanner implements FrontierPlanner {
     DeliveryEstimate best = null;
     long maxFrontier = targetFrontier;
     for (int sourceIndex = config.labelSources().size() - 1; sourceIndex >= 0; sourceIndex--) {
-      PipelineConfig.LabelSource source = config.labelSources().get(sourceIndex);
+      LabelSource source = config.labelSources().get(sourceIndex);
       DeliveryEstimate estimate =
           DeliveryEstimate.compute(
               windowHistory,

@@ -17,7 +17,7 @@ public interface FrontierPlanner {
 
   /** Creates the planner of a term. It must be usable at once, since cuts do not wait for it. */
   static FrontierPlanner create(ControllerTerm term, JoinReader joinReader, Archive archive) {
-    PipelineConfig config = PipelineConfig.getCurrent(term);
+    PipelineConfig config = term.getConfig();
     DeliveryHistory history = new DeliveryHistory(config);
     DeliveryPlanner planner = new DeliveryPlanner(config, history);
     new HistoryTracker(term, joinReader, archive, history, planner::isLagging).start();

@@ -4,6 +4,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
+import labeljoin.core.record.LabelSource;
 
 /**
  * Plans frontiers from watermarks alone: a window closes when every feed that counts is past it.
@@ -40,7 +41,7 @@ public final class WatermarkPlanner implements FrontierPlanner {
     long windowMillis = config.windows().get(windowIndex).lengthMillis();
     long lowestTime = time;
     int feedIndex = 0;
-    for (PipelineConfig.LabelSource source : config.labelSources()) {
+    for (LabelSource source : config.labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++, feedIndex++) {
         if (source.minDelayMillis() < windowMillis) {
           lowestTime = Math.min(lowestTime, watermarks[feedIndex]);

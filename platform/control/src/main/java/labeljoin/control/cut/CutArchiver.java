@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.storage.Archive;
@@ -100,8 +99,7 @@ public final class CutArchiver {
                       summaries.stream().mapToLong(CutSummary::time).max().orElseThrow());
     }
 
-    if (oldestPageEndTime
-        >= PipelineConfig.getCurrent(term).getRetainedTime(store.getNewestSummary().time())) {
+    if (oldestPageEndTime >= term.getConfig().getRetainedTime(store.getNewestSummary().time())) {
       return null;
     }
     oldestPageEndTime = null;

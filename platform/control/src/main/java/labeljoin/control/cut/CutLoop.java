@@ -16,6 +16,7 @@ import labeljoin.control.term.AgreedClock;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.LogCollector;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
@@ -24,7 +25,7 @@ import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.join.JoinProgress;
-import labeljoin.core.log.LogCollector;
+import labeljoin.core.record.Window;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.EventLoop;
@@ -262,7 +263,7 @@ public final class CutLoop {
   }
 
   private void checkFrontiers(CutSummary previous, FrontierPlanner.Plan plan, long time) {
-    List<PipelineConfig.Window> windows = configSupplier.get().windows();
+    List<Window> windows = configSupplier.get().windows();
     for (int window = 0; window < windows.size(); window++) {
       long frontier = plan.frontiers()[window];
       if (frontier < previous.frontiers()[window]

@@ -9,13 +9,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.LogCollector;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
-import labeljoin.core.log.LogCollector;
 import labeljoin.core.runtime.NodeContext;
 
 /**

@@ -7,6 +7,7 @@ import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.WatermarkGenerations;
+import labeljoin.core.record.LabelSource;
 
 /**
  * Clamps watermarks to the agreed time, by feed index.
@@ -73,7 +74,7 @@ record WatermarkClamp(long[] reported, long[] accepted) {
   List<WaitReason> describeStalledFeeds(PipelineConfig config, long time) {
     List<WaitReason> descriptions = new ArrayList<>();
     int feed = 0;
-    for (PipelineConfig.LabelSource source : config.labelSources()) {
+    for (LabelSource source : config.labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++, feed++) {
         long reportedTime = WatermarkGenerations.decodeTime(reported[feed]);
         if (reportedTime > accepted[feed] && reportedTime > time) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -12,6 +11,8 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.record.ConfigChange;
+import labeljoin.core.record.LabelSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -217,8 +218,7 @@ class DeliveryPlannerTest {
       int addedDay, int watermarkDay, int expectedDay) {
     PipelineConfig config =
         CONFIG.applyChange(
-            ConfigChange.addSource(
-                new PipelineConfig.LabelSource("added", 1, 0, addedDay * DAY), null));
+            ConfigChange.addSource(new LabelSource("added", 1, 0, addedDay * DAY), null));
     addEvents(0, true, 0, 19, 10_000);
     CutSummary cut = createCut(25 * DAY, 25 * DAY, 20 * DAY, watermarkDay * DAY);
     DeliveryPlanner planner = new DeliveryPlanner(CONFIG, history);

@@ -3,10 +3,12 @@ package labeljoin.core.cluster;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Network;
+import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,11 @@ public interface ClusterState {
 
   default Schema getSchema() {
     return Objects.requireNonNull(get(StateKeys.SCHEMA));
+  }
+
+  /** Returns the newest version of the configuration that this node knows. */
+  default PipelineConfig getConfig(NodeContext context) {
+    return context.getCluster().config().applyChanges(getSchema().configChanges());
   }
 
   /**

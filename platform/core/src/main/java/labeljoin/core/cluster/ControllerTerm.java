@@ -2,9 +2,12 @@ package labeljoin.core.cluster;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.MetadataStore;
@@ -78,4 +81,10 @@ public interface ControllerTerm {
   }
 
   void reportHealth(String component, Health health);
+
+  /** Returns the newest version of the configuration that this term has committed. */
+  default PipelineConfig getConfig() {
+    Schema schema = Objects.requireNonNull(get(StateKeys.SCHEMA));
+    return getContext().getCluster().config().applyChanges(schema.configChanges());
+  }
 }

@@ -4,7 +4,6 @@ import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.WatermarkGenerations;
 import labeljoin.core.join.JoinProgress;
-import labeljoin.core.log.LogCollector;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.Schema;

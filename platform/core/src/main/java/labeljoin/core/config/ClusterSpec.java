@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idHashKey the secret key of {@link IdHasher}
  * @param clockAnchorWallMillis the wall time at which the cluster clock reads its origin
- * @param config version 0; {@link PipelineConfig#getCurrent} has the present sources, windows and
+ * @param config version 0; {@code ClusterState.getConfig} has the present sources, windows and
  *     retention
  * @param initialNodes the first members, which include every coordinator
  * @param initialScopesByTokenHash the tokens that the first controller commits; ignored from then

@@ -1,7 +1,5 @@
 package labeljoin.core.config;
 
-import labeljoin.core.storage.BucketLocation;
-
 /**
  * Where the join keeps its old blocks.
  *

@@ -8,12 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.PipelineConfig.LabelSource;
-import labeljoin.core.config.PipelineConfig.Window;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Schema;
-import labeljoin.core.storage.BucketLocation;
+import labeljoin.core.record.Window;
 
 /**
  * Parses and validates the user's YAML configuration. An error is a {@link ServiceException} that

@@ -3,14 +3,12 @@ package labeljoin.core.config;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.ControllerTerm;
-import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.record.ConfigChange;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Schema;
-import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.record.Window;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * version decodes all data.
  *
  * @param clockOrigin null for the wall clock
- * @param initialSchema the features at creation; {@link StateKeys#SCHEMA} has the current ones
+ * @param initialSchema the features at creation; {@code StateKeys.SCHEMA} has the current ones
  * @param labelSources by index; {@code sourcePrecedence} orders them
  * @param windows by index: those of version 0 in ascending length, and then the added ones
  * @param initialColdStorage what the first controller commits; null for none
@@ -50,29 +48,6 @@ public record PipelineConfig(
 
   /** Each cut commits four watermarks per feed to ZooKeeper, and the archive keeps one. */
   public static final int MAX_FEED_COUNT = 2048;
-
-  /**
-   * A stream of labels.
-   *
-   * @param startTime when it was added; {@link Times#NONE} in version 0
-   */
-  public record LabelSource(String name, int partitionCount, long minDelayMillis, long startTime) {
-    public LabelSource(String name, int partitionCount, long minDelayMillis) {
-      this(name, partitionCount, minDelayMillis, Times.NONE);
-    }
-  }
-
-  /**
-   * An attribution window.
-   *
-   * @param name as the user wrote it
-   * @param startTime only later predictions have its examples; {@link Times#NONE} in version 0
-   */
-  public record Window(String name, long lengthMillis, long startTime) {
-    public Window(String name, long lengthMillis) {
-      this(name, lengthMillis, Times.NONE);
-    }
-  }
 
   /** Creates version 0, whose {@code labelSources} are in ascending precedence. */
   public PipelineConfig(
@@ -130,17 +105,6 @@ public record PipelineConfig(
         null);
   }
 
-  /** Returns the newest version that {@code state} knows. */
-  public static PipelineConfig getCurrent(NodeContext context, ClusterState state) {
-    return context.getCluster().config().applyChanges(state.getSchema().configChanges());
-  }
-
-  /** Returns the newest version that {@code term} has committed. */
-  public static PipelineConfig getCurrent(ControllerTerm term) {
-    Schema schema = Objects.requireNonNull(term.get(StateKeys.SCHEMA));
-    return term.getContext().getCluster().config().applyChanges(schema.configChanges());
-  }
-
   /** Applies those of the cluster's {@code changes} that are after this version, if any. */
   public PipelineConfig applyChanges(List<ConfigChange> changes) {
     PipelineConfig config = this;
@@ -148,6 +112,12 @@ public record PipelineConfig(
       config = config.applyChange(changes.get(config.version));
     }
     return config;
+  }
+
+  /** Returns version {@code laterVersion}, after {@link Schema#checkConfigVersion}. */
+  public PipelineConfig getVersion(Schema schema, int laterVersion) {
+    schema.checkConfigVersion(laterVersion);
+    return applyChanges(schema.configChanges().subList(0, laterVersion));
   }
 
   /** Returns the next version. */
@@ -186,7 +156,7 @@ public record PipelineConfig(
         clockSpeed,
         initialSchema,
         labelSources,
-        windows.stream().filter(window -> window.startTime == Times.NONE).toList(),
+        windows.stream().filter(window -> window.startTime() == Times.NONE).toList(),
         retentionMillis,
         dedupeWindowMillis,
         trainingIntervalMillis,
@@ -215,7 +185,7 @@ public record PipelineConfig(
   public List<Integer> listWindowsByLength() {
     return IntStream.range(0, windows.size())
         .boxed()
-        .sorted(Comparator.comparingLong(index -> windows.get(index).lengthMillis))
+        .sorted(Comparator.comparingLong(index -> windows.get(index).lengthMillis()))
         .toList();
   }
 

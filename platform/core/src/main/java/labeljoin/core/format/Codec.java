@@ -24,6 +24,9 @@ import java.util.Objects;
  * some. A {@link PackedMessage} has its own layout.
  */
 public final class Codec {
+  /** The limit on an encoded request or reply. Bulk data should travel in pieces of about 1 MiB. */
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
   private static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .visibility(PropertyAccessor.GETTER, Visibility.NONE)

@@ -5,7 +5,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import labeljoin.core.runtime.Endpoint;
 
 /**
  * A frequent or large message with a fixed binary layout, which {@link Codec} uses in place of
@@ -31,7 +30,7 @@ public interface PackedMessage {
 
   static byte[] readArray(DataInput input) throws IOException {
     int length = input.readInt();
-    if (length < 0 || length > Endpoint.MAX_MESSAGE_BYTES) {
+    if (length < 0 || length > Codec.MAX_MESSAGE_BYTES) {
       throw new IOException("an array has the invalid length " + length);
     }
     byte[] array = new byte[length];

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import labeljoin.core.runtime.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,7 @@ public final class PooledBytes {
   /** Reads what {@link #writeAndRelease} wrote. */
   public static PooledBytes readFrom(DataInput input) throws IOException {
     int length = input.readInt();
-    if (length < 0 || length > Endpoint.MAX_MESSAGE_BYTES) {
+    if (length < 0 || length > Codec.MAX_MESSAGE_BYTES) {
       throw new IOException("an array has the invalid length " + length);
     }
     PooledBytes bytes = allocate(length);

@@ -6,7 +6,6 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
 
 /** Selects the records with one value of a feature, of which it holds only the keyed hash. */
 public record FeatureMatch(int featureIndex, long valueHash) {
@@ -20,7 +19,7 @@ public record FeatureMatch(int featureIndex, long valueHash) {
                 () ->
                     ServiceException.invalid(
                         "feature "
-                            + RequestRules.quoteName(name)
+                            + ServiceException.quoteName(name)
                             + " is unknown; `labeljoin features list` has the names"));
     int index = schema.features().indexOf(feature);
     PredictionRecord record = new PredictionRecord(schema);

@@ -9,6 +9,9 @@ public record Limits(
     Control control,
     Storage storage,
     Aggregates aggregates) {
+  /** The largest HTTP body or gRPC message of a client. */
+  public static final int MAX_BODY_BYTES = 16 << 20;
+
   /**
    * The limits of the store of one join partition.
    *

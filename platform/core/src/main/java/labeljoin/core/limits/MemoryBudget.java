@@ -1,14 +1,12 @@
 package labeljoin.core.limits;
 
-import labeljoin.core.request.RequestRules;
-
 /** Every buffer and cache whose size follows the heap. {@code MemoryBudgetTest} adds them up. */
 public enum MemoryBudget {
   /** Scored records that await the log. */
   UNLOGGED_RECORDS(32, 1 << 20, 32 << 20),
 
   /** HTTP bodies and gRPC messages in progress: once for scoring, and once for all other calls. */
-  REQUEST_INPUT(16, RequestRules.MAX_BODY_BYTES * 5L / 4, Long.MAX_VALUE),
+  REQUEST_INPUT(16, Limits.MAX_BODY_BYTES * 5L / 4, Long.MAX_VALUE),
 
   /** gRPC replies that wait for their clients. Streamed reads have a limit of their own. */
   UNREAD_REPLIES(32, 16 << 20, Long.MAX_VALUE),

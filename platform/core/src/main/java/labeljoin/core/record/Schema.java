@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.ConfigChange;
-import labeljoin.core.config.PipelineConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,12 +106,6 @@ public record Schema(
   public boolean extendsSchema(Schema other) {
     return features.size() > other.features.size()
         || configChanges.size() > other.configChanges.size();
-  }
-
-  /** Returns a version of the configuration, after {@link #checkConfigVersion}. */
-  public PipelineConfig getConfig(PipelineConfig initial, int version) {
-    checkConfigVersion(version);
-    return initial.applyChanges(configChanges.subList(0, version));
   }
 
   /** Throws {@code UNAVAILABLE} if this schema is older than {@code version}. */

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class RequestRules {
-  public static final int MAX_BODY_BYTES = 16 << 20;
   public static final int MAX_LABELS_PER_BATCH = 50_000;
 
   /** How far a time may be ahead of the cluster clock. */
@@ -31,8 +30,6 @@ public final class RequestRules {
 
   /** 0000-01-01T00:00:00Z, the earliest time that RFC 3339 can express in UTC. */
   private static final long MIN_TIME = -62_167_219_200_000L;
-
-  private static final int MAX_QUOTED_CHARS = 128;
 
   private final ClusterClock clock;
   private final ClusterState state;
@@ -106,7 +103,8 @@ public final class RequestRules {
       case "withdrawn" -> LabelValue.WITHDRAWN;
       default ->
           throw ServiceException.invalid(
-              "label must be fraud, legit, declined or withdrawn, not " + quoteName(text));
+              "label must be fraud, legit, declined or withdrawn, not "
+                  + ServiceException.quoteName(text));
     };
   }
 
@@ -132,12 +130,6 @@ public final class RequestRules {
       throw ServiceException.invalid(
           field + " must have at most " + Schema.MAX_STRING_BYTES + " bytes of UTF-8");
     }
-  }
-
-  /** Quotes a name that the caller sent, truncated so that an error message stays small. */
-  public static String quoteName(String name) {
-    boolean truncated = name.length() > MAX_QUOTED_CHARS;
-    return '"' + (truncated ? name.substring(0, MAX_QUOTED_CHARS) + "..." : name) + '"';
   }
 
   /**

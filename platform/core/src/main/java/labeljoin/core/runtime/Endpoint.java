@@ -17,8 +17,6 @@ public record Endpoint<Q, R>(
     Class<Q> requestType,
     Class<R> replyType,
     TrafficClass trafficClass) {
-  /** The limit on an encoded request or reply. Bulk data should travel in pieces of about 1 MiB. */
-  public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   /**
    * Each traffic class has its own connection and its own bounded buffer, so one cannot delay

@@ -2,11 +2,10 @@ package labeljoin.core.runtime;
 
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.limits.Limits;
-import labeljoin.core.storage.BlobStore;
-import labeljoin.core.storage.BucketLocation;
 
 /**
  * All that a component may use of its process. The simulator and the server each implement it.

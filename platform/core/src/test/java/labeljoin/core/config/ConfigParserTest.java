@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.stream.DoubleStream;
 import labeljoin.core.ServiceException;
+import labeljoin.core.record.Window;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,9 +26,7 @@ class ConfigParserTest {
   void parsesValuesAndAppliesDefaults() {
     PipelineConfig config = ConfigParser.parse(YAML);
     assertThat(config.clockOrigin()).isEqualTo(1_767_225_600_000L);
-    assertThat(config.windows())
-        .extracting(PipelineConfig.Window::name)
-        .containsExactly("1h", "1d", "60d");
+    assertThat(config.windows()).extracting(Window::name).containsExactly("1h", "1d", "60d");
     assertThat(config.labelSources().get(1).minDelayMillis()).isEqualTo(21_600_000);
     assertThat(config.getFeedIndex(1, 1)).isEqualTo(5);
     assertThat(config.dedupeWindowMillis()).isEqualTo(86_400_000);

@@ -50,7 +50,7 @@ final class Frames {
   static final int HISTORY = 7;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final int INITIAL_BUFFER_BYTES = 256;
-  private static final int MAX_FRAME_BYTES = Endpoint.MAX_MESSAGE_BYTES + 1024;
+  private static final int MAX_FRAME_BYTES = Codec.MAX_MESSAGE_BYTES + 1024;
 
   /**
    * Opens a connection.
@@ -166,7 +166,7 @@ final class Frames {
       frame.release();
       throw new ServiceException(
           ErrorCode.TOO_LARGE,
-          "a message of " + length + " bytes exceeds " + Endpoint.MAX_MESSAGE_BYTES);
+          "a message of " + length + " bytes exceeds " + Codec.MAX_MESSAGE_BYTES);
     }
     return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
   }

@@ -75,7 +75,7 @@ public final class DiskWatchdog {
     }
   }
 
-  static boolean isAnyThreadStalled() {
+  public static boolean isAnyThreadStalled() {
     return CALLS_BY_THREAD.values().stream().anyMatch(ThreadCalls::isStalled);
   }
 

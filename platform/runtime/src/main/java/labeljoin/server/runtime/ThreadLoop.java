@@ -54,7 +54,8 @@ public final class ThreadLoop implements IsolatedLoop, AutoCloseable {
    * With {@code limitsHeap}, the loop is subject to the {@link HeapLimit}, and {@code onFailure}
    * may run twice.
    */
-  ThreadLoop(String name, boolean background, boolean limitsHeap, Consumer<Throwable> onFailure) {
+  public ThreadLoop(
+      String name, boolean background, boolean limitsHeap, Consumer<Throwable> onFailure) {
     Runnable body = () -> run(background, onFailure);
     thread =
         limitsHeap ? new HeapLimit.LimitedThread(body, name, onFailure) : new Thread(body, name);

@@ -1,7 +1,7 @@
 package labeljoin.cli.cluster;
 
 import java.util.List;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.core.config.NodeSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -3,7 +3,7 @@ package labeljoin.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.core.config.ConfigParser;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

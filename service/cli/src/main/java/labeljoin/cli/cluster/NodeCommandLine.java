@@ -8,12 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import labeljoin.cli.Main;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 
 /** Builds the command of a node that shares its machine with the rest of its cluster. */
 final class NodeCommandLine {
+  private static final String MAIN_CLASS = "labeljoin.cli.Main";
+
   private static final long MAX_HEAP_MEBIBYTES = 8192;
   private static final long MIN_HEAP_MEBIBYTES = 128;
 
@@ -46,7 +47,7 @@ final class NodeCommandLine {
         List.of(
             "-cp",
             getClassPath(),
-            Main.class.getName(),
+            MAIN_CLASS,
             "node",
             "--identity",
             identityDirectory.toString(),

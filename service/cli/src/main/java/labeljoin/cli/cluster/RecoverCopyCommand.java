@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.server.identity.DataDirectory;
 import labeljoin.server.identity.IdentityDirectory;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.server.identity.JsonFiles;
 import labeljoin.server.identity.NodeIdentity;

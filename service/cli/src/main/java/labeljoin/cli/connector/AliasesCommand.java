@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import labeljoin.api.v1.Alias;
 import labeljoin.api.v1.AliasBatch;
-import labeljoin.cli.TableOptions;
+import labeljoin.cli.common.TableOptions;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.table.Cell;

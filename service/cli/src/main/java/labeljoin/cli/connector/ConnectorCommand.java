@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import labeljoin.adminclient.Endpoints;
 import labeljoin.adminclient.OperatorClient;
-import labeljoin.cli.ConnectionOptions;
+import labeljoin.cli.common.ConnectionOptions;
 import labeljoin.client.LabeljoinClient;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -13,7 +13,7 @@ import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.FeatureInfo;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.parquet.ParquetExport;

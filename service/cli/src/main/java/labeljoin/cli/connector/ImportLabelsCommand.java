@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
-import labeljoin.cli.ProgressLine;
-import labeljoin.cli.TableOptions;
+import labeljoin.cli.common.ProgressLine;
+import labeljoin.cli.common.TableOptions;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.ConnectorException;
 import labeljoin.connectors.label.JsonObjects;
@@ -19,8 +19,8 @@ import labeljoin.connectors.label.LabelMatches;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.label.LabelValues;
 import labeljoin.connectors.table.Table;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.Times;
-import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -229,7 +229,7 @@ final class ImportLabelsCommand extends ConnectorCommand {
           "The others are held until %s arrives. The first is %s, on line %d of %s"
               .formatted(
                   aliased ? "their alias" : "a payment with their id",
-                  RequestRules.quoteName(held.getKey()),
+                  ServiceException.quoteName(held.getKey()),
                   held.lineNumber(),
                   held.path()));
     }

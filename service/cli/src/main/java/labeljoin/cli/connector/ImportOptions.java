@@ -1,6 +1,6 @@
 package labeljoin.cli.connector;
 
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -17,7 +17,7 @@ import java.util.stream.Gatherers;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.adminclient.Retries;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.connectors.table.RequestIdFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

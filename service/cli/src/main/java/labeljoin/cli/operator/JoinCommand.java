@@ -3,7 +3,7 @@ package labeljoin.cli.operator;
 import java.io.PrintWriter;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.core.join.EntryId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

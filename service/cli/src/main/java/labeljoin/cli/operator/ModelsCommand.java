@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import labeljoin.core.ServiceException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import labeljoin.adminclient.OperatorClient;
-import labeljoin.cli.UsageException;
+import labeljoin.cli.common.UsageException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -24,6 +24,7 @@ import labeljoin.core.log.LogWriter;
 import labeljoin.core.record.Alias;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.LogEntries;
 import labeljoin.core.request.Failures;
@@ -113,7 +114,7 @@ public final class LabelService {
   }
 
   private PipelineConfig getConfig() {
-    return PipelineConfig.getCurrent(context, state);
+    return state.getConfig(context);
   }
 
   private LongConsumer getAcceptedCount(String source) {
@@ -426,12 +427,11 @@ public final class LabelService {
   }
 
   public static int getSourceIndex(PipelineConfig config, String name) {
-    List<String> names =
-        config.labelSources().stream().map(PipelineConfig.LabelSource::name).toList();
+    List<String> names = config.labelSources().stream().map(LabelSource::name).toList();
     int index = names.indexOf(name);
     if (index < 0) {
       throw ServiceException.invalid(
-          "source " + RequestRules.quoteName(name) + " is unknown; the sources are " + names);
+          "source " + ServiceException.quoteName(name) + " is unknown; the sources are " + names);
     }
     return index;
   }

@@ -20,6 +20,7 @@ import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.Shard;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.Window;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
@@ -107,7 +108,7 @@ public final class ReadService {
                 throw new ServiceException(
                     ErrorCode.NOT_FOUND,
                     "request_id "
-                        + RequestRules.quoteName(requestId)
+                        + ServiceException.quoteName(requestId)
                         + " has no record or label in the newest joined cut");
               }
               return history;
@@ -254,7 +255,7 @@ public final class ReadService {
   }
 
   private PipelineConfig getConfig() {
-    return PipelineConfig.getCurrent(context, state);
+    return state.getConfig(context);
   }
 
   private CompletableFuture<CutSummary> observe(CompletableFuture<CutSummary> joinedCut) {
@@ -277,11 +278,11 @@ public final class ReadService {
   }
 
   private static int getWindowIndex(PipelineConfig config, String name) {
-    List<String> names = config.windows().stream().map(PipelineConfig.Window::name).toList();
+    List<String> names = config.windows().stream().map(Window::name).toList();
     int index = names.indexOf(name);
     if (index < 0) {
       throw ServiceException.invalid(
-          "window " + RequestRules.quoteName(name) + " is unknown; the windows are " + names);
+          "window " + ServiceException.quoteName(name) + " is unknown; the windows are " + names);
     }
     return index;
   }

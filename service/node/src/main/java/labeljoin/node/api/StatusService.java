@@ -144,7 +144,7 @@ public final class StatusService {
 
   public List<Stages.Stage> listStages(Status status) {
     return Stages.listStages(
-        PipelineConfig.getCurrent(context, state),
+        state.getConfig(context),
         status,
         Objects.requireNonNullElseGet(
             state.get(StateKeys.REPLICA_GROUPS),
@@ -331,7 +331,7 @@ public final class StatusService {
       Membership membership) {
     Health health = Objects.requireNonNullElse(state.get(StateKeys.HEALTH), NO_HEALTH_REPORT);
     List<WaitReason> waitReasons = new ArrayList<>(health.waitReasons());
-    PipelineConfig config = PipelineConfig.getCurrent(context, state);
+    PipelineConfig config = state.getConfig(context);
     // Without a controller, the cut may come from a scorer that knows a later configuration.
     boolean lacksConfig = cut != null && cut.configVersion() > config.version();
     if (cut != null && !lacksConfig) {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.format.Envelope;
-import labeljoin.join.cluster.PartitionSnapshot;
+import labeljoin.join.checkpoint.PartitionSnapshot;
 import labeljoin.storage.FileRef;
 
 /**

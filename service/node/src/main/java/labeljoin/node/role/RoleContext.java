@@ -20,9 +20,11 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKey;
+import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.limits.Limits;
+import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Disk;
@@ -33,8 +35,6 @@ import labeljoin.core.runtime.Metrics;
 import labeljoin.core.runtime.Network;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RuntimeStore;
-import labeljoin.core.storage.BlobStore;
-import labeljoin.core.storage.BucketLocation;
 import org.jspecify.annotations.Nullable;
 
 /**

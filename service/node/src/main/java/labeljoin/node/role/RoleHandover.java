@@ -18,7 +18,7 @@ import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
-import labeljoin.join.cluster.PartitionTable;
+import labeljoin.join.partition.PartitionTable;
 
 /**
  * Moves a stopping node's partitions, and then its term, to other nodes, so that requests which

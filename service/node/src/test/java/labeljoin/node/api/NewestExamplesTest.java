@@ -6,14 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.PipelineConfig.Window;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.Shard;
+import labeljoin.core.record.ConfigChange;
+import labeljoin.core.record.Window;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 

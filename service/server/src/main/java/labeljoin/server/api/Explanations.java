@@ -9,7 +9,6 @@ import labeljoin.core.model.Explanation;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
-import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
 
 /** Explains logged scores (rule 17) on the caller's thread, which it blocks. Thread-safe. */
@@ -52,7 +51,8 @@ public final class Explanations {
         throw new ServiceException(
             ErrorCode.NOT_FOUND,
             "request_id %s has no %srecord in the newest joined cut"
-                .formatted(RequestRules.quoteName(requestId), encoded.isEmpty() ? "" : "such "));
+                .formatted(
+                    ServiceException.quoteName(requestId), encoded.isEmpty() ? "" : "such "));
       }
       PredictionRecord record = chooseRecord(records);
       Model model = Blocking.await(api.services.models().loadVersion(record.modelVersion)).model();

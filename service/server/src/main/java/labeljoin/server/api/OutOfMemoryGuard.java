@@ -1,6 +1,6 @@
 package labeljoin.server.api;
 
-import labeljoin.server.runtime.ProcessContext;
+import labeljoin.server.process.ProcessContext;
 
 /**
  * Stops the node after an {@link OutOfMemoryError} in the API. Netty only logs one, which leaves

@@ -15,6 +15,7 @@ import labeljoin.core.join.DailyCount;
 import labeljoin.core.model.Model;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.model.TrainingProgress;
+import labeljoin.core.record.Window;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Loop;
@@ -23,7 +24,7 @@ import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.report.QualityQuery;
 import labeljoin.learning.report.QualityQuery.Subject;
 import labeljoin.learning.report.QualityReader;
-import labeljoin.learning.trainer.CandidateReader.LoadedCandidate;
+import labeljoin.learning.trainer.protocol.CandidateReader.LoadedCandidate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves quality reports to both APIs, one at a time, on a background thread. Thread-safe. */
@@ -121,7 +122,7 @@ public final class QualityService {
    */
   List<Float> readExposures(CutSummary cut) {
     long[] lengthsMillis =
-        api.getConfig().windows().stream().mapToLong(PipelineConfig.Window::lengthMillis).toArray();
+        api.getConfig().windows().stream().mapToLong(Window::lengthMillis).toArray();
     try (var _ = limit.acquire()) {
       return Arrays.stream(
               Blocking.await(
@@ -169,7 +170,8 @@ public final class QualityService {
       return loadModel(name, config);
     } catch (ServiceException failure) {
       throw new ServiceException(
-          failure.getCode(), "model " + RequestRules.quoteName(name) + ": " + failure.getMessage());
+          failure.getCode(),
+          "model " + ServiceException.quoteName(name) + ": " + failure.getMessage());
     }
   }
 

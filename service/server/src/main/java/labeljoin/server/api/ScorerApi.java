@@ -113,15 +113,16 @@ public final class ScorerApi {
   }
 
   public PipelineConfig getConfig() {
-    return PipelineConfig.getCurrent(services.context(), services.state());
+    return services.state().getConfig(services.context());
   }
 
   /** Returns the configuration that {@code cut} names. */
   public PipelineConfig getConfig(CutSummary cut) {
     return services
-        .state()
-        .getSchema()
-        .getConfig(services.context().getCluster().config(), cut.configVersion());
+        .context()
+        .getCluster()
+        .config()
+        .getVersion(services.state().getSchema(), cut.configVersion());
   }
 
   /**

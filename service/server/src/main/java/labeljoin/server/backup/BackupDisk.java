@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.DiskFile;
+import labeljoin.server.process.ProcessContext;
 import labeljoin.server.runtime.FileDisk;
-import labeljoin.server.runtime.ProcessContext;
 
 /**
  * A backup directory. Unlike a {@link FileDisk}, it opens and lists files without write access, and

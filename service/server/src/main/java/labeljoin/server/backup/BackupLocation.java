@@ -2,7 +2,7 @@ package labeljoin.server.backup;
 
 import java.nio.file.Path;
 import labeljoin.core.ServiceException;
-import labeljoin.core.storage.BucketLocation;
+import labeljoin.core.config.BucketLocation;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,7 +13,7 @@ import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.CorruptDataException;
-import labeljoin.join.cluster.JoinBackup;
+import labeljoin.join.checkpoint.JoinBackup;
 import labeljoin.node.backup.BackupProtocol;
 import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.node.backup.MetadataImport;

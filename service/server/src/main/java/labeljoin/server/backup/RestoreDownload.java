@@ -11,8 +11,8 @@ import labeljoin.core.runtime.DiskFile;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.server.identity.JsonFiles;
+import labeljoin.server.process.ProcessContext;
 import labeljoin.server.runtime.FileDisk;
-import labeljoin.server.runtime.ProcessContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

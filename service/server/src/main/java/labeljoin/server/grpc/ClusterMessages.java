@@ -15,7 +15,7 @@ import labeljoin.api.v1.NodeInfo;
 import labeljoin.api.v1.PartitionState;
 import labeljoin.api.v1.SourceState;
 import labeljoin.api.v1.WindowState;
-import labeljoin.core.aggregate.AggregateStatus;
+import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;

@@ -7,7 +7,7 @@ import java.util.zip.GZIPInputStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.request.RequestRules;
+import labeljoin.core.limits.Limits;
 import labeljoin.scoring.MemoryPool;
 
 /** Decompresses gzip messages within the size limit and the memory pool. */
@@ -18,7 +18,7 @@ final class Decompression {
 
   static ServiceException refuseTooLarge() {
     return new ServiceException(
-        ErrorCode.TOO_LARGE, "the message exceeds " + RequestRules.MAX_BODY_BYTES + " bytes");
+        ErrorCode.TOO_LARGE, "the message exceeds " + Limits.MAX_BODY_BYTES + " bytes");
   }
 
   /** The caller must release the size of the result from {@code memory}. */
@@ -28,7 +28,7 @@ final class Decompression {
     try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(array, offset, length))) {
       byte[] part = new byte[DECOMPRESSION_STEP_BYTES];
       for (int count; (count = input.read(part)) >= 0; message.writeBytes(part, 0, count)) {
-        if (message.getSize() + count > RequestRules.MAX_BODY_BYTES) {
+        if (message.getSize() + count > Limits.MAX_BODY_BYTES) {
           throw refuseTooLarge();
         }
         memory.acquire(count);

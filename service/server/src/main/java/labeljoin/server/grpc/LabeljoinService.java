@@ -33,7 +33,7 @@ import labeljoin.api.v1.StatusRequest;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.Shard;
-import labeljoin.learning.trainer.CandidateReader.Summary;
+import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
 import labeljoin.server.api.Blocking;

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteReader;
-import labeljoin.core.request.RequestRules;
+import labeljoin.core.limits.Limits;
 import labeljoin.scoring.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,7 @@ final class MessageReader {
   private static int getFramedLength(byte[] array, int offset) {
     long length =
         Integer.toUnsignedLong(Integer.reverseBytes(ByteReader.getInt(array, offset + 1)));
-    if (length > RequestRules.MAX_BODY_BYTES) {
+    if (length > Limits.MAX_BODY_BYTES) {
       throw Decompression.refuseTooLarge();
     } else if ((array[offset] & 0xFF) > 1) {
       throw ServiceException.invalid(

@@ -280,7 +280,7 @@ final class PaymentBatchReader {
     int index = schema.findAggregate(name);
     if (index < 0) {
       throw ServiceException.invalid(
-          "imported_aggregates has the unknown aggregate " + RequestRules.quoteName(name));
+          "imported_aggregates has the unknown aggregate " + ServiceException.quoteName(name));
     }
     return index;
   }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import labeljoin.core.request.RequestRules;
+import labeljoin.core.ServiceException;
 import labeljoin.scoring.MemoryPool;
 import labeljoin.server.security.Authorizer;
 
@@ -70,7 +70,7 @@ final class WorkerCalls extends Server {
     if (method == null) {
       stream.close(
           Status.UNIMPLEMENTED.withDescription(
-              "the method " + RequestRules.quoteName(path) + " is unknown"));
+              "the method " + ServiceException.quoteName(path) + " is unknown"));
       return;
     }
     stream.setCall(

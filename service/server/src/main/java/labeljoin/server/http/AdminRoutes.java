@@ -24,6 +24,7 @@ import labeljoin.core.request.FieldNames;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
 import labeljoin.server.api.Blocking;
@@ -174,7 +175,7 @@ final class AdminRoutes {
         });
   }
 
-  private CompletableFuture<ModelAdmin.PauseState> resumeTraining(Request request) {
+  private CompletableFuture<TrainingProtocol.PauseState> resumeTraining(Request request) {
     Resolution resolution = declarationRoutes.readResolution(request);
     if (resolution != null) {
       return getModelAdmin(request).resolveChange(resolution);
@@ -277,8 +278,8 @@ final class AdminRoutes {
     return Reply.createJson(json -> JsonOutput.writeStrings(json, "losses", losses));
   }
 
-  private static Reply awaitPauseState(CompletableFuture<ModelAdmin.PauseState> command) {
-    ModelAdmin.PauseState result = Blocking.await(command);
+  private static Reply awaitPauseState(CompletableFuture<TrainingProtocol.PauseState> command) {
+    TrainingProtocol.PauseState result = Blocking.await(command);
     return Reply.createJson(
         json -> {
           json.writeBooleanField("paused", result.paused());

@@ -10,7 +10,6 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.config.ClusterSpec;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.format.Codec;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Endpoint;
@@ -18,7 +17,7 @@ import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
-import labeljoin.join.cluster.JoinBackup;
+import labeljoin.join.checkpoint.JoinBackup;
 import labeljoin.node.backup.BackupProtocol;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
@@ -63,7 +62,7 @@ final class BackupRoutes {
               cluster.clockAnchorWallMillis(),
               cluster.configYaml(),
               cluster.restorePoint(),
-              PipelineConfig.getCurrent(context, state).retentionMillis());
+              state.getConfig(context).retentionMillis());
       case "update" -> callController(BackupProtocol.UPDATE, request);
       case "snapshot" -> callController(BackupProtocol.READ_SNAPSHOT, request);
       case "file" -> readFile(decodeBody(request, BackupProtocol.FileRead.class));

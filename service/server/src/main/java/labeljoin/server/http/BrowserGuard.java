@@ -7,7 +7,6 @@ import io.netty.util.NetUtil;
 import java.util.Locale;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.request.RequestRules;
 
 /**
  * Keeps web pages of other origins from calling a node, which on loopback needs no token.
@@ -63,6 +62,6 @@ final class BrowserGuard {
     return new ServiceException(
         ErrorCode.FORBIDDEN,
         "%s %s indicates a web page of another origin"
-            .formatted(header, RequestRules.quoteName(value)));
+            .formatted(header, ServiceException.quoteName(value)));
   }
 }

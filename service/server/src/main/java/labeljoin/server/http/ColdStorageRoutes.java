@@ -13,7 +13,7 @@ import labeljoin.core.request.FieldNames;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
-import labeljoin.join.cluster.ColdStorageProtocol;
+import labeljoin.join.cold.ColdStorageProtocol;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.JsonInput;

@@ -7,8 +7,8 @@ import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.control.AdminClient;
 import labeljoin.core.config.ConfigParser;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.YamlField;
+import labeljoin.core.record.Window;
 import labeljoin.server.http.json.JsonInput;
 
 /** The commands that change the configuration. Their bodies follow the rules of its file. */
@@ -26,7 +26,7 @@ final class ConfigCommands {
   static CompletableFuture<?> addWindow(AdminClient admin, Request request) {
     YamlField window = readBody(request, "window").get("window");
     return admin.addWindow(
-        new PipelineConfig.Window(window.getText(), ConfigParser.parsePositiveDuration(window)));
+        new Window(window.getText(), ConfigParser.parsePositiveDuration(window)));
   }
 
   static CompletableFuture<?> setRetention(AdminClient admin, Request request) {

@@ -142,7 +142,7 @@ final class DeclarationRoutes {
             if (!names.contains(name) || lists.put(name, values) != null) {
               throw ServiceException.invalid(
                   "field "
-                      + RequestRules.quoteName(name)
+                      + ServiceException.quoteName(name)
                       + " is unknown or repeated; the fields are "
                       + String.join(" and ", names));
             }
@@ -166,7 +166,7 @@ final class DeclarationRoutes {
             () ->
                 ServiceException.invalid(
                     "each of weekdays must be mon, tue, wed, thu, fri, sat or sun, not "
-                        + RequestRules.quoteName(text)));
+                        + ServiceException.quoteName(text)));
   }
 
   private static int parseDay(String field, String text) {
@@ -174,7 +174,7 @@ final class DeclarationRoutes {
       return Math.toIntExact(LocalDate.parse(text).toEpochDay());
     } catch (DateTimeParseException | ArithmeticException e) {
       throw ServiceException.invalid(
-          field + " must be a date such as 2026-12-25, not " + RequestRules.quoteName(text));
+          field + " must be a date such as 2026-12-25, not " + ServiceException.quoteName(text));
     }
   }
 

@@ -101,7 +101,7 @@ final class ErasureRoutes {
         case "after_request_id" -> afterRequestId = input.readString(name);
         default ->
             throw ServiceException.invalid(
-                RequestRules.quoteName(name)
+                ServiceException.quoteName(name)
                     + " is unknown; expected feature, value, reused_ids, after_request_id or request_ids");
       }
     }

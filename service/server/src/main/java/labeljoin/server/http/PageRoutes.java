@@ -10,7 +10,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.request.RequestRules;
 
 /**
  * Serves the static files of the status page and the model page. They hold no data, so they need no
@@ -60,7 +59,7 @@ final class PageRoutes {
             : null) {
       if (input == null) {
         throw new ServiceException(
-            ErrorCode.NOT_FOUND, "the status page has no file " + RequestRules.quoteName(name));
+            ErrorCode.NOT_FOUND, "the status page has no file " + ServiceException.quoteName(name));
       }
       return new Reply.Complete(
           200,

@@ -10,7 +10,6 @@ import java.math.BigDecimal;
 import java.util.List;
 import labeljoin.core.ServiceException;
 import labeljoin.core.request.FieldNames;
-import labeljoin.core.request.RequestRules;
 import labeljoin.learning.quality.Estimate;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.server.api.QualityService;
@@ -60,7 +59,7 @@ final class QualityRoute {
       return new BigDecimal(text).doubleValue();
     } catch (NumberFormatException e) {
       throw ServiceException.invalid(
-          "decline_rate must be a number such as 0.01, not " + RequestRules.quoteName(text));
+          "decline_rate must be a number such as 0.01, not " + ServiceException.quoteName(text));
     }
   }
 

@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import labeljoin.core.join.EntryId;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
-import labeljoin.join.cluster.Quarantine;
+import labeljoin.join.partition.Quarantine;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.security.Authorizer;

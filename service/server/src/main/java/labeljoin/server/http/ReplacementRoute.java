@@ -10,7 +10,6 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.request.FieldNames;
-import labeljoin.core.request.RequestRules;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.http.json.JsonInput;
 import labeljoin.server.identity.JsonFiles;
@@ -66,10 +65,10 @@ record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls)
     if (!expectedClusterId.equals(clusterId)) {
       throw ServiceException.invalid(
           "cluster_id is %s, but this cluster's is %s; the directory belongs to another cluster"
-              .formatted(RequestRules.quoteName(expectedClusterId), clusterId));
+              .formatted(ServiceException.quoteName(expectedClusterId), clusterId));
     } else if (!NodeSpec.isValidHost(host)) {
       throw ServiceException.invalid(
-          "host must be a DNS name or an IP address, but is " + RequestRules.quoteName(host));
+          "host must be a DNS name or an IP address, but is " + ServiceException.quoteName(host));
     } else if (basePort != null && (basePort < 1 || basePort > MAX_BASE_PORT)) {
       throw ServiceException.invalid(
           "base_port must be from 1 to %d, but is %d".formatted(MAX_BASE_PORT, basePort));

@@ -16,7 +16,6 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.request.FieldNames;
-import labeljoin.core.request.RequestRules;
 import labeljoin.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +134,7 @@ final class Request {
   private static long parseNumber(String field, String text) {
     if (!DIGITS.matcher(text).matches()) {
       throw ServiceException.invalid(
-          field + " must be an integer from 0, not " + RequestRules.quoteName(text));
+          field + " must be an integer from 0, not " + ServiceException.quoteName(text));
     }
     return new BigInteger(text).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
   }

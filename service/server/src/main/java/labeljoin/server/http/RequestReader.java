@@ -13,7 +13,7 @@ import java.util.List;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.request.RequestRules;
+import labeljoin.core.limits.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +127,7 @@ final class RequestReader extends HttpRequestDecoder {
     long contentLength = HttpUtil.getContentLength(head, 0L);
     String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
     exchange.continueExpected = HttpUtil.is100ContinueExpected(head);
-    if (contentLength > RequestRules.MAX_BODY_BYTES) {
+    if (contentLength > Limits.MAX_BODY_BYTES) {
       refuseTooLarge();
     } else if (exchange.decision instanceof Router.Refused refused && exchange.continueExpected) {
       refuseUnread(refused.reply());
@@ -148,7 +148,7 @@ final class RequestReader extends HttpRequestDecoder {
     int newSize = exchange.body.getSize() + length;
     if (content.decoderResult().isFailure()) {
       refuseMalformed(content.decoderResult().cause());
-    } else if (newSize > RequestRules.MAX_BODY_BYTES) {
+    } else if (newSize > Limits.MAX_BODY_BYTES) {
       refuseTooLarge();
     } else if (exchange.decision instanceof Router.Refused refused
         && !HttpLimits.isSmall(newSize)) {
@@ -226,7 +226,7 @@ final class RequestReader extends HttpRequestDecoder {
         Reply.createError(
             new ServiceException(
                 ErrorCode.TOO_LARGE,
-                "the body has more than " + RequestRules.MAX_BODY_BYTES + " bytes")));
+                "the body has more than " + Limits.MAX_BODY_BYTES + " bytes")));
   }
 
   private void refuseUnread(Reply.Complete reply) {

@@ -9,7 +9,6 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
-import labeljoin.core.request.RequestRules;
 import labeljoin.server.security.Authorizer;
 
 /** Decides from a request's head alone which route serves it, or why none does. Thread-safe. */
@@ -74,7 +73,8 @@ final class Router {
               "allow: " + route.method() + "\r\n"));
     }
     throw new ServiceException(
-        ErrorCode.NOT_FOUND, "no call has the path " + RequestRules.quoteName(path) + notFoundHint);
+        ErrorCode.NOT_FOUND,
+        "no call has the path " + ServiceException.quoteName(path) + notFoundHint);
   }
 
   private Authorizer.Grant authorize(Route route, HttpRequest request) {

@@ -17,7 +17,6 @@ import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.Times;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
-import labeljoin.core.request.RequestRules;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.JsonInput;
@@ -144,7 +143,7 @@ final class TokenRoutes {
       if (!listKnownScopes().contains(scope)) {
         throw ServiceException.invalid(
             "scope "
-                + RequestRules.quoteName(scope)
+                + ServiceException.quoteName(scope)
                 + " is unknown; the scopes are "
                 + listKnownScopes());
       }

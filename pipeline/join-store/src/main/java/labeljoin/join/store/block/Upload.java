@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
-import labeljoin.core.storage.BlobStore;
+import labeljoin.core.runtime.BlobStore;
 import labeljoin.join.store.ColdFile;
 import labeljoin.join.store.ColdFileId;
 

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.record.LabelSource;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
@@ -61,7 +61,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
     range.checkRowsAreKept(Long.MIN_VALUE, Long.MAX_VALUE);
     exampleCounts = new long[range.windowCount];
     reportedFraudCounts = new long[range.windowCount];
-    List<PipelineConfig.LabelSource> sources = state.options.config().labelSources();
+    List<LabelSource> sources = state.options.config().labelSources();
     sourceIndexesByFeed =
         IntStream.range(0, sources.size())
             .flatMap(

@@ -2,8 +2,8 @@ package labeljoin.join.store.query;
 
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import labeljoin.core.record.Window;
 import labeljoin.join.store.block.Extent;
 import labeljoin.join.store.state.StoreState;
 
@@ -32,8 +32,7 @@ final class CutRange {
     checkCutIsKept(state, afterCut);
     startFrontiers = state.cuts.getFrontiers(afterCut);
     endFrontiers = state.cuts.getFrontiers(cut);
-    startTimes =
-        state.getWindows(cut).stream().mapToLong(PipelineConfig.Window::startTime).toArray();
+    startTimes = state.getWindows(cut).stream().mapToLong(Window::startTime).toArray();
     windowCount = startTimes.length;
     startExpiryTime = state.expiry.getTimeAfter(afterCut);
     endExpiryTime = Math.max(startExpiryTime, state.expiry.getTime(cut));

@@ -2,9 +2,9 @@ package labeljoin.join.store.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import labeljoin.core.record.ConfigChange;
 
 /** The version of the configuration in each applied cut. */
 final class ConfigHistory {

@@ -8,20 +8,20 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import labeljoin.core.config.ConfigChange;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.join.EntryId;
 import labeljoin.core.record.Alias;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
 import labeljoin.join.store.CorruptFileException;
 import labeljoin.join.store.HashRange;
-import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.ReadPendingException;
 import labeljoin.join.store.block.RecordFields;
+import labeljoin.join.store.partition.PartitionStore;
 import org.jspecify.annotations.Nullable;
 
 /**

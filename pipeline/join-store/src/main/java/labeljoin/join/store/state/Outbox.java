@@ -7,10 +7,10 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.OutboxPage;
-import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.StoreDirectory;
+import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 

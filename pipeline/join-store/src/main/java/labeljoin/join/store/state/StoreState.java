@@ -7,8 +7,8 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Expiry;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.Window;
 import labeljoin.join.store.Checkpoint;
-import labeljoin.join.store.PartitionStore;
 import labeljoin.join.store.StoreFile;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.block.BlockReads;
@@ -19,6 +19,7 @@ import labeljoin.join.store.file.RunSet;
 import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.index.FilterBudget;
 import labeljoin.join.store.index.HashIndex;
+import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +187,7 @@ public final class StoreState {
   }
 
   /** Returns the windows that {@code cut} has. */
-  public List<PipelineConfig.Window> getWindows(long cut) {
+  public List<Window> getWindows(long cut) {
     return configs.getConfigAt(cut).windows();
   }
 
@@ -221,7 +222,7 @@ public final class StoreState {
     if (fromTime >= toTime || !blocks.mayHaveRecords(fromTime, toTime)) {
       return null;
     }
-    List<PipelineConfig.Window> windows = options.config().windows();
+    List<Window> windows = options.config().windows();
     return options.config().listWindowsByLength().reversed().stream()
         .filter(index -> Math.max(frontiers[index], windows.get(index).startTime()) < toTime)
         .map(index -> windows.get(index).name())

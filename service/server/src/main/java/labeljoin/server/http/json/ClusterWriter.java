@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import labeljoin.core.ServiceException;
-import labeljoin.core.aggregate.AggregateStatus;
+import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.StateKeys;
@@ -22,6 +22,7 @@ import labeljoin.core.model.Manifest;
 import labeljoin.core.model.RateInterval;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.Aggregate;
+import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Schema;
 import labeljoin.node.api.Stages;
 import labeljoin.node.api.StatusService;
@@ -80,7 +81,7 @@ public final class ClusterWriter {
       throws IOException {
     json.writeObjectFieldStart("sources");
     for (int index : config.sourcePrecedence()) {
-      PipelineConfig.LabelSource source = config.labelSources().get(index);
+      LabelSource source = config.labelSources().get(index);
       int partitionCount =
           api.getSources()
               .getSource(index)

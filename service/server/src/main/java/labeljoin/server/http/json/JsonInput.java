@@ -108,7 +108,7 @@ public final class JsonInput {
 
   private static String formatLocation(JsonParser parser) {
     String pointer = parser.getParsingContext().pathAsPointer().toString();
-    return pointer.isEmpty() ? "" : " at " + RequestRules.quoteName(pointer);
+    return pointer.isEmpty() ? "" : " at " + ServiceException.quoteName(pointer);
   }
 
   /** Moves to the value of the object's next member and returns its name, or null at the end. */

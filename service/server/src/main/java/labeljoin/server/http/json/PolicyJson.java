@@ -8,7 +8,6 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Schema;
 import labeljoin.core.request.FieldNames;
-import labeljoin.core.request.RequestRules;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a policy. */
@@ -110,7 +109,7 @@ public final class PolicyJson {
     if (type == null || type == FeatureType.STRING || type == FeatureType.BOOL) {
       throw ServiceException.invalid(
           "explore_limit.feature must name a numeric feature, but is "
-              + RequestRules.quoteName(featureName));
+              + ServiceException.quoteName(featureName));
     }
     return new Policy.ExploreLimit(index, maxValue);
   }

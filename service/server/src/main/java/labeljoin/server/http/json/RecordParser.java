@@ -158,7 +158,7 @@ public final class RecordParser {
       int aggregateIndex = features.findAggregate(name);
       if (index < 0 && aggregateIndex < 0) {
         throw ServiceException.invalid(
-            "derived_features has the unknown feature " + RequestRules.quoteName(name));
+            "derived_features has the unknown feature " + ServiceException.quoteName(name));
       }
       String field = "derived_features." + name;
       markSeen(index >= 0 ? index : DerivedFeatures.NAMES.size() + aggregateIndex, field);

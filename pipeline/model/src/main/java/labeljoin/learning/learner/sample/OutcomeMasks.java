@@ -1,0 +1,44 @@
+package labeljoin.learning.learner.sample;
+
+import java.util.function.Predicate;
+import labeljoin.core.join.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a prediction's outcomes, by window index, to bit masks. */
+public final class OutcomeMasks {
+  private OutcomeMasks() {}
+
+  static int getEmittedMask(@Nullable Outcome[] outcomes) {
+    return computeMask(outcomes, outcome -> true);
+  }
+
+  /** Returns the index of the longest emitted window, or -1 if none is emitted. */
+  public static int getStage(@Nullable Outcome[] outcomes) {
+    return 31 - Integer.numberOfLeadingZeros(getEmittedMask(outcomes));
+  }
+
+  static int getFraudMask(@Nullable Outcome[] outcomes) {
+    return computeMask(outcomes, outcome -> outcome.label() == 1);
+  }
+
+  public static int getDeclinedMask(@Nullable Outcome[] outcomes) {
+    return computeMask(outcomes, outcome -> outcome.weight() == 0);
+  }
+
+  /** Returns the label of the longest emitted window, or 0 if none is emitted. */
+  public static int getNewestLabel(@Nullable Outcome[] outcomes) {
+    return Integer.bitCount(
+        getFraudMask(outcomes) & Integer.highestOneBit(getEmittedMask(outcomes)));
+  }
+
+  private static int computeMask(@Nullable Outcome[] outcomes, Predicate<Outcome> condition) {
+    int mask = 0;
+    for (int windowIndex = 0; windowIndex < outcomes.length; windowIndex++) {
+      Outcome outcome = outcomes[windowIndex];
+      if (outcome != null && condition.test(outcome)) {
+        mask |= 1 << windowIndex;
+      }
+    }
+    return mask;
+  }
+}

@@ -1,0 +1,122 @@
+package labeljoin.learning.trainer.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.model.Manifest;
+import labeljoin.core.model.Model;
+import labeljoin.core.runtime.Endpoint.Empty;
+import labeljoin.core.runtime.EventLoop;
+import labeljoin.core.storage.Archive;
+import labeljoin.learning.importer.ImportedModel;
+import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.serving.ModelFiles;
+import labeljoin.learning.trainer.protocol.CandidateList.Entry;
+
+/**
+ * Lists and loads the candidates (rule 16) on any node. Thread-safe. Futures fail with a {@link
+ * ServiceException}.
+ */
+public final class CandidateReader {
+  /** The name of the learner's newest model that passed the gate. */
+  public static final String LEARNER = "learner";
+
+  private static final long TIMEOUT_MILLIS = 3000;
+
+  /**
+   * What the API shows of a candidate.
+   *
+   * @param cut the last one that it was trained on; 0 for an imported model
+   */
+  public record Summary(String name, String sha256, long cut, Map<String, String> notes) {}
+
+  /** A candidate as it was when it was loaded. Its name may since refer to another model. */
+  public static final class LoadedCandidate {
+    public final Entry entry;
+    public final byte[] artifact;
+    private final Model model;
+
+    private LoadedCandidate(Entry entry, byte[] artifact) {
+      this.entry = entry;
+      this.artifact = artifact;
+      model = Artifacts.load(artifact, List.of());
+    }
+
+    public Summary getSummary() {
+      return summarizeEntry(entry);
+    }
+
+    public boolean isImported() {
+      return entry.model().notes().containsKey(ImportedModel.FORMAT_NOTE);
+    }
+
+    /**
+     * See {@link Manifest#computeTrainedUntil(PipelineConfig)}. For an imported model, it is the
+     * time of the import.
+     */
+    public long computeTrainedUntil(PipelineConfig config) {
+      return isImported()
+          ? entry.stagedTime()
+          : Manifest.computeTrainedUntil(entry.model().windows(), config);
+    }
+
+    /** Returns a model for logged records. It has no merchant tables, so it derives no feature. */
+    public Model getModel() {
+      return model;
+    }
+  }
+
+  private final ClusterState state;
+  private final Archive archive;
+  private final EventLoop loop;
+
+  /** Creates a reader that decodes models on {@code loop}. */
+  public CandidateReader(ClusterState state, Archive archive, EventLoop loop) {
+    this.state = state;
+    this.archive = archive;
+    this.loop = loop;
+  }
+
+  public CompletableFuture<LoadedCandidate> loadCandidate(String name) {
+    return readList().thenCompose(list -> loadEntry(list.getEntry(name)));
+  }
+
+  public CompletableFuture<CandidateList> readList() {
+    return state.callController(
+        TrainingProtocol.READ_CANDIDATES, Empty.INSTANCE, TIMEOUT_MILLIS, loop);
+  }
+
+  public static Summary summarizeEntry(Entry entry) {
+    return new Summary(
+        entry.name(),
+        entry.model().files().artifactHash(),
+        entry.model().cut(),
+        entry.model().notes());
+  }
+
+  private CompletableFuture<LoadedCandidate> loadEntry(Entry entry) {
+    ModelFiles files = entry.model().files();
+    return archive
+        .get(entry.directory(), ModelFiles.getArchiveName(files.period(), files.artifactHash()))
+        .thenApplyAsync(artifact -> new LoadedCandidate(entry, artifact), loop)
+        .exceptionallyCompose(
+            failure ->
+                ServiceException.unwrap(failure) instanceof ServiceException cause
+                        && cause.getCode() == ErrorCode.EXPIRED
+                    ? loadSuccessor(entry, cause)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The files of {@code entry} are deleted as soon as it is replaced. */
+  private CompletableFuture<LoadedCandidate> loadSuccessor(Entry entry, ServiceException failure) {
+    return readList()
+        .thenApply(list -> list.getEntry(entry.name()))
+        .thenCompose(
+            newest ->
+                newest.equals(entry) ? CompletableFuture.failedFuture(failure) : loadEntry(newest));
+  }
+}

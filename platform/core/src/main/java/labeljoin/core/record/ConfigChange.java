@@ -1,0 +1,36 @@
+package labeljoin.core.record;
+
+import org.jspecify.annotations.Nullable;
+
+/** Turns one version of the configuration into the next. Exactly one component is set. */
+public record ConfigChange(
+    @Nullable NewSource source, @Nullable Window window, @Nullable Retention retention) {
+  /** The start of the sources and windows of version 0. It equals {@code Times.NONE}. */
+  public static final long INITIAL_TIME = Long.MIN_VALUE;
+
+  /**
+   * A source that is added.
+   *
+   * @param before the source directly above it in precedence; null for the highest precedence
+   */
+  public record NewSource(LabelSource source, @Nullable String before) {}
+
+  /**
+   * A new retention.
+   *
+   * @param deletionTime that of the last cut with the previous retention
+   */
+  public record Retention(long lengthMillis, long deletionTime) {}
+
+  public static ConfigChange addSource(LabelSource source, @Nullable String before) {
+    return new ConfigChange(new NewSource(source, before), null, null);
+  }
+
+  public static ConfigChange addWindow(Window window) {
+    return new ConfigChange(null, window, null);
+  }
+
+  public static ConfigChange setRetention(long lengthMillis, long deletionTime) {
+    return new ConfigChange(null, null, new Retention(lengthMillis, deletionTime));
+  }
+}
