@@ -2,6 +2,7 @@ package labeljoin.aggregates;
 
 import static labeljoin.aggregates.CopyRoles.COPY_COUNT;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
@@ -28,10 +29,18 @@ import org.jspecify.annotations.Nullable;
  * The <em>witness</em> answers only for the keys of its batches that the reader may lack, and says
  * what it has assumed of the reader. The <em>standby</em> only stores. If a copy fails or is late,
  * or the assumption is wrong, the others read in full, and any two such answers suffice.
+ *
+ * <p>After a batch without two answers, the slot has an <em>outage</em>. One batch at a time is
+ * then sent as a <em>probe</em>, and the others only if that is answered in time. Further calls
+ * would keep the queues of overloaded copies full, and push the batches that those must still fetch
+ * out of their peers' memory.
  */
 final class SlotCaller {
-  /** Applies while the last batch got no two answers, so that scoring keeps its bound. */
-  private static final long OUTAGE_DEADLINE_MILLIS = 10;
+  /** In an outage, a batch waits this long, or until it is late, so scoring keeps its bound. */
+  private static final long MIN_OUTAGE_DEADLINE_MICROS = 10_000;
+
+  /** A further probe is sent after this long, although the last has had no result. */
+  private static final long MAX_PROBE_INTERVAL_MICROS = 50_000;
 
   /** A call is late after the mean latency, four mean deviations as in TCP, and this. */
   private static final long HEDGE_MARGIN_MICROS = 1500;
@@ -50,6 +59,9 @@ final class SlotCaller {
     }
   }
 
+  private record HeldBatch(
+      Placement placement, Batch batch, CompletableFuture<List<Answers>> result) {}
+
   private final NodeContext context;
   private final EventLoop loop;
   private final PlacementView view;
@@ -57,9 +69,11 @@ final class SlotCaller {
   private final CopyRoles roles;
   private final CallMetrics metrics;
   private final long deadlineMillis;
+  private final ArrayDeque<HeldBatch> heldBatches = new ArrayDeque<>();
   private long meanLatencyMicros;
   private long meanDeviationMicros;
   private boolean hasOutage;
+  private long nextProbeMicros = Long.MIN_VALUE;
 
   /** By copy: whether the last of its calls that has ended has failed. */
   private final boolean[] isFailing = new boolean[COPY_COUNT];
@@ -84,9 +98,39 @@ final class SlotCaller {
    * Returns two answers, or none, to a batch of mode {@code READ} or {@code STORE}. Never fails.
    */
   CompletableFuture<List<Answers>> callCopies(Placement placement, Batch batch) {
+    if (hasOutage && !batch.sections().isEmpty()) {
+      if (getNowMicros() < nextProbeMicros) {
+        return holdBatch(placement, batch);
+      }
+      nextProbeMicros = getNowMicros() + MAX_PROBE_INTERVAL_MICROS;
+    }
     QuorumCall call = new QuorumCall(placement, batch);
     call.start();
     return call.result;
+  }
+
+  private CompletableFuture<List<Answers>> holdBatch(Placement placement, Batch batch) {
+    HeldBatch held = new HeldBatch(placement, batch, new CompletableFuture<>());
+    heldBatches.addLast(held);
+    loop.scheduleMicros(
+        getOutageDeadlineMicros(),
+        () -> {
+          if (heldBatches.remove(held)) {
+            held.result.complete(List.of());
+          }
+        });
+    return held.result;
+  }
+
+  private void endOutage() {
+    hasOutage = false;
+    for (HeldBatch held; (held = heldBatches.pollFirst()) != null; ) {
+      callCopies(held.placement, held.batch).thenAccept(held.result::complete);
+    }
+  }
+
+  private long getOutageDeadlineMicros() {
+    return Math.max(MIN_OUTAGE_DEADLINE_MICROS, getHedgeDelayMicros());
   }
 
   private long getHedgeDelayMicros() {
@@ -112,6 +156,7 @@ final class SlotCaller {
     private final Placement placement;
     private final Batch batch;
     private final long startMicros = getNowMicros();
+    private final boolean isProbe = hasOutage;
     private final int readerIndex = roles.getReaderIndex();
     private final int standbyIndex = roles.getStandbyIndex();
     private final int witnessIndex = CopyRoles.getThirdIndex(readerIndex, standbyIndex);
@@ -134,12 +179,12 @@ final class SlotCaller {
     }
 
     void start() {
-      if (hasOutage || batch.mode() == Mode.STORE || batch.sections().isEmpty()) {
+      if (isProbe || batch.mode() == Mode.STORE || batch.sections().isEmpty()) {
         for (int index = 0; index < COPY_COUNT; index++) {
           askCopy(index);
         }
-        if (hasOutage) {
-          timer = loop.scheduleMillis(OUTAGE_DEADLINE_MILLIS, () -> result.complete(List.of()));
+        if (isProbe) {
+          timer = loop.scheduleMicros(getOutageDeadlineMicros(), () -> result.complete(List.of()));
         }
       } else {
         askCopy(readerIndex);
@@ -246,20 +291,21 @@ final class SlotCaller {
 
     private void finishQuorum(Answers first, Answers second, int silentIndex) {
       hasQuorum = true;
-      hasOutage = false;
       recordLatency(getNowMicros() - startMicros);
       if (silentIndex != standbyIndex && !batch.sections().isEmpty()) {
         roles.recordSilent(silentIndex);
       }
       finish(List.of(first, second));
+      endOutage();
     }
 
     private void addFailure(int index) {
       failedMask |= 1 << index;
       if (Integer.bitCount(failedMask) < COPY_COUNT - 1) {
         hedge();
-      } else if (!hasQuorum) {
+      } else if (!hasQuorum && Integer.bitCount(failedMask) == COPY_COUNT - 1) {
         hasOutage = true;
+        nextProbeMicros = isProbe ? Long.MIN_VALUE : nextProbeMicros;
         finish(List.of());
       }
     }

@@ -5,8 +5,10 @@ import static labeljoin.simulation.aggregates.AggregateCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import labeljoin.aggregates.copy.AggregateProtocol;
@@ -118,6 +120,62 @@ class AggregateCallTest {
     }
 
     checkCounts();
+  }
+
+  /** A copy that is overloaded refuses batches and fetches none, although no node has failed. */
+  @Test
+  void aLargeKeyLacksAtMost100MillisAtAReaderThatHasMissedBatches() {
+    SimulatedMachine reader = scorers.get(0);
+    SimulatedMachine other = scorers.get(1);
+    IntStream.range(0, 260).forEach(index -> sendMerchantPayment(other, "past" + index));
+    fixture.applyCuts();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, receiverId, endpoint, _) ->
+                endpoint.equals(AggregateProtocol.COUNT)
+                    ? receiverId.equals(reader.getId()) && !senderId.equals(reader.getId())
+                    : senderId.equals(reader.getId()) && endpoint.name().equals("aggregates.sync"));
+    sendMerchantPayment(other, "missed");
+    simulator.runForMillis(101);
+    sendMerchantPayment(reader, "later");
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    fixture.applyCuts();
+
+    assertThat(fixture.readAggregates("later").getFirst()).containsEntry("merchant_count", 261.0);
+  }
+
+  private void sendMerchantPayment(SimulatedMachine scorer, String id) {
+    score(scorer, createRequest(id, simulator.getEventTime(), "large", id, 1, 0));
+  }
+
+  @Test
+  void anOutageSendsOnlyProbesAndEndsWithTheFirstThatIsAnswered() {
+    SimulatedMachine caller = scorers.getFirst();
+    Set<Long> batchIds = new HashSet<>();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (_, _, _, request) -> {
+              if (request instanceof AggregateProtocol.Batch batch) {
+                batchIds.add(batch.id());
+              }
+              return request instanceof AggregateProtocol.Batch;
+            });
+    sendMerchantPayment(caller, "timeout");
+    batchIds.clear();
+    for (int index = 0; index < 100; index++) {
+      ScoreRequest request = createRequest("r" + index, simulator.getEventTime(), "m", "c", 1, 0);
+      fixture.cluster.score(caller.getId(), request, TIMEOUT_MILLIS);
+      simulator.runForMillis(5);
+    }
+    assertThat(batchIds).hasSizeBetween(5, 25);
+
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    simulator.runForMillis(50);
+    sendMerchantPayment(caller, "probe");
+    fixture.applyCuts();
+    assertThat(fixture.readAggregates("probe").getFirst()).containsKey("merchant_count");
   }
 
   /** Only the join has an old request, and only the other two copies can read the join. */

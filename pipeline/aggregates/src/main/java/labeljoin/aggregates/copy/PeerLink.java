@@ -9,6 +9,7 @@ import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Lease;
 import labeljoin.core.runtime.RetryPolicy;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the batches that one peer has and this copy lacks. An acknowledged request reached two of
@@ -21,7 +22,10 @@ import labeljoin.core.runtime.RetryPolicy;
 final class PeerLink {
   private static final long PERIOD_MILLIS = 100;
 
-  /** A large key's values may lack the last second after a failure. */
+  /** While the copy is read, a request follows as soon as the covered time is this old. */
+  private static final long REFRESH_AGE_MILLIS = 40;
+
+  /** A copy that is further behind refuses at once, and does not let a read wait. */
   private static final long MAX_LAG_MILLIS = 900;
 
   private static final long UNKNOWN_CUT = Long.MAX_VALUE;
@@ -41,6 +45,12 @@ final class PeerLink {
 
   /** This copy has each of the peer's batches before this position, but for those of a gap. */
   private long coveredPosition;
+
+  /** The same by monotonic time: each that the peer had then. */
+  private long coveredMillis = Long.MIN_VALUE;
+
+  /** Null while a request is in progress. */
+  private EventLoop.@Nullable Timer requestTimer;
 
   private long gapCount;
   private long requiredCut = UNKNOWN_CUT;
@@ -86,9 +96,42 @@ final class PeerLink {
     return peerId;
   }
 
+  /**
+   * Returns the monotonic time as of which this copy has every batch of the peer, but for those of
+   * a gap. If that is not recent, it sends the next request early.
+   */
+  long refreshCoveredMillis() {
+    if (coveredMillis < listingStart.monotonicMillis() && hasListedBatches()) {
+      coverListing();
+    }
+    long nowMillis = context.node().getClock().getMonotonicMillis();
+    if (coveredMillis < nowMillis - REFRESH_AGE_MILLIS
+        && requestTimer != null
+        && !hasLastCallFailed) {
+      requestTimer.cancel();
+      sendRequest();
+    }
+    return coveredMillis;
+  }
+
+  private boolean hasListedBatches() {
+    return missingIds.longStream().allMatch(copy::containsBatch);
+  }
+
+  private void coverListing() {
+    lease.renewFrom(listingStart);
+    coveredMillis = listingStart.monotonicMillis();
+    coveredPosition = position;
+  }
+
+  private void scheduleRequest(long delayMillis) {
+    requestTimer = loop.scheduleMillis(delayMillis, this::sendRequest);
+  }
+
   void sendRequest() {
+    requestTimer = null;
     if (copy.isOverloaded()) {
-      loop.scheduleMillis(PERIOD_MILLIS, this::sendRequest);
+      scheduleRequest(PERIOD_MILLIS);
       return;
     }
     // Most listed batches were only on their way here.
@@ -110,7 +153,8 @@ final class PeerLink {
         reply -> handleReply(start, reply),
         _ -> {
           hasLastCallFailed = true;
-          loop.scheduleMillis(PERIOD_MILLIS, this::sendRequest);
+          scheduleRequest(PERIOD_MILLIS);
+          copy.answerWaitingReads();
         });
   }
 
@@ -128,8 +172,7 @@ final class PeerLink {
     missingIds.removeElements(0, reply.contents().size());
     boolean isBehind = !missingIds.isEmpty();
     if (!isBehind) {
-      lease.renewFrom(listingStart);
-      coveredPosition = position;
+      coverListing();
     }
     for (long id : reply.receivedIds()) {
       if (!copy.containsBatch(id)) {
@@ -140,10 +183,10 @@ final class PeerLink {
     position = reply.position();
     listingStart = start;
     if (missingIds.isEmpty()) {
-      lease.renewFrom(start);
-      coveredPosition = position;
+      coverListing();
     }
-    loop.scheduleMillis(isBehind ? 0 : PERIOD_MILLIS, this::sendRequest);
+    scheduleRequest(isBehind ? 0 : PERIOD_MILLIS);
+    copy.answerWaitingReads();
   }
 
   /** An earlier incarnation may have reported an epoch, so this one first learns the newest. */

@@ -10,14 +10,15 @@ import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 final class PendingAnswers {
   private static final byte[] NO_ANSWERS = {};
 
-  final CompletableFuture<Answers> result = new CompletableFuture<>();
+  private final CompletableFuture<Answers> result;
   private final Answers header;
   private final byte[][] contents;
 
   /** The creator holds one count, and calls {@link #countDown} once it expects nothing further. */
   private final AtomicInteger remainingCount = new AtomicInteger(1);
 
-  PendingAnswers(Answers header, int contentCount) {
+  PendingAnswers(Answers header, int contentCount, CompletableFuture<Answers> result) {
+    this.result = result;
     this.header = header;
     contents = new byte[contentCount][];
     Arrays.fill(contents, NO_ANSWERS);

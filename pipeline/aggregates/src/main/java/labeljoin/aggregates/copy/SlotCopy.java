@@ -1,5 +1,6 @@
 package labeljoin.aggregates.copy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,12 @@ final class SlotCopy {
   /** A peer may answer by itself while it applies each cut within one or two of these periods. */
   private static final long CUT_SAMPLE_PERIOD_MILLIS = 400;
 
+  /** A large key's values are one copy's, and may lack only this much wall time. */
+  private static final long MAX_LARGE_KEY_LAG_MILLIS = 100;
+
+  /** A stored batch whose answers wait until this copy has fetched what it may have missed. */
+  private record WaitingRead(Batch batch, long arrivalMillis, CompletableFuture<Answers> result) {}
+
   private final NodeContext context;
   private final Slot slot;
   private final List<CopyShard> shards;
@@ -38,6 +45,7 @@ final class SlotCopy {
   private final List<PeerLink> links;
 
   private final List<byte[]> unstoredSections = new ArrayList<>();
+  private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
   private int unstoredBytes;
   private long minCut;
 
@@ -135,6 +143,47 @@ final class SlotCopy {
       storeBatch(batch.id(), batch.sections());
       throw createRefusal("not in sync");
     }
+    long nowMillis = context.getClock().getMonotonicMillis();
+    CompletableFuture<Answers> result = new CompletableFuture<>();
+    if (batch.mode() == Mode.STORE || batch.sections().isEmpty()) {
+      startAnswers(batch, result);
+      return result;
+    }
+    waitingReads.addLast(new WaitingRead(batch, nowMillis, result));
+    answerWaitingReads();
+    storeBatch(batch.id(), batch.sections());
+    return result;
+  }
+
+  /**
+   * Answers the reads that lack no batch from before the tolerance of large keys. A copy misses
+   * batches without any failure too: it refuses them while it is overloaded, and the other two may
+   * have answered one that is still on its way here.
+   */
+  void answerWaitingReads() {
+    if (waitingReads.isEmpty()) {
+      return;
+    }
+    long coveredMillis = Long.MIN_VALUE;
+    for (PeerLink link : links) {
+      if (isInSync(link)) {
+        coveredMillis = Math.max(coveredMillis, link.refreshCoveredMillis());
+      }
+    }
+    long minArrivalMillis =
+        context.getClock().getMonotonicMillis() - context.getLimits().aggregates().deadlineMillis();
+    for (WaitingRead read; (read = waitingReads.peekFirst()) != null; waitingReads.removeFirst()) {
+      if (read.arrivalMillis < minArrivalMillis) {
+        read.result.completeExceptionally(createRefusal("not in sync"));
+      } else if (coveredMillis > read.arrivalMillis - MAX_LARGE_KEY_LAG_MILLIS) {
+        startAnswers(read.batch, read.result);
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void startAnswers(Batch batch, CompletableFuture<Answers> result) {
     if (batch.sections().isEmpty()) {
       minReaderCut = Math.max(minReaderCut, getAppliedCut());
     }
@@ -142,12 +191,14 @@ final class SlotCopy {
         new Answers(batch.epoch(), getAppliedCut(), getCoverage(batch), shards.size(), List.of());
     if (batch.mode() == Mode.STORE) {
       storeBatch(batch.id(), batch.sections());
-      return CompletableFuture.completedFuture(header);
+      result.complete(header);
+      return;
     }
     flushSections();
     history.addBatch(batch.id(), batch.sections(), context.getClock().getMonotonicMillis());
     Coverage assumed = batch.mode() == Mode.CONFIRM ? header.coverage() : Coverage.NONE;
-    PendingAnswers pending = new PendingAnswers(header, batch.sections().size() * shards.size());
+    PendingAnswers pending =
+        new PendingAnswers(header, batch.sections().size() * shards.size(), result);
     int contentIndex = 0;
     for (byte[] section : batch.sections()) {
       byte[][] requestsByShard = splitter.splitRows(List.of(section));
@@ -164,7 +215,6 @@ final class SlotCopy {
       }
     }
     pending.countDown();
-    return pending.result;
   }
 
   /** See {@link Answers#coverage}. */
