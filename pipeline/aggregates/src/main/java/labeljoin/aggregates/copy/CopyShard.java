@@ -1,5 +1,6 @@
 package labeljoin.aggregates.copy;
 
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,10 @@ final class CopyShard {
 
   private static final long MAX_SLICE_NANOS = 5_000_000;
   private static final int CHANGES_PER_STEP = 64;
+  private static final long COMPACTION_POLL_MILLIS = 2;
   private static final int RECENT_KEYS_MEMORY_DIVISOR = 32;
+
+  private record PendingChanges(ByteReader reader, CompletableFuture<Boolean> applied) {}
 
   private final Clock clock;
   private final EventLoop thread;
@@ -52,6 +56,7 @@ final class CopyShard {
   private final SeriesIndex index;
   private final IndexMaintenance maintenance;
   private final RecentKeys recentKeys = new RecentKeys();
+  private final ArrayDeque<PendingChanges> pendingChanges = new ArrayDeque<>();
   private final byte @Nullable [] initialMetadata;
   private volatile long recentKeyBytes;
 
@@ -151,31 +156,51 @@ final class CopyShard {
         });
   }
 
-  /** Stores the join's changes in slices, between which later calls take effect. */
+  /**
+   * Stores the join's changes after those of earlier calls, in slices between which other calls
+   * take effect.
+   */
   CompletableFuture<Boolean> applyChanges(byte[] changes) {
-    CompletableFuture<Boolean> applied = new CompletableFuture<>();
-    scheduleSlice(new ByteReader(changes), applied);
-    return applied;
+    PendingChanges added = new PendingChanges(new ByteReader(changes), new CompletableFuture<>());
+    loop.execute(
+        () -> {
+          pendingChanges.addLast(added);
+          if (pendingChanges.size() == 1) {
+            scheduleSlice();
+          }
+        });
+    return added.applied;
   }
 
   /** A slice lasts half as long as it has waited, so the join gets a third of a saturated loop. */
-  private void scheduleSlice(ByteReader changes, CompletableFuture<Boolean> applied) {
+  private void scheduleSlice() {
     long queuedNanos = clock.getMonotonicNanos();
     loop.execute(
-        () -> {
-          long startNanos = clock.getMonotonicNanos();
-          long sliceNanos =
-              Math.clamp((startNanos - queuedNanos) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-          do {
-            applyStep(changes);
-          } while (changes.getRemaining() > 0
-              && clock.getMonotonicNanos() - startNanos < sliceNanos);
-          if (changes.getRemaining() > 0) {
-            scheduleSlice(changes, applied);
-          } else {
-            applied.complete(true);
-          }
-        });
+        () ->
+            applySlice(
+                Math.clamp(
+                    (clock.getMonotonicNanos() - queuedNanos) / 2,
+                    MIN_SLICE_NANOS,
+                    MAX_SLICE_NANOS)));
+  }
+
+  private void applySlice(long sliceNanos) {
+    long startNanos = clock.getMonotonicNanos();
+    PendingChanges changes = pendingChanges.getFirst();
+    do {
+      if (!store.tryAdmitBulkWrites()) {
+        loop.scheduleMillis(COMPACTION_POLL_MILLIS, this::scheduleSlice);
+        return;
+      }
+      applyStep(changes.reader);
+    } while (changes.reader.getRemaining() > 0
+        && clock.getMonotonicNanos() - startNanos < sliceNanos);
+    if (changes.reader.getRemaining() == 0) {
+      pendingChanges.removeFirst().applied.complete(true);
+    }
+    if (!pendingChanges.isEmpty()) {
+      scheduleSlice();
+    }
   }
 
   private void applyStep(ByteReader changes) {

@@ -1,5 +1,6 @@
 package labeljoin.aggregates.copy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,9 @@ final class CutFollower {
   /** Up to this lag, cuts are read one by one, which the join computes once for all copies. */
   private static final int MAX_SINGLE_CUT_LAG = 4;
 
+  /** With several, a shard waits neither for the next page nor for the other shards. */
+  private static final int MAX_PENDING_PAGE_COUNT = 4;
+
   /**
    * What a shard's store has besides the rows.
    *
@@ -56,6 +60,7 @@ final class CutFollower {
   private final ShardSplitter splitter;
   private final Runnable onObsolete;
   private final List<Progress> progressByShard = new ArrayList<>();
+  private final ArrayDeque<CompletableFuture<?>> pendingPages = new ArrayDeque<>();
   private @Nullable Pages<byte[]> openScan;
   private long appliedCut;
   private long joinedCut;
@@ -192,21 +197,34 @@ final class CutFollower {
         pages.readNext(),
         changes -> {
           if (changes.isEmpty()) {
-            saveProgress(
-                range,
-                new Progress(
-                    range.targetCut, range.targetCut, range.targetTime, range.minRequestTime));
-            continueRanges();
+            waitForShards(0, () -> finishRange(range));
           } else {
-            loop.onComplete(
-                applyChanges(range, changes),
-                _ -> readPage(range, pages),
-                failure -> {
-                  throw failure;
-                });
+            pendingPages.addLast(applyChanges(range, changes));
+            waitForShards(MAX_PENDING_PAGE_COUNT - 1, () -> readPage(range, pages));
           }
         },
         failure -> handleFailure(failure, () -> readRange(range)));
+  }
+
+  /** Runs {@code next} once the shards have applied all but the last {@code pageCount} pages. */
+  private void waitForShards(int pageCount, Runnable next) {
+    if (pendingPages.size() <= pageCount) {
+      next.run();
+      return;
+    }
+    loop.onComplete(
+        pendingPages.removeFirst(),
+        _ -> waitForShards(pageCount, next),
+        failure -> {
+          throw failure;
+        });
+  }
+
+  private void finishRange(Progress range) {
+    saveProgress(
+        range,
+        new Progress(range.targetCut, range.targetCut, range.targetTime, range.minRequestTime));
+    continueRanges();
   }
 
   private CompletableFuture<?> applyChanges(Progress range, List<byte[]> changes) {

@@ -33,12 +33,12 @@ final class ShardLoops {
   }
 
   /**
-   * Returns the number of shards of a new copy: 2 from 8 cores on, and 4 from 32. Each shortens a
-   * batch, and costs it a wake-up.
+   * Returns the number of shards of a new copy: 2 for each 5 cores. Under full load, the index
+   * takes about a third of a scorer's CPU time, and no shard should be over half busy.
    */
   int getShardsPerCopy() {
     return Math.clamp(
-        (int) Math.sqrt(context.getProcessorCount() / 2.0),
+        context.getProcessorCount() * 2 / 5,
         context.getLimits().aggregates().minShardCount(),
         MAX_SHARDS_PER_COPY);
   }

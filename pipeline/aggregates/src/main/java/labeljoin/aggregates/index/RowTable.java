@@ -36,12 +36,18 @@ abstract class RowTable {
   /** Stores the row, unless the table has the same or a later version of it. */
   abstract void putRow(Rows source, int row);
 
+  /** Returns false only if no row of a scorer can be an attempt of a prediction at {@code time}. */
+  boolean mayHaveRequestNear(long time) {
+    return true;
+  }
+
   /** Applies a row from a scorer or the join. Repeating it changes nothing. */
   final void applyRow(Rows rows, int row, ExpiryBounds bounds) {
     if (bounds.isExpired(series, rows, row)) {
       return;
     } else if (series.isFraud()
         || rows.isRemoved(row)
+        || (rows.getCut(row) > 0 && !mayHaveRequestNear(rows.getTime(row)))
         || hasLiveRow(rows.getTime(row), rows.getId(row))) {
       putRow(rows, row);
     } else {

@@ -51,7 +51,8 @@ public final class SeriesIndex {
   private final AnswerWriter[] answerWriters;
   private final AnswerMerger merger;
   private final ByteWriter answers = new ByteWriter(1 << 10);
-  private final long[] prefetchedLows = new long[PREFETCHED_KEY_COUNT];
+  private final long[] readLows = new long[PREFETCHED_KEY_COUNT];
+  private final long[] writtenLows = new long[PREFETCHED_KEY_COUNT];
 
   /** The large keys that compactions have found to need {@link #visitReportedKey}. */
   private final Queue<SeriesKey> reportedKeys = new ConcurrentLinkedQueue<>();
@@ -103,7 +104,7 @@ public final class SeriesIndex {
     for (int count = 0; reader.getRemaining() > 0; count++) {
       int start = reader.getPosition();
       if (count % PREFETCHED_KEY_COUNT == 0) {
-        prefetchKeys(requests, start, reader.getRemaining(), selected == null);
+        prefetchKeys(requests, start, reader.getRemaining(), selected == null, true);
       }
       KeyRows.skip(reader);
       if (selected != null && (!selected.get(count) || needsOnlyOneCopy(requests, start))) {
@@ -147,7 +148,7 @@ public final class SeriesIndex {
     for (int count = 0; reader.getRemaining() > 0; count++) {
       int start = reader.getPosition();
       if (count % PREFETCHED_KEY_COUNT == 0) {
-        prefetchKeys(batch, start, reader.getRemaining(), false);
+        prefetchKeys(batch, start, reader.getRemaining(), false, !isFromJoin);
       }
       KeyRows.skip(reader);
       storeChange(batch, start, reader.getPosition(), isFromJoin);
@@ -179,23 +180,32 @@ public final class SeriesIndex {
     return writer.toByteArray();
   }
 
-  private void prefetchKeys(byte[] batch, int offset, int length, boolean isRead) {
+  private void prefetchKeys(
+      byte[] batch, int offset, int length, boolean readsValues, boolean readsPositions) {
     ByteReader reader = new ByteReader(batch, offset, length);
-    int count = 0;
-    for (; count < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0; count++) {
+    int readCount = 0;
+    int writtenCount = 0;
+    while (readCount + writtenCount < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0) {
       int start = reader.getPosition();
       long high = ByteReader.getLong(batch, start);
       long low = ByteReader.getLong(batch, start + Long.BYTES);
       KeyRows.skip(reader);
       int rowsOffset = start + KeyRows.KEY_BYTES + 1;
+      boolean isRead = readsValues;
       // Of a cached tree, only the positions of the request's id are in the store.
       if (trees.findTree(high, low) != null && reader.getPosition() - rowsOffset > MIN_ROW_BYTES) {
         ByteReader rows = new ByteReader(batch, rowsOffset, reader.getPosition() - rowsOffset);
         low = RowPositions.getKey(low, RowCodec.readFirstId(rows));
+        isRead = readsPositions;
       }
-      prefetchedLows[count] = low;
+      if (isRead) {
+        readLows[readCount++] = low;
+      } else {
+        writtenLows[writtenCount++] = low;
+      }
     }
-    store.prefetchKeys(prefetchedLows, count, isRead);
+    store.prefetchKeys(readLows, readCount, true);
+    store.prefetchKeys(writtenLows, writtenCount, false);
   }
 
   /** Answers the request at {@code start}, and waits for the disk if it must. */
@@ -270,6 +280,10 @@ public final class SeriesIndex {
     if (isFromJoin || !series.isFraud()) {
       long high = ByteReader.getLong(batch, start);
       long low = ByteReader.getLong(batch, start + Long.BYTES);
+      if (!isFromJoin) {
+        long time = RowCodec.readFirstTime(new ByteReader(batch, offset + 1, end - offset - 1));
+        storage.minRequestRowTime = Math.min(storage.minRequestRowTime, time);
+      }
       int partCount = store.appendBytes(high, low, batch, offset, end - offset);
       CachedTree cached = trees.findTree(high, low);
       if (cached != null) {

@@ -122,6 +122,12 @@ final class SeriesTree extends RowTable {
     return row >= 0 && !rows.isRemoved(row);
   }
 
+  /** A scorer's row may itself have moved by one dedupe window, to the time of another attempt. */
+  @Override
+  boolean mayHaveRequestNear(long time) {
+    return time + 2 * rules.dedupeWindowMillis() >= storage.minRequestRowTime;
+  }
+
   @Override
   Rows findLiveRows(long idHash) {
     Rows found = storage.foundRows;

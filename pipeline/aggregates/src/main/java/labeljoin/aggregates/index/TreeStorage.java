@@ -22,6 +22,12 @@ final class TreeStorage {
   final HashStore store;
   ExpiryBounds bounds = ExpiryBounds.NONE;
 
+  /**
+   * No row from a scorer has had an earlier time. It saves older rows of the join, as of an import
+   * or a rebuild, the look-up of their positions. It is not stored, so a reopened store has none.
+   */
+  long minRequestRowTime;
+
   /** Unless it is set, a read may throw {@link ColdReadException}. */
   boolean mayBlock;
 
@@ -42,6 +48,7 @@ final class TreeStorage {
   TreeStorage(IndexRules rules, HashStore store) {
     this.rules = rules;
     this.store = store;
+    minRequestRowTime = store.getEntryCount() == 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
     totalsBySeries = rules.allSeries().stream().map(Totals::new).toArray(Totals[]::new);
   }
 

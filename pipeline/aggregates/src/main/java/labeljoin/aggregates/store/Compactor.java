@@ -30,6 +30,10 @@ final class Compactor {
   private static final int MAX_RUN_COUNT = 32;
   private static final int MIN_KEYS_PER_BUCKET = 4;
   private static final int MAX_KEYS_PER_BUCKET = 128;
+
+  /** That of a store's only run. With runs at {@link #SIZE_RATIO}, the shares add up to about 1. */
+  private static final double MAX_DIRECTORY_SHARE = 0.3;
+
   static final long STEP_BYTES = 512 << 10;
   private static final int MAX_GRANTED_STEP_COUNT = 8;
 
@@ -93,6 +97,11 @@ final class Compactor {
 
   boolean hasTooManyRuns() {
     return getRuns().size() > MAX_RUN_COUNT;
+  }
+
+  /** Returns whether merges can reduce the runs, and bulk writes should wait for that. */
+  boolean isMergeOverdue() {
+    return state.flushCount > 0 && getRuns().size() >= URGENT_RUN_COUNT;
   }
 
   boolean hasObsoleteRuns() {
@@ -312,12 +321,18 @@ final class Compactor {
     }
   }
 
-  /** Beyond the memory budget, buckets get more keys: reads get longer, and filters weaker. */
+  /**
+   * Beyond the memory budget, buckets get more keys: reads get longer, and filters weaker. A run's
+   * share grows with the square root of its share of the keys, so the largest runs take the loss.
+   * Most keys are absent from a small run, which only its filter tells without a read.
+   */
   private RunWriter createWriter(long maxKeyCount, long expectedBytes, List<Run> otherRuns) {
-    long freeBytes = maxDirectoryBytes - otherRuns.stream().mapToLong(Run::getDirectoryBytes).sum();
+    long otherKeyCount = otherRuns.stream().mapToLong(run -> run.summary.entryCount()).sum();
+    double share =
+        MAX_DIRECTORY_SHARE * Math.sqrt((double) maxKeyCount / (maxKeyCount + otherKeyCount));
     long bucketCount =
         Math.clamp(
-            freeBytes / 2 / RunDirectory.BUCKET_BYTES,
+            (long) (share * maxDirectoryBytes) / RunDirectory.BUCKET_BYTES,
             1 + maxKeyCount / MAX_KEYS_PER_BUCKET,
             1 + maxKeyCount / MIN_KEYS_PER_BUCKET);
     return new RunWriter(files, ++lastFileNumber, Math.toIntExact(bucketCount), expectedBytes);

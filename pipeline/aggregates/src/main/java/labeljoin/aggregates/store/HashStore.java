@@ -172,6 +172,20 @@ public final class HashStore implements AutoCloseable {
   }
 
   /**
+   * Returns whether writes that can wait may go on. Otherwise it has sped up the compactions, and
+   * the rest of the memtable is left to the other writes, so that those need not block.
+   */
+  public boolean tryAdmitBulkWrites() {
+    adoptCompactions();
+    if (memtable.getUsedBytes() < maxMemtableBytes / 4 * 3
+        || !(isFlushing || compactor.isMergeOverdue())) {
+      return true;
+    }
+    compactor.grantSteps(1);
+    return false;
+  }
+
+  /**
    * Starts to make the earlier writes durable, and then optionally to reduce every value.
    *
    * @return false if it has done nothing, since a flush is in progress

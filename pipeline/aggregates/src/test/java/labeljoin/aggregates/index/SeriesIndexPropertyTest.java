@@ -162,6 +162,28 @@ class SeriesIndexPropertyTest {
     IntStream.range(0, 200).forEach(key -> checkValues(probes.get(key), values.get(key), 256));
   }
 
+  /** The join's row needs no look-up of its id only if it is far older than every request. */
+  @Property(tries = 2)
+  void theJoinsRowReplacesALaterAttemptOfTheFirstRequest(@ForAll boolean isReopened) {
+    fixture = createFixture(SeriesIndex.Shape.DEFAULT, 64 << 20);
+    payments.clear();
+    for (int time = 0; time < 1000; time++) {
+      payments.add(new Payment("r" + time, "m", time, 1, 0, 0));
+      fixture.index.applyChange(createRows(payments.getLast(), 1));
+    }
+    Payment first = new Payment("first", "m", 1000, 1, 0, 0);
+    payments.add(first);
+    fixture.answerRequest(createRows(first.withTime(1000 + IndexFixture.DEDUPE_WINDOW_MILLIS), 0));
+    if (isReopened) {
+      fixture.reopenIndex(MAX_MEMORY_BYTES);
+    }
+
+    fixture.index.applyChange(createRows(first, 2));
+
+    Payment probe = new Payment("probe", "m", 1200, 1, 0, 0);
+    checkValues(probe, fixture.answerRequest(createRows(probe, 0)), 256);
+  }
+
   @Example
   void anErasedAmountLeavesEveryFileOfASmallAndOfALargeKey() {
     double amount = Math.PI;

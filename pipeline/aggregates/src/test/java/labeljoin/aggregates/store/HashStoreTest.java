@@ -208,6 +208,45 @@ class HashStoreTest {
     }
   }
 
+  /** The keys need a little more than the directories' budget, as after a large import. */
+  @Test
+  void theFiltersOfNewRunsStayUsefulWhenTheDirectoriesFillTheirBudget() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    store.setMaxMemoryBytes(2 << 20);
+    long maxReadCount = 0;
+
+    for (int round = 0; round < 30; round++) {
+      for (long low : random.longs(10_000).toArray()) {
+        store.appendBytes(0, low, new byte[30], 0, 30);
+        store.endWriteGroup();
+      }
+      long startCount = machine.getDisk().getReadCount();
+      random.longs(1000).forEach(low -> store.readValue(0, low, true));
+      maxReadCount = Math.max(maxReadCount, machine.getDisk().getReadCount() - startCount);
+      assertThat(store.getMemoryBytes()).isLessThan(2 << 20);
+    }
+
+    assertThat(maxReadCount).as("reads for 1,000 absent keys").isLessThan(200);
+  }
+
+  @Test
+  void bulkWritesWaitForAFlushAndLeaveRoomForOthers() {
+    ArrayDeque<Runnable> background = new ArrayDeque<>();
+    HashStore store = openStore(machine.start(), background::add);
+
+    for (int count = 0; count < 10_000 && store.tryAdmitBulkWrites(); count++) {
+      writeValues(store, 1);
+    }
+    writeValues(store, 100);
+
+    assertThat(store.getDiskBytes()).as("flushed by the owner").isZero();
+    while (!background.isEmpty()) {
+      background.remove().run();
+    }
+    assertThat(store.tryAdmitBulkWrites()).isTrue();
+    checkValues(store);
+  }
+
   private static HashStore openStore(SimulatedProcess process, Executor background) {
     HashStore store =
         new HashStore(new StoreFiles(process.getDisk(), "store", MAX_RECYCLED_BYTES), background);
