@@ -11,16 +11,17 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.FeatureType;
 import labeljoin.node.api.LabelService;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A scorer has missed an operator's command. */
 class StaleStateTest {
@@ -68,31 +69,49 @@ class StaleStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lease-1: two nodes that have missed a command renew each other's lease",
-      withExceptions = AssertionError.class)
   void twoScorersThatMissedAResizeDoNotRefuseTheAddedPartition() {
-    String staleZone = simulator.getMachine(staleId).getSpec().zone();
-    String peerId =
-        cluster.getScorerIds().stream()
-            .filter(nodeId -> !simulator.getMachine(nodeId).getSpec().zone().equals(staleZone))
-            .findFirst()
-            .orElseThrow();
-    List<String> staleIds = List.of(staleId, peerId);
-    staleIds.forEach(nodeId -> simulator.getMachine(nodeId).kill());
-    cluster.callUntilAvailable(scorer -> scorer.admin().resizeSource(0, 2).thenApply(_ -> true));
-    simulator.getMachines().forEach(SimulatedMachine::losePower);
-    staleIds.forEach(cluster::start);
-    simulator.runForMillis(5000);
+    runWithoutTwoScorers(scorer -> scorer.admin().resizeSource(0, 2));
 
-    CompletableFuture<Boolean> isRefused =
-        sendWatermark(1)
-            .handle(
-                (_, failure) ->
-                    failure != null
-                        && ServiceException.unwrap(failure) instanceof ServiceException refusal
-                        && refusal.getCode() == ErrorCode.INVALID_ARGUMENT);
-    assertThat(simulator.await(isRefused, TIMEOUT_MILLIS)).isFalse();
+    assertThat(awaitErrorCode(sendWatermark(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    startOtherNodes();
+    assertThat(awaitErrorCode(sendWatermark(1))).isNull();
+    assertThat(awaitErrorCode(sendWatermark(2))).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void aWatermarkOfTwoScorersThatMissedAResizeCountsOnlyForItsPartition() {
+    runWithoutTwoScorers(scorer -> scorer.admin().resizeSource(0, 2));
+    long watermark = simulator.getEventTime() - 1000;
+    assertThat(awaitErrorCode(sendWatermark(0))).isNull();
+
+    startOtherNodes();
+
+    CutSummary cut = cluster.flush();
+    assertThat(cut.watermarks()).containsExactly(Times.NONE);
+    assertThat(cut.sourceProgress().partitionWatermarks().get(0))
+        .containsExactly(watermark, Times.NONE);
+    assertThat(awaitErrorCode(sendWatermark(1))).isNull();
+    assertThat(cluster.flush().watermarks()).containsExactly(watermark);
+  }
+
+  @Test
+  void twoScorersThatMissedAnAddedFeatureAreNotCurrent() {
+    runWithoutTwoScorers(scorer -> scorer.admin().addFeature("age", FeatureType.INT64));
+    ClusterState state = cluster.getNode(staleId).state();
+
+    assertThat(state.isSyncedWithPeers()).isTrue();
+    assertThat(simulator.runUntil(state::isCurrent, 5000)).isFalse();
+    assertThat(awaitErrorCode(state.confirmCurrent())).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void anUnknownPartitionIsRefusedThroughAFailover() {
+    findController().kill();
+    ClusterState state = cluster.getNode(staleId).state();
+    simulator.waitUntil("the lease has ended", () -> !state.isCurrent(), TIMEOUT_MILLIS);
+
+    assertThat(awaitErrorCode(sendWatermark(1))).isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }
 
   @Test
@@ -160,11 +179,7 @@ class StaleStateTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1500, 5000})
   void aDeposedControllerRenewsNoLease(long delayMillis) {
-    SimulatedMachine deposed =
-        listCoordinators().stream()
-            .filter(machine -> machine.getProcess().getMetrics().getValue("controller_epoch") > 0)
-            .findAny()
-            .orElseThrow();
+    SimulatedMachine deposed = findController();
     deposed.setPaused(true);
     simulator.runForMillis(delayMillis);
     cluster.callUntilAvailable(scorer -> scorer.admin().addFeature("age", FeatureType.INT64));
@@ -179,11 +194,49 @@ class StaleStateTest {
   }
 
   @Test
-  void aScorerStaysCurrentWithoutAController() {
+  void aScorerStaysSyncedWithItsPeersWithoutAController() {
     listCoordinators().forEach(machine -> machine.setPaused(true));
     simulator.runForMillis(3000);
     ClusterState state = cluster.getNode(staleId).state();
-    assertThat(simulator.runUntil(() -> !state.isCurrent(), TIMEOUT_MILLIS)).isFalse();
+    assertThat(simulator.runUntil(() -> !state.isSyncedWithPeers(), TIMEOUT_MILLIS)).isFalse();
+  }
+
+  /** Afterwards only two scorers run, which both were down during {@code command}. */
+  private void runWithoutTwoScorers(Function<SimulatedScorer, CompletableFuture<?>> command) {
+    String staleZone = simulator.getMachine(staleId).getSpec().zone();
+    String peerId =
+        cluster.getScorerIds().stream()
+            .filter(nodeId -> !simulator.getMachine(nodeId).getSpec().zone().equals(staleZone))
+            .findFirst()
+            .orElseThrow();
+    List<String> staleIds = List.of(staleId, peerId);
+    staleIds.forEach(nodeId -> simulator.getMachine(nodeId).kill());
+    cluster.callUntilAvailable(scorer -> command.apply(scorer).thenApply(_ -> true));
+    simulator.getMachines().forEach(SimulatedMachine::losePower);
+    staleIds.forEach(cluster::start);
+    simulator.runForMillis(5000);
+  }
+
+  private void startOtherNodes() {
+    simulator.getMachines().stream()
+        .filter(machine -> !machine.isRunning())
+        .forEach(machine -> cluster.start(machine.getId()));
+    simulator.waitUntil(
+        "the scorer is current", cluster.getNode(staleId).state()::isCurrent, TIMEOUT_MILLIS);
+  }
+
+  private @Nullable ErrorCode awaitErrorCode(CompletableFuture<?> result) {
+    simulator.waitUntil("the call is answered", result::isDone, TIMEOUT_MILLIS);
+    return result.isCompletedExceptionally()
+        ? ((ServiceException) ServiceException.unwrap(result.exceptionNow())).getCode()
+        : null;
+  }
+
+  private SimulatedMachine findController() {
+    return listCoordinators().stream()
+        .filter(machine -> machine.getProcess().getMetrics().getValue("controller_epoch") > 0)
+        .findAny()
+        .orElseThrow();
   }
 
   private void runWhilePaused(Function<SimulatedScorer, CompletableFuture<?>> command) {

@@ -102,6 +102,16 @@ public class FakeClusterState implements ClusterState {
   }
 
   @Override
+  public final boolean isSyncedWithPeers() {
+    return current;
+  }
+
+  @Override
+  public final CompletableFuture<?> syncWithPeers() {
+    return confirmCurrent();
+  }
+
+  @Override
   public final boolean isControllerDown() {
     return false;
   }

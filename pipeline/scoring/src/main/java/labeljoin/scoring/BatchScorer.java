@@ -296,9 +296,6 @@ public final class BatchScorer {
       long eventTime = request.eventTime;
       if (service.rules.isFarAhead(eventTime)) {
         refuseLater(defer(request, listener, row), service.rules.confirmRefusal(refusal));
-      } else if (refusal.getReason().equals(ServiceException.EVENT_TIME_EXPIRED)
-          && !service.state.isCurrent()) {
-        refuseLater(defer(request, listener, row), service.rules.confirmExpiry(refusal, eventTime));
       } else {
         throw refusal;
       }

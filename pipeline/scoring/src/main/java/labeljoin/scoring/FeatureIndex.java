@@ -103,7 +103,7 @@ public final class FeatureIndex {
   public int getIndex(byte[] array, int offset, int length) {
     int index = findIndex(array, offset, length);
     if (index < 0) {
-      throw refuseUnknown(new String(array, offset, length, StandardCharsets.UTF_8));
+      throw refuseUnknown("features", new String(array, offset, length, StandardCharsets.UTF_8));
     } else if (isAggregate[index]) {
       throw ServiceException.invalid(
           fieldNames[index] + " is an aggregate, which the cluster computes");
@@ -116,8 +116,9 @@ public final class FeatureIndex {
     return slots[findSlot(array, offset, length)] - 1;
   }
 
-  private ServiceException refuseUnknown(String name) {
-    String message = "features has the unknown feature " + ServiceException.quoteName(name);
+  /** Returns the failure of {@link #getIndex} for an unknown {@code name} in {@code field}. */
+  public ServiceException refuseUnknown(String field, String name) {
+    String message = field + " has the unknown feature " + ServiceException.quoteName(name);
     return isSchemaCurrent.getAsBoolean()
         ? ServiceException.invalid(message)
         : ServiceException.unavailable(

@@ -141,10 +141,21 @@ public final class ClusterAgent implements ClusterState {
 
   @Override
   public CompletableFuture<?> confirmCurrent() {
-    if (!hasRestoredState) {
-      return lease.askPeers().thenRun(this::checkRestoredState);
-    }
-    return lease.isValid() ? CompletableFuture.completedFuture(true) : lease.askPeers();
+    return isCurrent()
+        ? CompletableFuture.completedFuture(true)
+        : lease.awaitRenewal().thenRun(this::checkRestoredState);
+  }
+
+  @Override
+  public boolean isSyncedWithPeers() {
+    return hasRestoredState && lease.isSyncedWithPeers();
+  }
+
+  @Override
+  public CompletableFuture<?> syncWithPeers() {
+    return isSyncedWithPeers()
+        ? CompletableFuture.completedFuture(true)
+        : lease.askPeers().thenRun(this::checkRestoredState);
   }
 
   private void checkRestoredState() {

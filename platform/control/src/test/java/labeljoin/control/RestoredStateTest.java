@@ -27,8 +27,8 @@ class RestoredStateTest {
     restartScorersAlone(scorerIds);
     ClusterAgent agent = cluster.getNode(scorerIds.getFirst()).agent();
 
-    assertThat(cluster.awaitErrorCode(agent.confirmCurrent())).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(agent.isCurrent()).isFalse();
+    assertThat(cluster.awaitErrorCode(agent.syncWithPeers())).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(agent.isSyncedWithPeers()).isFalse();
 
     cluster.getNodeIds(Role.COORDINATOR).forEach(cluster::startNode);
     cluster.simulator.waitUntil(
@@ -41,8 +41,8 @@ class RestoredStateTest {
 
     for (String nodeId : scorerIds) {
       ClusterAgent agent = cluster.getNode(nodeId).agent();
-      assertThat(cluster.awaitErrorCode(agent.confirmCurrent())).isNull();
-      assertThat(agent.isCurrent()).isTrue();
+      assertThat(cluster.awaitErrorCode(agent.syncWithPeers())).isNull();
+      assertThat(agent.isSyncedWithPeers()).isTrue();
     }
   }
 

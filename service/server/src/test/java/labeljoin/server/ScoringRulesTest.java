@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -218,6 +219,32 @@ class ScoringRulesTest {
         .post("/v1/models/0/score", "{\"merchant_id\":\"m\",\"features\":{\"added\":1}}")
         .assertError(503, "added");
     assertThat(scorer.score("a", "\"amount\":1").status()).isEqualTo(200);
+  }
+
+  @Test
+  void anOutdatedRetentionRefusesOnlyWhatACutHasExpired() {
+    Instant cutTime = Instant.now().minus(Duration.ofDays(2));
+    Instant retainedTime = cutTime.minusMillis(FakeScorer.CONFIG.retentionMillis());
+    String beforeCut = FakeScorer.createBody("a", retainedTime.minusSeconds(1).toString(), "");
+    String afterCut = FakeScorer.createBody("a", retainedTime.plusSeconds(1).toString(), "");
+    scorer.post("/v1/score", afterCut).assertError(400, "retention");
+
+    scorer.state.setCurrent(false);
+    scorer.post("/v1/score", beforeCut).assertError(503, "no controller confirms");
+    scorer.state.setValue(
+        StateKeys.NEWEST_CUT,
+        new CutSummary(1, cutTime.toEpochMilli(), new long[2], new double[2], new long[3]));
+
+    scorer.post("/v1/score", beforeCut).assertError(400, "retention");
+    scorer.post("/v1/score", afterCut).assertError(503, "no controller confirms");
+  }
+
+  @Test
+  void anOutdatedConfigurationProvesNoSourceOrWindowUnknown() {
+    scorer.state.setCurrent(false);
+
+    scorer.post("/v1/labels", "{\"source\":\"added\",\"labels\":[]}").assertError(503, "added");
+    scorer.get("/v1/examples?window=2h").assertError(503, "2h");
   }
 
   @Test

@@ -148,6 +148,16 @@ final class FakeControlPlane {
     }
 
     @Override
+    public boolean isSyncedWithPeers() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<?> syncWithPeers() {
+      return confirmCurrent();
+    }
+
+    @Override
     public boolean isControllerDown() {
       return false;
     }

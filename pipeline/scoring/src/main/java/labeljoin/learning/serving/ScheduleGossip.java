@@ -336,12 +336,12 @@ final class ScheduleGossip {
       }
       // The cluster agent fetches the newer schema.
       if (state.getSchema().countTimedChanges() < timedChangeCount) {
-        state.confirmCurrent();
+        state.syncWithPeers();
         return;
       }
       // A scorer that was cut off may have missed a revocation too, and its requests wait anyway.
-      if (!isFresh() && !state.isCurrent() && state.get(StateKeys.TOKENS) != null) {
-        loop.onComplete(state.confirmCurrent(), _ -> renewFreshness(), _ -> {});
+      if (!isFresh() && !state.isSyncedWithPeers() && state.get(StateKeys.TOKENS) != null) {
+        loop.onComplete(state.syncWithPeers(), _ -> renewFreshness(), _ -> {});
       } else {
         renewFreshness();
       }

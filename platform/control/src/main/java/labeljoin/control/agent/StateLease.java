@@ -27,10 +27,12 @@ import org.jspecify.annotations.Nullable;
  * Knows whether a node has every change whose operator command has returned. Used on the agent's
  * loop, except where a method is thread-safe.
  *
- * <p>A command returns only once each node has applied its change or has lost its lease. The
- * controller's reply to a heartbeat renews the lease. So do peers that all lack a controller, since
- * nothing changes without one, and the next waits for a lease's length. A lease runs from the time
- * of asking, since a pause may lie between an answer and its handling.
+ * <p>A command returns only once each node has applied its change or has lost its lease. Only the
+ * controller's reply to a heartbeat renews the lease. A lease runs from the time of asking, since a
+ * pause may lie between an answer and its handling.
+ *
+ * <p>Without a controller, a node fetches the entries of its peers. That proves nothing, since they
+ * may all have missed a command, but it spreads each change that any of them has.
  */
 public final class StateLease {
   /** Below {@link Timeouts#NODE_DOWN_MILLIS} by one tick of the controller's count. */
@@ -45,6 +47,7 @@ public final class StateLease {
   /** How long a round waits for a majority of the coordinators. */
   private static final long GRACE_MILLIS = Timeouts.HEARTBEAT_MILLIS;
 
+  private static final long POLL_MILLIS = 20;
   private static final int MAX_SCORER_PEER_COUNT = 6;
 
   private final NodeContext context;
@@ -52,6 +55,10 @@ public final class StateLease {
   private final ClusterState state;
   private final Function<String, CompletableFuture<Probe>> fetchFromPeer;
   private final Lease lease;
+
+  /** The time for which the answers of peers that all lack a controller spare another round. */
+  private final Lease peerLease;
+
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> nextResult =
       new AtomicReference<>();
   private boolean roundRunning;
@@ -68,6 +75,7 @@ public final class StateLease {
     this.state = state;
     this.fetchFromPeer = fetchFromPeer;
     lease = new Lease(context.getClock(), LEASE_MILLIS);
+    peerLease = new Lease(context.getClock(), LEASE_MILLIS);
   }
 
   /** Thread-safe. */
@@ -75,13 +83,40 @@ public final class StateLease {
     return lease.isValid();
   }
 
+  /** Thread-safe. */
+  public boolean isSyncedWithPeers() {
+    return lease.isValid() || peerLease.isValid();
+  }
+
   public Lease.Start readStart() {
     return lease.readStart();
   }
 
-  /** Call it after applying the answer to a request that was sent at {@code start}. */
+  /** Call it after applying a controller's answer to a request that was sent at {@code start}. */
   public void renewLease(Lease.Start start) {
     lease.renewFrom(start);
+  }
+
+  /**
+   * Completes once the lease is valid. It fails after a failover's length, or as soon as {@link
+   * ClusterState#isControllerDown}. Thread-safe.
+   */
+  public CompletableFuture<?> awaitRenewal() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    loop.execute(() -> pollLease(Timeouts.CONTROLLER_OUTAGE_MILLIS, result));
+    return result;
+  }
+
+  private void pollLease(long remainingMillis, CompletableFuture<Boolean> result) {
+    if (lease.isValid()) {
+      result.complete(true);
+    } else if (remainingMillis <= 0 || state.isControllerDown()) {
+      result.completeExceptionally(
+          ServiceException.unavailable(
+              "no controller confirms this node's cluster state; retry on any scorer"));
+    } else {
+      loop.scheduleMillis(POLL_MILLIS, () -> pollLease(remainingMillis - POLL_MILLIS, result));
+    }
   }
 
   /** Fetches the peers' state entries, in a round that starts after this call. Thread-safe. */
@@ -176,9 +211,9 @@ public final class StateLease {
         return;
       }
       if (otherZoneAnswered && !peerHasController) {
-        renewLease(start);
+        peerLease.renewFrom(start);
       }
-      if (otherZoneAnswered || isValid()) {
+      if (otherZoneAnswered || isSyncedWithPeers()) {
         result.complete(true);
       } else {
         result.completeExceptionally(

@@ -93,6 +93,9 @@ public final class CutLoop {
   private long lastCutMillis;
   private int unchangedRoundCount;
 
+  /** The first round whose snapshot has every logged watermark that became a source's fact. */
+  private long minFlushRound;
+
   /** Null before the start and while a round runs. */
   private EventLoop.@Nullable Timer nextRoundTimer;
 
@@ -196,12 +199,7 @@ public final class CutLoop {
     CutSummary previous = store.getNewestSummary().adaptToConfig(config);
     long time = term.getEventTime();
     SourceRegistry.Snapshot snapshot = snapshots.release(proposal.coveredRound());
-    WatermarkClamp clamp =
-        store
-            .getWatermarkClamp()
-            .extendFeeds(config.getFeedCount())
-            .addReport(proposal.watermarks(), getMaxWatermark())
-            .addDerived(snapshot.watermarks());
+    WatermarkClamp clamp = addLoggedWatermarks(proposal, config).addDerived(snapshot.watermarks());
     // The aliases limit the windows from their first watermark on, before a cut can show it.
     SourceProgress progress =
         SnapshotGate.limitProgress(snapshot.progress(), time, sources.listAliasedSources());
@@ -248,6 +246,17 @@ public final class CutLoop {
     term.getLoop().onComplete(commit, ignored -> scheduleRound(), failure -> scheduleRound());
   }
 
+  private WatermarkClamp addLoggedWatermarks(
+      LogCollector.Proposal proposal, PipelineConfig config) {
+    WatermarkClamp previous = store.getWatermarkClamp().extendFeeds(config.getFeedCount());
+    WatermarkClamp logged = previous.addReport(proposal.watermarks(), getMaxWatermark());
+    long[] accepted = sources.attributeLoggedWatermarks(previous.accepted(), logged.accepted());
+    if (!Arrays.equals(accepted, logged.accepted())) {
+      minFlushRound = round + 1;
+    }
+    return new WatermarkClamp(logged.reported(), accepted);
+  }
+
   private long getMaxWatermark() {
     return agreedClock.getLatestPossibleTime()
         + term.getContext().getClusterClock().toEventDuration(ClusterClock.MAX_SKEW_MILLIS);
@@ -287,7 +296,7 @@ public final class CutLoop {
     List<Flush> dueFlushes = new ArrayList<>();
     for (Iterator<Flush> iterator = flushes.iterator(); iterator.hasNext(); ) {
       Flush flush = iterator.next();
-      if (flush.requiredTime == null && flush.firstRound <= coveredRound) {
+      if (flush.requiredTime == null && Math.max(flush.firstRound, minFlushRound) <= coveredRound) {
         flush.requiredTime = highestWatermark;
       }
       if (flush.requiredTime != null && flush.requiredTime <= time) {

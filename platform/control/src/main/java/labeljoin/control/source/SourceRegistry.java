@@ -179,6 +179,28 @@ public final class SourceRegistry {
             partitionWatermarks, rejectedCounts, aliasWatermark, listAliasedSources()));
   }
 
+  /**
+   * Returns the log's watermarks by feed, without the rises from {@code previous} in feeds that
+   * several partitions share. A scorer logs one there only if it knew of no resize, so it becomes a
+   * fact of the feed's first partition, for a later snapshot.
+   */
+  public long[] attributeLoggedWatermarks(long[] previous, long[] logged) {
+    addMissingSources(Map.of());
+    long[] watermarks = logged.clone();
+    for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
+      int feedCount = sources.get(sourceIndex).getConfiguredCount();
+      int addedCount = sources.get(sourceIndex).getPartitionCount() - feedCount;
+      for (int partition = 0; partition < Math.min(feedCount, addedCount); partition++) {
+        int feed = config.getFeedIndex(sourceIndex, partition);
+        if (logged[feed] > previous[feed]) {
+          var _ = applyReport(new Report(sourceIndex, partition, logged[feed], null));
+          watermarks[feed] = previous[feed];
+        }
+      }
+    }
+    return watermarks;
+  }
+
   /** Returns {@link SourceProgress#aliasedSources} as of now. */
   public List<Integer> listAliasedSources() {
     return IntStream.range(0, sources.size())

@@ -41,10 +41,23 @@ public interface ClusterState {
   boolean isCurrent();
 
   /**
-   * Completes once this node has the changes whose command returned before this call. That needs no
-   * controller, but a node of another zone; otherwise it fails with {@code UNAVAILABLE}.
+   * Completes once this node has the changes whose command returned before this call. Only a
+   * controller can confirm that: it waits through a failover, and then fails with {@code
+   * UNAVAILABLE}.
    */
   CompletableFuture<?> confirmCurrent();
+
+  /**
+   * Returns whether this node {@link #isCurrent is current}, or has the entries of peers that all
+   * lack a controller. Those peers may have missed a command too.
+   */
+  boolean isSyncedWithPeers();
+
+  /**
+   * Completes once this node is current, or has fetched the entries of its peers. That needs no
+   * controller, but a node of another zone; otherwise it fails with {@code UNAVAILABLE}.
+   */
+  CompletableFuture<?> syncWithPeers();
 
   /** Returns whether this node has searched for a controller for longer than a failover takes. */
   boolean isControllerDown();

@@ -148,7 +148,11 @@ public final class RequestRules {
           "event_time %s may be older than the retention: this scorer's clock reads %s, which no cut confirms"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
     }
-    if (expired) {
+    if (expired && !isExpiryCertain(eventTime, cut)) {
+      throw ServiceException.unavailable(
+          "event_time %s is older than the retention, but no controller confirms this scorer's retention; retry on any scorer"
+              .formatted(Times.formatTime(eventTime)));
+    } else if (expired) {
       throw refuseTime(
           now,
           ServiceException.EVENT_TIME_EXPIRED,
@@ -157,21 +161,15 @@ public final class RequestRules {
     }
   }
 
-  /**
-   * Completes, on any thread, with the {@code refusal} of an expired {@code eventTime}, or with
-   * {@code UNAVAILABLE} if this node may have missed a longer retention.
-   */
-  public CompletableFuture<ServiceException> confirmExpiry(
-      ServiceException refusal, long eventTime) {
-    return state
-        .confirmCurrent()
-        .handle(
-            (_, failure) ->
-                failure == null && eventTime < getConfig().getRetainedTime(clock.getEventTime())
-                    ? refusal
-                    : ServiceException.unavailable(
-                        refusal.getMessage()
-                            + "; this scorer's retention is not confirmed, so retry on any scorer"));
+  /** A longer retention, which this node may have missed, returns nothing that a cut expired. */
+  private boolean isExpiryCertain(long eventTime, @Nullable CutSummary cut) {
+    long time;
+    if (state.isCurrent()) {
+      time = clock.getEventTime();
+    } else {
+      time = cut == null || cut.number() == 0 ? Times.NONE : cut.getDeletionTime();
+    }
+    return eventTime < getConfig().getRetainedTime(time);
   }
 
   private PipelineConfig getConfig() {

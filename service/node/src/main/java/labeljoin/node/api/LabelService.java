@@ -15,6 +15,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.StateLookUp;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
@@ -205,21 +206,34 @@ public final class LabelService {
   }
 
   private CompletableFuture<Receipt> confirmSourcesAndAppend(Batch batch) {
-    return state.isCurrent() || !needsCurrentSources(batch)
-        ? encodeAndAppend(batch)
-        : state.confirmCurrent().thenComposeAsync(_ -> encodeAndAppend(batch), loop);
+    if (state.isCurrent()) {
+      return encodeAndAppend(batch);
+    }
+    // For a batch with a range, the controller decides whose watermark it is.
+    CompletableFuture<?> synced =
+        batch.watermark() != Times.NONE && batch.range() == null
+            ? state.syncWithPeers()
+            : CompletableFuture.completedFuture(true);
+    return synced
+        .thenCompose(_ -> StateLookUp.runConfirmed(state, () -> checkPartition(batch)))
+        .thenComposeAsync(_ -> encodeAndAppend(batch), loop);
   }
 
-  /**
-   * The source's partition count decides whether a watermark holds for a whole feed, and whether an
-   * added partition or source exists. For a batch with a range the controller decides.
-   */
-  private boolean needsCurrentSources(Batch batch) {
+  /** Throws unless the batch's source and partition exist, and returns the partition count. */
+  private int checkPartition(Batch batch) {
     PipelineConfig config = getConfig();
-    int sourceIndex = config.findSourceIndex(batch.source());
-    return (batch.watermark() != Times.NONE && batch.range() == null)
-        || sourceIndex < 0
-        || batch.partition() >= config.labelSources().get(sourceIndex).partitionCount();
+    int sourceIndex = getSourceIndex(config, batch.source());
+    int partitionCount =
+        SourceStates.getCurrent(state, config).getSource(sourceIndex).getPartitionCount();
+    if (batch.range() != null) {
+      partitionCount = Math.max(partitionCount, batch.range().partitionCount());
+    }
+    if (batch.partition() < 0 || batch.partition() >= partitionCount) {
+      throw ServiceException.invalid(
+          "partition must be from 0 to %d for source %s, but is %d"
+              .formatted(partitionCount - 1, batch.source(), batch.partition()));
+    }
+    return partitionCount;
   }
 
   private CompletableFuture<Integer> encodeAndAppend(AliasBatch batch) {
@@ -269,16 +283,10 @@ public final class LabelService {
     PipelineConfig config = getConfig();
     int sourceIndex = getSourceIndex(config, batch.source());
     SourceStates.SourceState source = SourceStates.getCurrent(state, config).getSource(sourceIndex);
-    int partitionCount = source.getPartitionCount();
     if (batch.range() != null) {
       checkRange(batch.range());
-      partitionCount = Math.max(partitionCount, batch.range().partitionCount());
     }
-    if (batch.partition() < 0 || batch.partition() >= partitionCount) {
-      throw ServiceException.invalid(
-          "partition must be from 0 to %d for source %s, but is %d"
-              .formatted(partitionCount - 1, batch.source(), batch.partition()));
-    }
+    int partitionCount = checkPartition(batch);
     int labelCount = batch.labels().size();
     RequestRules.checkLabelCount(labelCount);
     long now = clock.getEventTime();

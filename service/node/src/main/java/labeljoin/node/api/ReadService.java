@@ -8,6 +8,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.StateLookUp;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
@@ -243,15 +244,7 @@ public final class ReadService {
     if (name == null) {
       return CompletableFuture.completedFuture(indexOfNull);
     }
-    boolean isCurrent = state.isCurrent();
-    try {
-      return CompletableFuture.completedFuture(getIndex.applyAsInt(getConfig(), name));
-    } catch (ServiceException unknown) {
-      if (isCurrent) {
-        throw unknown;
-      }
-      return state.confirmCurrent().thenApply(_ -> getIndex.applyAsInt(getConfig(), name));
-    }
+    return StateLookUp.runConfirmed(state, () -> getIndex.applyAsInt(getConfig(), name));
   }
 
   private PipelineConfig getConfig() {

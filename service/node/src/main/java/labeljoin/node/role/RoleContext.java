@@ -121,6 +121,16 @@ final class RoleContext implements NodeContext {
       }
 
       @Override
+      public boolean isSyncedWithPeers() {
+        return state.isSyncedWithPeers();
+      }
+
+      @Override
+      public CompletableFuture<?> syncWithPeers() {
+        return state.syncWithPeers();
+      }
+
+      @Override
       public boolean isControllerDown() {
         return state.isControllerDown();
       }

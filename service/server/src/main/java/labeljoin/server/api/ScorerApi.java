@@ -12,6 +12,7 @@ import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.SourceStates;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.StateLookUp;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
@@ -126,13 +127,20 @@ public final class ScorerApi {
   }
 
   /**
-   * Blocks until this node has every finished revocation, and throws if one ended {@code grant}.
+   * Blocks until this node has the revocations of its peers, and throws if one ended {@code grant}.
    */
   public void confirmGrant(Authorizer.Grant grant) {
     if (grant.isRevocable()) {
-      Blocking.await(services.state().confirmCurrent());
+      Blocking.await(services.state().syncWithPeers());
       grant.checkNotRevoked();
     }
+  }
+
+  /** Blocks until the source {@code name} is found, or throws as {@link StateLookUp} does. */
+  public int findSourceIndex(String name) {
+    return Blocking.await(
+        StateLookUp.runConfirmed(
+            services.state(), () -> LabelService.getSourceIndex(getConfig(), name)));
   }
 
   public SourceStates getSources() {

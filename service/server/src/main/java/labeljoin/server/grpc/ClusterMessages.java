@@ -143,7 +143,7 @@ public final class ClusterMessages {
     boolean isCurrent = api.services.state().isCurrent();
     if (!isCurrent) {
       // A client needs no confirmation to score. One that needs it asks again.
-      var _ = api.services.state().confirmCurrent();
+      var _ = api.services.state().syncWithPeers();
     }
     long now = api.services.context().getClusterClock().getEventTime();
     Discovery.Builder discovery =

@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.TimedCommand;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
@@ -26,7 +24,6 @@ import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.node.NodeServices;
-import labeljoin.node.api.LabelService;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.ClusterWriter;
@@ -49,7 +46,7 @@ final class AdminRoutes {
   private static final Duration RETIREMENT_POLL_PERIOD = Duration.ofMillis(50);
   private static final int RETIREMENT_POLL_COUNT = 160;
 
-  private final Supplier<PipelineConfig> configSupplier;
+  private final ScorerApi api;
   private final ClusterState state;
   private final ClusterClock clock;
   private final AdminClient admin;
@@ -64,7 +61,7 @@ final class AdminRoutes {
 
   AdminRoutes(ScorerApi api) {
     NodeServices services = api.services;
-    configSupplier = api::getConfig;
+    this.api = api;
     state = services.state();
     clock = services.context().getClusterClock();
     admin = new AdminClient(services.context(), services.state());
@@ -194,7 +191,7 @@ final class AdminRoutes {
   }
 
   private int getSourceIndex(Request request) {
-    return LabelService.getSourceIndex(configSupplier.get(), request.getPathString("name"));
+    return api.findSourceIndex(request.getPathString("name"));
   }
 
   private static int readPartitionCount(JsonInput input) throws IOException {

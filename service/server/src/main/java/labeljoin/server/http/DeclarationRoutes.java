@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.request.RequestRules;
 import labeljoin.learning.declaration.Coverage;
@@ -21,7 +20,6 @@ import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.ReportCalendar;
 import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.trainer.ModelAdmin;
-import labeljoin.node.api.LabelService;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.JsonInput;
@@ -127,8 +125,8 @@ final class DeclarationRoutes {
   }
 
   private String checkSource(String name) {
-    PipelineConfig config = api.getConfig();
-    return config.labelSources().get(LabelService.getSourceIndex(config, name)).name();
+    api.findSourceIndex(name);
+    return name;
   }
 
   /** An unknown field is refused, since an empty body removes the declaration. */

@@ -116,7 +116,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
           if (request.grant.isRevocable()) {
             api.confirmGrant(request.grant);
           } else if (route.scope().equals(Authorizer.ADMIN)) {
-            Blocking.await(api.services.state().confirmCurrent());
+            Blocking.await(api.services.state().syncWithPeers());
           }
           return Objects.requireNonNull(route.handler()).apply(request);
         });

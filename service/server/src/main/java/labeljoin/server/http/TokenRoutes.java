@@ -94,6 +94,8 @@ final class TokenRoutes {
       throw ServiceException.invalid(
           "name must have 1 to 128 characters, and no control character");
     }
+    // A scope may name a source that has just been added.
+    Blocking.await(api.services.state().confirmCurrent());
     NewToken token = JsonInput.readBody(request.body, this::readToken);
     Blocking.await(
         admin

@@ -157,8 +157,7 @@ public final class RecordParser {
       int index = DerivedFeatures.NAMES.indexOf(name);
       int aggregateIndex = features.findAggregate(name);
       if (index < 0 && aggregateIndex < 0) {
-        throw ServiceException.invalid(
-            "derived_features has the unknown feature " + ServiceException.quoteName(name));
+        throw features.refuseUnknown("derived_features", name);
       }
       String field = "derived_features." + name;
       markSeen(index >= 0 ? index : DerivedFeatures.NAMES.size() + aggregateIndex, field);
