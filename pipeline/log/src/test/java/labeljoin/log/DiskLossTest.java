@@ -20,6 +20,7 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -166,6 +167,23 @@ class DiskLossTest {
     }
 
     assertThat(cluster.tryFlush(6000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 3", "5, 1", "23, 2", "60, 1", "200, 1"})
+  void takesNoRestartBeforeTheFirstCommitForAReboot(int runMillis, int restartCount) {
+    LogCluster cluster = new LogCluster(42, "a1", "b1", "c1");
+    cluster.startScorers();
+    cluster.startController();
+    for (int count = 0; count < restartCount; count++) {
+      cluster.simulator.runForMillis(runMillis);
+      cluster.getMachine("c1").kill();
+      cluster.startScorer("b1");
+    }
+
+    cluster.commitPredictions("a1", 1);
+
+    assertThat(cluster.tryFlush(10_000)).isTrue();
   }
 
   @Test

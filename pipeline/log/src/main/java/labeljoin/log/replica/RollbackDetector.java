@@ -32,7 +32,7 @@ final class RollbackDetector {
   /**
    * The value in the runtime store.
    *
-   * @param positions a current disk reaches each of them
+   * @param positions a current disk reaches each of them; empty before the first commit
    * @param verifiedGroupIds the groups in which such a disk holds all that it has acknowledged
    */
   private record BootState(List<DiskPosition> positions, List<Long> verifiedGroupIds) {}
@@ -55,6 +55,9 @@ final class RollbackDetector {
   private List<Long> verifiedGroupIds;
   private long generation;
 
+  /** Whether no earlier process of this node has acknowledged a commit. */
+  private final boolean startsWithoutCommit;
+
   private long nextSaveMillis;
   private boolean saving;
   private boolean failing;
@@ -68,10 +71,11 @@ final class RollbackDetector {
     this.file =
         new PositionFile<>(
             context.getIdentityDisk(), NAME, ENVELOPE, DiskPosition.class, DiskPosition.ORDER);
-    BootState inherited =
-        Objects.requireNonNullElse(
-            context.isFirstStart() ? null : runtimeStore.readValue(NAME, BootState.class),
-            new BootState(List.of(), List.of()));
+    BootState stored =
+        context.isFirstStart() ? null : runtimeStore.readValue(NAME, BootState.class);
+    BootState inherited = Objects.requireNonNullElse(stored, new BootState(List.of(), List.of()));
+    this.startsWithoutCommit =
+        context.isFirstStart() || (stored != null && stored.positions().isEmpty());
     this.uncheckedPositions = inherited.positions();
     this.verifiedGroupIds = inherited.verifiedGroupIds();
     this.rememberedPositions = appendPosition(uncheckedPositions, file.getSaved());
@@ -130,10 +134,13 @@ final class RollbackDetector {
     }
   }
 
-  /** Without a position, the verified groups would apply to any disk. */
+  /**
+   * Without a position, the verified groups apply to any disk. That is right only for a replica
+   * that has acknowledged nothing yet.
+   */
   private void writeBootState() {
     List<DiskPosition> positions = appendPosition(uncheckedPositions, newestPosition);
-    if (!positions.isEmpty()) {
+    if (!positions.isEmpty() || startsWithoutCommit) {
       runtimeStore.writeValue(NAME, new BootState(positions, verifiedGroupIds));
     }
   }
