@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * that would fill the wrong device and abandon a copy of acknowledged records, so it is refused.
  */
 public final class DataDirectory implements AutoCloseable {
+  private static final String LOCK_FILE = "lock";
+  private static final String PROBE_FILE = "link-probe";
   private static final String OWNER_FILE = "owner";
   private static final String LOG_OWNER_FILE = "log-owner";
 
@@ -76,8 +78,9 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /**
-   * Creates {@code path} if needed, and refuses a directory that is in use, belongs to another
-   * node, is not where the node's log is, or may be an older copy that nothing exposes.
+   * Creates {@code path} if needed, and refuses a directory that is in use, lacks hard links,
+   * belongs to another node, is not where the node's log is, or may be an older copy that nothing
+   * exposes.
    *
    * @param logPath an existing directory, or null if the log is in {@code path}
    */
@@ -145,6 +148,7 @@ public final class DataDirectory implements AutoCloseable {
       throw ServiceException.invalid("--data-dir " + path + " is a node's --log-dir");
     }
     lockDirectory(path, "data");
+    checkHardLinks(path);
     boolean hadSeparateLog = owner.equals(readOwner(identityDisk, SEPARATE_LOG_FILE));
     if (hadSeparateLog && !disk.exists(OWNER_FILE)) {
       disk.writeAtomically(SEPARATE_LOG_FILE, ENVELOPE.encode(owner));
@@ -162,6 +166,28 @@ public final class DataDirectory implements AutoCloseable {
       if (!hadSeparateLog) {
         identityDisk.writeAtomically(SEPARATE_LOG_FILE, ENVELOPE.encode(owner));
       }
+    }
+  }
+
+  /**
+   * Refuses a locked {@code directory} that takes a new file but no hard link. One that takes
+   * neither passes, since a node must be able to start on a full disk.
+   */
+  static void checkHardLinks(Path directory) {
+    Path probe = directory.resolve(PROBE_FILE);
+    try {
+      Files.deleteIfExists(probe);
+      Files.delete(Files.createFile(probe));
+    } catch (IOException e) {
+      LOG.warn("cannot check whether {} supports hard links: {}", directory, e.toString());
+      return;
+    }
+    try {
+      Files.delete(Files.createLink(probe, directory.resolve(LOCK_FILE)));
+    } catch (IOException | UnsupportedOperationException e) {
+      throw ServiceException.invalid(
+          "--data-dir %s must be on a file system with hard links, such as ext4 or XFS, but creating one failed: %s"
+              .formatted(directory, e));
     }
   }
 
@@ -231,7 +257,7 @@ public final class DataDirectory implements AutoCloseable {
   private void lockDirectory(Path directory, String kind) throws IOException {
     FileChannel channel =
         FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     FileLock lock = channel.tryLock();
     if (lock == null) {
       channel.close();

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +138,28 @@ class DataDirectoryTest {
     Path replacedPath = root.resolve("replaced");
     claimAndRelease(replacedPath, logPath);
     assertRefusal(replacedPath, null, "last ran with --log-dir");
+  }
+
+  @Test
+  void refusesAFileSystemWithoutHardLinks() throws IOException {
+    try (FileSystem zip =
+        FileSystems.newFileSystem(root.resolve("data.zip"), Map.of("create", "true"))) {
+      Path directory = Files.createFile(zip.getPath("/lock")).getParent();
+
+      assertThatThrownBy(() -> DataDirectory.checkHardLinks(directory))
+          .isInstanceOf(ServiceException.class)
+          .hasMessageStartingWith("--data-dir / must be on a file system with hard links");
+    }
+  }
+
+  @Test
+  void deletesTheLinkOfAnInterruptedCheck() throws IOException {
+    claimAndRelease(dataPath, null);
+    Path probe = Files.createLink(dataPath.resolve("link-probe"), dataPath.resolve("lock"));
+
+    claimAndRelease(dataPath, null);
+
+    assertThat(probe).doesNotExist();
   }
 
   private void claimAndRelease(Path dataPath, @Nullable Path logPath) throws IOException {
