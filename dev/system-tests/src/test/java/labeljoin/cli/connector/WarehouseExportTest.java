@@ -78,6 +78,37 @@ class WarehouseExportTest {
   }
 
   @Test
+  void refusesIcebergFilesByTheirFooterAlsoWithoutTheTablesMetadata() throws Exception {
+    export(LABELS, "a", "FORMAT parquet");
+    Path part = export(LABELS, "b", "FORMAT parquet, KV_METADATA {'iceberg.schema': '{}'}");
+
+    assertThatThrownBy(() -> readLabels(directory))
+        .hasMessageContaining("an Iceberg table at " + part);
+    assertThat(readLabels(part)).hasSize(4);
+  }
+
+  /** Iceberg requires field ids of a writer, but no key in the footer. Exports may have ids too. */
+  @Test
+  void unmarkedIcebergFilesWithoutTheirMetadataLookLikeAnExport() throws Exception {
+    String options = "FORMAT parquet, FIELD_IDS 'auto'";
+    Files.createDirectories(directory.resolve("table/data"));
+    Path metadata = Files.createDirectories(directory.resolve("table/metadata"));
+    Files.writeString(metadata.resolve("v1.metadata.json"), "{}");
+    Path data = export(LABELS, "table/data/superseded", options).getParent();
+    export(LABELS, "table/data/current", options);
+    assertThatThrownBy(() -> readLabels(data)).hasMessageContaining("an Iceberg table");
+    Path exported = Files.createDirectory(directory.resolve("export"));
+
+    Path moved = Files.move(data, directory.resolve("moved"));
+
+    for (String name : List.of("superseded", "current")) {
+      assertThat(moved.resolve(name))
+          .hasSameBinaryContentAs(export(LABELS, "export/" + name, options));
+    }
+    assertThat(readLabels(moved)).hasSize(8).isEqualTo(readLabels(exported));
+  }
+
+  @Test
   void decodesTheValuesOfDirectoryNames() throws Exception {
     export(LABELS + " WHERE i = 0", "parts", "FORMAT parquet, PARTITION_BY (note)");
     Files.createDirectory(directory.resolve("parts/note=__HIVE_DEFAULT_PARTITION__"));

@@ -68,12 +68,7 @@ public record ParquetTable(Path path) implements Table {
 
   @Override
   public RowReader openRows(Collection<String> requiredColumns) throws IOException {
-    Reader reader;
-    try {
-      reader = new Reader(path);
-    } catch (RuntimeException e) {
-      throw new TableException(path + " is not a complete Parquet file: " + e.getMessage(), e);
-    }
+    Reader reader = openReader();
     List<String> missing =
         requiredColumns.stream().filter(name -> reader.findColumn(name) < 0).toList();
     if (!missing.isEmpty()) {
@@ -86,6 +81,21 @@ public record ParquetTable(Path path) implements Table {
               + reader.names);
     }
     return reader;
+  }
+
+  @Override
+  public Set<String> readMetadataKeys() throws IOException {
+    try (Reader reader = openReader()) {
+      return reader.file.getFileMetaData().getKeyValueMetaData().keySet();
+    }
+  }
+
+  private Reader openReader() throws IOException {
+    try {
+      return new Reader(path);
+    } catch (RuntimeException e) {
+      throw new TableException(path + " is not a complete Parquet file: " + e.getMessage(), e);
+    }
   }
 
   @Override

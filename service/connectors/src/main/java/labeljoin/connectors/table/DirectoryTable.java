@@ -121,6 +121,7 @@ public final class DirectoryTable implements Table {
       List<String> keys = List.copyOf(values.keySet());
       table = opener.openPart(path);
       try {
+        TransactionalTables.checkPart(directory, table);
         rows =
             table.openRows(
                 requiredColumns.stream()

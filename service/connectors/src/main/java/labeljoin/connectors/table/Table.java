@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Set;
 
 /** A file of rows with named columns, which can be read several times. */
 public interface Table extends Closeable {
@@ -14,6 +15,11 @@ public interface Table extends Closeable {
 
   /** Returns whether the file stores numbers as such, so that their text has a decimal point. */
   boolean hasTypedNumbers();
+
+  /** Returns the keys of the file's own metadata. */
+  default Set<String> readMetadataKeys() throws IOException {
+    return Set.of();
+  }
 
   /** A delimited text file. */
   record Delimited(TextFile file, TableReader.Dialect dialect) implements Table {

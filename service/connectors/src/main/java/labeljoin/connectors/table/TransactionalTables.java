@@ -18,6 +18,9 @@ final class TransactionalTables {
   private static final List<String> LOG_DIRECTORY_NAMES = List.of("_delta_log", ".hoodie");
   private static final String ICEBERG_METADATA_GLOB = "*.metadata.json{,.gz}";
 
+  /** Iceberg's Java library writes it into the footer of each Parquet file. */
+  private static final String ICEBERG_FOOTER_KEY = "iceberg.schema";
+
   private TransactionalTables() {}
 
   /**
@@ -35,6 +38,13 @@ final class TransactionalTables {
           path = path.getParent()) {
         checkDirectory(directory, path);
       }
+    }
+  }
+
+  /** Throws {@link TableException} if {@code part} of {@code directory} names such a table. */
+  static void checkPart(Path directory, Table part) throws IOException {
+    if (part.readMetadataKeys().contains(ICEBERG_FOOTER_KEY)) {
+      throw createError(directory, "an Iceberg table", part.getPath());
     }
   }
 
