@@ -278,6 +278,29 @@ class GrpcApiTest {
     return load;
   }
 
+  /** That import sent every label to partition 0, and had no {@code covers_other_partitions}. */
+  @Test
+  void anImportOfRelease030LooksLikeLiveLabelsOfPartitionZero() {
+    Label label =
+        Label.newBuilder()
+            .setRequestId("a")
+            .setLabelTimeMs(now)
+            .setValue(LabelValue.LABEL_VALUE_FRAUD)
+            .build();
+    LabelBatch live =
+        LabelBatch.newBuilder().setSource("customer").setPartition(0).addLabels(label).build();
+    LabelBatch imported = live.toBuilder().setCoversOtherPartitions(true).build();
+    LabelBatch importedByOldRelease = imported.toBuilder().clearCoversOtherPartitions().build();
+
+    assertThat(importedByOldRelease.toByteArray()).isEqualTo(live.toByteArray());
+    for (LabelBatch batch : List.of(live, importedByOldRelease, imported)) {
+      assertThat(stub.sendLabels(batch).getAcceptedCount()).isEqualTo(1);
+    }
+    assertThat(scorer.log.labelAppends)
+        .extracting(append -> append.events().getFirst().attributed())
+        .containsExactly(true, true, false);
+  }
+
   @Test
   void storesOrRefusesLabelsWhole() {
     Label label =

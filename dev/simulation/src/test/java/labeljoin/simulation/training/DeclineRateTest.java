@@ -14,31 +14,80 @@ import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule.VersionThreshold;
 import labeljoin.learning.importer.ImportedModel;
+import labeljoin.learning.trainer.ModelAdmin;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A version that no round replaces keeps its decline rate. */
 class DeclineRateTest {
   private static final long DAY_WALL_MILLIS = 24_000;
   private static final double RATE = 0.3;
 
-  /** The feeds stop, so that no frontier advances, and the trainer sees no later payment. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void followsADriftOfTheScores(boolean pinned) {
-    TrainingFixture fixture = new TrainingFixture(1, 3);
-    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
-    fixture.traffic.stopFeeds();
-    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 4);
+    TrainingFixture fixture = startWithStoppedFeeds();
     Manifest imported = fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
     if (!pinned) {
       fixture.runAdminCommand(admin -> admin.unpin().thenApply(_ -> true));
     }
+    Policy policy = setDeclineRate(fixture);
+
+    assertThat(measureRateAfterDrift(fixture, policy)).isBetween(0.9 * RATE, 1.1 * RATE);
+    assertThat(fixture.reader.getManifests(0).getLast().sha256()).isEqualTo(imported.sha256());
+    double ageSeconds =
+        fixture
+            .simulator
+            .getMachine("n1")
+            .getProcess()
+            .getMetrics()
+            .getValue("served_model_age_seconds");
+    assertThat(ageSeconds)
+        .isCloseTo(
+            (fixture.simulator.getEventTime() - imported.effectiveFrom()) / 1000.0,
+            withinPercentage(1));
+    List<SteadyTraffic.Scored> scored = List.copyOf(fixture.traffic.getScored());
+    for (int index = 0; index < scored.size(); index += 100) {
+      SteadyTraffic.Scored first = scored.get(index);
+      assertThat(fixture.simulator.await(fixture.cluster.score("n1", first.request(), 5000), 5000))
+          .isEqualTo(first.reply());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "policy-1: paused training publishes no new threshold",
+      withExceptions = AssertionError.class)
+  void followsADriftOfTheScoresWhileTrainingIsPaused() {
+    TrainingFixture fixture = startWithStoppedFeeds();
+    fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
+    Policy policy = setDeclineRate(fixture);
+    fixture.runAdminCommand(ModelAdmin::pause);
+
+    assertThat(measureRateAfterDrift(fixture, policy)).isBetween(0.9 * RATE, 1.1 * RATE);
+  }
+
+  /** No frontier advances afterwards, so the trainer sees no later payment. */
+  private static TrainingFixture startWithStoppedFeeds() {
+    TrainingFixture fixture = new TrainingFixture(1, 3);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
+    fixture.traffic.stopFeeds();
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 4);
+    return fixture;
+  }
+
+  private static Policy setDeclineRate(TrainingFixture fixture) {
     Policy policy =
         fixture.runAdminCommand(
             admin -> admin.addThreshold(new Policy(Policy.NO_THRESHOLD, RATE, 0.05f, null)));
     fixture.cluster.callUntilAvailable(scorer -> scorer.admin().setPolicy(policy));
+    return policy;
+  }
 
+  /** Raises the scores, and returns the decline rate of a later day. */
+  private static double measureRateAfterDrift(TrainingFixture fixture, Policy policy) {
     fixture.traffic.setFraudRate(0.4);
     fixture.simulator.runForMillis(DAY_WALL_MILLIS * 5 / 4);
     int startIndex = fixture.traffic.getScored().size();
@@ -54,24 +103,7 @@ class DeclineRateTest {
               payment.reply().modelVersion(), version -> readThreshold(fixture, version, policy));
       declinedCount += payment.reply().score() >= threshold ? 1 - policy.exploreShare() : 0;
     }
-    assertThat(declinedCount / lastDay.size()).isBetween(0.9 * RATE, 1.1 * RATE);
-    assertThat(fixture.reader.getManifests(0).getLast().sha256()).isEqualTo(imported.sha256());
-    double ageSeconds =
-        fixture
-            .simulator
-            .getMachine("n1")
-            .getProcess()
-            .getMetrics()
-            .getValue("served_model_age_seconds");
-    assertThat(ageSeconds)
-        .isCloseTo(
-            (fixture.simulator.getEventTime() - imported.effectiveFrom()) / 1000.0,
-            withinPercentage(1));
-    for (int index = 0; index < scored.size(); index += 100) {
-      SteadyTraffic.Scored first = scored.get(index);
-      assertThat(fixture.simulator.await(fixture.cluster.score("n1", first.request(), 5000), 5000))
-          .isEqualTo(first.reply());
-    }
+    return declinedCount / lastDay.size();
   }
 
   private static float readThreshold(TrainingFixture fixture, int version, Policy policy) {

@@ -2,6 +2,7 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expired or erased record is in no file of any node an eighth of the retention later. */
 class ErasureTest {
@@ -86,15 +88,7 @@ class ErasureTest {
     assertThat(isInBucket(MARKER)).isTrue();
     assertThat(fixture.listFilesContaining(MARKER)).anyMatch(path -> path.contains("archive"));
 
-    ErasureProtocol.Status status =
-        callController(
-            ErasureProtocol.START,
-            ErasureProtocol.Selection.ofFeature(
-                FeatureMatch.parse(
-                    fixture.simulator.getCluster().config().initialSchema(),
-                    new IdHasher(fixture.simulator.getCluster().idHashKey()),
-                    "card",
-                    MARKER)));
+    ErasureProtocol.Status status = startErasure();
     assertThat(status.state()).isEqualTo(ErasureProtocol.State.RUNNING);
     fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
     for (int count = 0; count < 300 && status.state() == ErasureProtocol.State.RUNNING; count++) {
@@ -114,6 +108,34 @@ class ErasureTest {
     assertThat(isInBucket("CardOfAnother/Xw")).isTrue();
     assertThat(fixture.reader.getPrediction("pay1").records()).hasSize(2);
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "erasure-7: the change feed needs the key of an erased prediction until it expires",
+      withExceptions = AssertionError.class)
+  void theRequestIdOfAnErasedPredictionLeavesEveryFile() {
+    fixture = new TrainingFixture(3, 3, CONFIG_YAML);
+    String requestId = "PaymentOfTheCard/Yv";
+    score(requestId, fixture.simulator.getEventTime(), MARKER, 0);
+
+    startErasure();
+    fixture.simulator.runForMillis(RETENTION / 8 / SPEED);
+
+    Preconditions.checkState(fixture.listFilesContaining(MARKER).isEmpty(), "the card is erased");
+    assertThat(fixture.listFilesContaining(requestId)).isEmpty();
+  }
+
+  /** Starts to erase the card {@link #MARKER}. */
+  private ErasureProtocol.Status startErasure() {
+    return callController(
+        ErasureProtocol.START,
+        ErasureProtocol.Selection.ofFeature(
+            FeatureMatch.parse(
+                fixture.simulator.getCluster().config().initialSchema(),
+                new IdHasher(fixture.simulator.getCluster().idHashKey()),
+                "card",
+                MARKER)));
   }
 
   private <Q, R> R callController(Endpoint<Q, R> endpoint, Q request) {
