@@ -118,10 +118,6 @@ public final class ScoringService {
     return loggedCount.get();
   }
 
-  public boolean hasPendingRequests() {
-    return memory.unloggedRecords.getUsedBytes() > 0;
-  }
-
   /** Returns a service for warm-up. It runs the same code, but logs and counts nothing. */
   public ScoringService createDryRun() {
     return new ScoringService(

@@ -44,8 +44,13 @@ public final class ApiServer implements AutoCloseable {
    */
   private static final String WARM_UP_PROPERTY = "labeljoin.warmup";
 
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+  /** Bounds the wait for the calls that crossed a GOAWAY, and that for the workers. */
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Bounds the wait for the last replies, and for the clients to close their connections. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ExecutorService workers =
       Executors.newThreadPerTaskExecutor(
@@ -84,9 +89,9 @@ public final class ApiServer implements AutoCloseable {
     if (!warmsUp) {
       api.markWarm();
     }
+    server.closeActions.push(() -> server.drainConnections(api.scoring));
     server.bindHttp(
         HttpApi.createForScorer(api, batchScorers, resources, requestTimeout, server.workers));
-    server.closeActions.push(() -> drainScoring(api.scoring, server.getGrpcApi()));
     server.closeActions.push(resources.balancer()::close);
     resources.balancer().start();
     if (warmsUp) {
@@ -110,7 +115,7 @@ public final class ApiServer implements AutoCloseable {
     closeActions.forEach(Runnable::run);
     workers.shutdown();
     try {
-      workers.awaitTermination(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      workers.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -168,18 +173,18 @@ public final class ApiServer implements AutoCloseable {
     api.markWarm();
   }
 
-  private static void drainScoring(ScoringService scoring, GrpcApi grpc) {
+  /** Each request that was stored gets its reply before its connection ends. */
+  private void drainConnections(ScoringService scoring) {
+    GrpcApi grpc = getGrpcApi();
     grpc.beginShutdown();
-    waitUntilDrained(grpc::hasReadAllRequests);
+    waitUntil(grpc::hasReadAllRequests, SHUTDOWN_TIMEOUT);
     scoring.stopAdmitting();
-    waitUntilDrained(() -> !scoring.hasPendingRequests());
-    // The event loops still have the last replies to write.
-    LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
+    waitUntil(resources.balancer()::drainConnections, DRAIN_TIMEOUT);
   }
 
-  private static void waitUntilDrained(BooleanSupplier isDrained) {
+  private static void waitUntil(BooleanSupplier condition, Duration timeout) {
     long startNanos = System.nanoTime();
-    while (!isDrained.getAsBoolean() && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
+    while (!condition.getAsBoolean() && System.nanoTime() - startNanos < timeout.toNanos()) {
       LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
     }
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -27,6 +28,7 @@ public final class ChannelOutput {
   private final ByteWriter buffer = new ByteWriter(256);
   private FlushQueue queue;
   private boolean isScheduled;
+  private boolean isClosed;
 
   /**
    * The pipeline of {@code channel} must already have its TLS handler, if any.
@@ -90,6 +92,10 @@ public final class ChannelOutput {
   }
 
   public void flush() {
+    if (isClosed) {
+      buffer.truncate(0);
+      return;
+    }
     int sentCount = trySend();
     if (sentCount > 0 && sentCount == buffer.getSize()) {
       buffer.truncate(0);
@@ -100,6 +106,27 @@ public final class ChannelOutput {
     }
     channel.flush();
     if (channel.isActive() && channel.bytesBeforeWritable() > maxUnsentBytes) {
+      channel.close();
+    }
+  }
+
+  /**
+   * Sends all output and then its end, and leaves the close to the client. A close with unread
+   * input would send a reset, which can destroy the replies. The caller must discard that input.
+   */
+  public void closeOutput() {
+    isClosed = true;
+    passBuffer();
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> shutDownOutput());
+  }
+
+  private void shutDownOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.closeOutbound();
+    } else if (channel instanceof DuplexChannel duplex) {
+      duplex.shutdownOutput();
+    } else {
       channel.close();
     }
   }

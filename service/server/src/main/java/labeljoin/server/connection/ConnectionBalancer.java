@@ -97,6 +97,12 @@ public final class ConnectionBalancer implements AutoCloseable {
     return (int) moves.stream().filter(CompletableFuture::join).count();
   }
 
+  /** Calls {@link LoopBinding.Handler#drain} of each connection; returns whether none is open. */
+  public boolean drainConnections() {
+    connections.keySet().forEach(LoopBinding::drain);
+    return connections.isEmpty();
+  }
+
   void addConnection(LoopBinding connection) {
     connections.put(connection, 0);
   }

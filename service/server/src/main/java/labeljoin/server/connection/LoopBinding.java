@@ -35,6 +35,12 @@ public final class LoopBinding implements Executor {
     void resumeReading();
 
     void checkTimeouts();
+
+    /**
+     * Starts no further request, and calls {@link ChannelOutput#closeOutput} once those in progress
+     * are answered. It is called repeatedly, until the connection is closed.
+     */
+    void drain();
   }
 
   /** Netty would shrink its reads to one request, and then split each second one. */
@@ -117,6 +123,11 @@ public final class LoopBinding implements Executor {
     if (current != null) {
       current.execute(this::runNextTask);
     }
+  }
+
+  /** Runs {@link Handler#drain}. Thread-safe. */
+  void drain() {
+    execute(handler::drain);
   }
 
   /** Thread-safe. */

@@ -70,6 +70,7 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter implements LoopB
   private int lastStreamId;
   private int sendRoundCount;
   private boolean refusesStreams;
+  private boolean outputClosed;
   private boolean hasBlockedStream;
   private boolean readSinceCheck;
   private int checkedStreamId;
@@ -170,6 +171,24 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter implements LoopB
   boolean hasReadAllRequests() {
     return !channel.isActive()
         || (refusesStreams && streams.values().stream().noneMatch(GrpcStream::awaitsOnlyRequest));
+  }
+
+  @Override
+  public void drain() {
+    refuseNewStreams();
+    listStreams().forEach(GrpcStream::drain);
+    if (streams.isEmpty() && !outputClosed) {
+      outputClosed = true;
+      reader.close();
+      binding.output.closeOutput();
+    }
+  }
+
+  private void refuseNewStreams() {
+    if (!refusesStreams) {
+      refusesStreams = true;
+      writer.writeGoAway(lastStreamId, Http2Error.NO_ERROR);
+    }
   }
 
   /** Notes that a stream has data that waits for a window or for the socket. */
@@ -346,9 +365,8 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter implements LoopB
 
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long data) {
-      if (data == SHUTDOWN_PING && !refusesStreams) {
-        refusesStreams = true;
-        writer.writeGoAway(lastStreamId, Http2Error.NO_ERROR);
+      if (data == SHUTDOWN_PING) {
+        refuseNewStreams();
       }
     }
 

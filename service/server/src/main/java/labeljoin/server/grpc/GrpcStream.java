@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class GrpcStream {
   static final byte[] NO_BYTES = {};
 
+  private static final String STOPPING_MESSAGE = "the scorer is stopping; retry on another scorer";
+
   int sendWindowBytes;
 
   private final GrpcConnection connection;
@@ -186,6 +188,18 @@ final class GrpcStream {
     inputFailed = true;
     Objects.requireNonNull(requests).release();
     Objects.requireNonNull(call).onInputFailure(() -> close(finalStatus));
+  }
+
+  /** Ends a call with many requests once those it has taken are answered, and a read at once. */
+  void drain() {
+    if (call == null || !isOpen()) {
+      return;
+    }
+    if (call.isStreamedRead()) {
+      discardReplies(STOPPING_MESSAGE);
+    } else if (!call.hasOneRequest() && !inputFailed && !halfClosed) {
+      failInput(ServiceException.unavailable(STOPPING_MESSAGE));
+    }
   }
 
   /** Passes on the requests that have waited for {@link GrpcCall#acceptsMessage}. */

@@ -9,9 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -286,25 +284,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements LoopB
   private void finishReply(Exchange exchange) {
     repliedSinceCheck = true;
     if (!exchange.keepAlive) {
-      stopReading();
-      closing = true;
-      flushOutput().addListener(_ -> closeAfter(exchange));
+      closeConnection(exchange.unread);
     }
   }
 
-  /**
-   * Closing with unread input sends a reset, which can destroy the reply. In that case the input is
-   * discarded until the client closes, or until the timeout.
-   */
-  private void closeAfter(Exchange exchange) {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (exchange.unread && tls != null) {
-      tls.closeOutbound();
-    } else if (exchange.unread && channel instanceof DuplexChannel duplex) {
-      duplex.shutdownOutput();
+  /** With {@code hasUnreadInput}, that is discarded until the client closes, or the timeout. */
+  private void closeConnection(boolean hasUnreadInput) {
+    stopReading();
+    closing = true;
+    if (hasUnreadInput) {
+      output.closeOutput();
     } else {
-      channel.close();
+      flushOutput().addListener(ChannelFutureListener.CLOSE);
     }
+  }
+
+  /** The last reply has {@code connection: close}, so the client knows that no later one ran. */
+  @Override
+  public void drain() {
+    stopReading();
+    if (closing) {
+      return;
+    }
+    if (started.isEmpty()) {
+      closeConnection(/* hasUnreadInput= */ true);
+    } else if (!exclusiveCallRunning) {
+      started.getLast().keepAlive = false;
+      started.getLast().unread = true;
+    }
+    advance();
   }
 
   private void stopReading() {

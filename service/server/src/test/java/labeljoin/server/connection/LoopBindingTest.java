@@ -87,6 +87,9 @@ class LoopBindingTest {
     public void resumeReading() {}
 
     @Override
+    public void drain() {}
+
+    @Override
     public void checkTimeouts() {}
   }
 }

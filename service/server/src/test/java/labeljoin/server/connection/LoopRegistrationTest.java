@@ -55,6 +55,9 @@ class LoopRegistrationTest {
     }
 
     @Override
+    public void drain() {}
+
+    @Override
     public void checkTimeouts() {}
   }
 
