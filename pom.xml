@@ -39,9 +39,17 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A module sets this if its tests use no wall time, port or static state. -->
     <tests.areConcurrent>false</tests.areConcurrent>
+    <!-- The number of their threads, per core. -->
+    <tests.threadsPerCore>0.375</tests.threadsPerCore>
+    <skipTests>false</skipTests>
     <!-- Skips the tests of every module but system-tests. -->
     <skipUnitTests>${skipTests}</skipUnitTests>
-    <skipTests>false</skipTests>
+    <!-- Skips the tests of simulation and evaluation. -->
+    <skipLongTests>${skipUnitTests}</skipLongTests>
+    <!-- Which of these three applies to a module. -->
+    <tests.areSkipped>${skipUnitTests}</tests.areSkipped>
+    <!-- The concurrent builds of bin/test each have their own. -->
+    <buildDirectoryName>target</buildDirectoryName>
     <!-- Off: messages are records that carry byte arrays, enums index wire formats by ordinal, and
          a future whose failure does not matter is dropped on purpose. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -292,6 +300,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${buildDirectoryName}</directory>
     <pluginManagement>
       <plugins>
         <!-- A module that runs as a program collects its jars in target/lib. -->
@@ -360,7 +369,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx8g -Dlabeljoin.home=${project.basedir}/../..</argLine>
-          <skipTests>${skipUnitTests}</skipTests>
+          <skipTests>${tests.areSkipped}</skipTests>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
@@ -368,7 +377,7 @@
               jqwik.reporting.onlyfailures = true
               junit.jupiter.execution.parallel.enabled = ${tests.areConcurrent}
               junit.jupiter.execution.parallel.mode.default = concurrent
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.375
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${tests.threadsPerCore}
             </configurationParameters>
           </properties>
         </configuration>

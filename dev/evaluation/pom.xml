@@ -11,6 +11,8 @@
   <description>Compares the learner with other treatments of delayed labels.</description>
   <properties>
     <tests.areConcurrent>true</tests.areConcurrent>
+    <tests.threadsPerCore>0.5</tests.threadsPerCore>
+    <tests.areSkipped>${skipLongTests}</tests.areSkipped>
   </properties>
   <dependencies>
     <dependency>

@@ -11,6 +11,8 @@
   <description>Runs whole clusters of the production code in the seeded simulator. Not shipped.</description>
   <properties>
     <tests.areConcurrent>true</tests.areConcurrent>
+    <tests.threadsPerCore>0.5</tests.threadsPerCore>
+    <tests.areSkipped>${skipLongTests}</tests.areSkipped>
   </properties>
   <dependencies>
     <dependency>

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>labeljoin-system-tests</artifactId>
   <description>The tests that start nodes, brokers or browsers as processes.</description>
+  <properties>
+    <tests.areSkipped>${skipTests}</tests.areSkipped>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.labeljoin</groupId>
@@ -46,7 +49,6 @@
         <configuration>
           <!-- Each test class runs a cluster of processes, so each gets five cores. -->
           <forkCount>0.2C</forkCount>
-          <skipTests>${skipTests}</skipTests>
         </configuration>
       </plugin>
     </plugins>

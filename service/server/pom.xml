@@ -55,6 +55,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- These tests mostly wait for timeouts, and BufferLeakCheck needs one class at a time in a JVM. -->
+          <forkCount>0.1C</forkCount>
           <!-- For BufferLeakCheck. -->
           <systemPropertyVariables>
             <io.netty.customResourceLeakDetector>io.netty.util.LeakPresenceDetector</io.netty.customResourceLeakDetector>

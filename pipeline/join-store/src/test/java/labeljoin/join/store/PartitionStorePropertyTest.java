@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,9 +28,8 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelSource;
 import labeljoin.core.record.Window;
 import labeljoin.join.store.partition.PartitionStore;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 
 /**
  * Compares every query with {@link NaiveJoin} while the stores checkpoint, merge, reopen and split.
@@ -46,50 +46,92 @@ class PartitionStorePropertyTest {
           """;
   private static final PipelineConfig CONFIG = ConfigParser.parse(CONFIG_YAML);
 
-  @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
-  void everyQueryMatchesTheNaiveJoin(@ForAll long seed) {
-    new RandomRun(seed).runCuts();
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoin() {
+    return createSeededTests(
+        1,
+        40,
+        seed -> {
+          new RandomRun(seed).runCuts();
+        });
   }
 
-  @Property(tries = 25, seed = "2", shrinking = ShrinkingMode.OFF)
-  void everyQueryMatchesTheNaiveJoinWithAFaultyBucket(@ForAll long seed) {
-    RandomRun run = new RandomRun(seed);
-    run.fixture.enableColdStorage(TICK << run.random.nextInt(4));
-    run.fixture.simulator.getBucket().setFaultProbability(0.1);
-    run.runCuts();
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWithAFaultyBucket() {
+    return createSeededTests(
+        2,
+        25,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.fixture.enableColdStorage(TICK << run.random.nextInt(4));
+          run.fixture.simulator.getBucket().setFaultProbability(0.1);
+          run.runCuts();
+        });
   }
 
-  @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
-  void everyQueryMatchesTheNaiveJoinWithAliases(@ForAll long seed) {
-    RandomRun run = new RandomRun(seed);
-    run.traffic.hasAliases = true;
-    if (run.random.nextInt(4) == 0) {
-      run.fixture.enableColdStorage(TICK);
-    }
-    run.runCuts();
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWithAliases() {
+    return createSeededTests(
+        1,
+        20,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.traffic.hasAliases = true;
+          if (run.random.nextInt(4) == 0) {
+            run.fixture.enableColdStorage(TICK);
+          }
+          run.runCuts();
+        });
   }
 
   /** Labels precede their predictions by up to 100 hours, and so by more than the limit. */
-  @Property(tries = 10, seed = "4", shrinking = ShrinkingMode.OFF)
-  void everyQueryMatchesTheNaiveJoinWithVeryEarlyLabels(@ForAll long seed) {
-    new RandomRun(
-            seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 100h")))
-        .runCuts();
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWithVeryEarlyLabels() {
+    return createSeededTests(
+        4,
+        10,
+        seed -> {
+          new RandomRun(
+                  seed,
+                  ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 100h")))
+              .runCuts();
+        });
   }
 
   /** The frontiers postpone every expiry. */
-  @Property(tries = 20, seed = "3", shrinking = ShrinkingMode.OFF)
-  void everyQueryMatchesTheNaiveJoinAtTheMinimumRetention(@ForAll long seed) {
-    new RandomRun(seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 20h")))
-        .runCuts();
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinAtTheMinimumRetention() {
+    return createSeededTests(
+        3,
+        20,
+        seed -> {
+          new RandomRun(
+                  seed, ConfigParser.parse(CONFIG_YAML.replace("retention: 40h", "retention: 20h")))
+              .runCuts();
+        });
   }
 
-  @Property(tries = 30, seed = "5", shrinking = ShrinkingMode.OFF)
-  void everyQueryMatchesTheNaiveJoinWhileTheConfigurationChanges(@ForAll long seed) {
-    RandomRun run = new RandomRun(seed);
-    run.changesConfig = true;
-    run.traffic.hasAliases = run.random.nextInt(4) == 0;
-    run.runCuts();
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWhileTheConfigurationChanges() {
+    return createSeededTests(
+        5,
+        30,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.changesConfig = true;
+          run.traffic.hasAliases = run.random.nextInt(4) == 0;
+          run.runCuts();
+        });
+  }
+
+  /**
+   * Returns a test for each seed. JUnit runs them concurrently, which jqwik does not do for tries.
+   */
+  private static Stream<DynamicTest> createSeededTests(
+      long rootSeed, int seedCount, LongConsumer check) {
+    return new SplittableRandom(rootSeed)
+        .longs(seedCount)
+        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> check.accept(seed)));
   }
 
   /** A cursor that is read a page at a time while later cuts are applied. */
