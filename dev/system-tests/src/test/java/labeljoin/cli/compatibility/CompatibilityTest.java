@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import labeljoin.cli.CommandRunner;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data that a release wrote opens, whole, in every later one. See {@link StoredCluster}. */
 class CompatibilityTest {
@@ -74,6 +74,11 @@ class CompatibilityTest {
                   .isNotEmpty()
                   .isEqualTo(lines.valueStream().map(JsonNode::asText).toList()));
 
+      if (answers.has("/v1/predictions/small")) {
+        confirmClock(api);
+        assertStoredChangesApply(api);
+      }
+
       JsonNode record = api.get("/v1/predictions/r329").at("/records/0");
       assertThat(record.get("model_version").asInt()).isPositive();
       Map<String, JsonNode> input =
@@ -113,8 +118,9 @@ class CompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.3.1"})
-  void restoresAStoredBackup(String release, @TempDir Path directory) throws Exception {
+  @CsvSource({"0.3.0, 12", "0.3.1, 12"})
+  void restoresAStoredBackup(String release, int answerCount, @TempDir Path directory)
+      throws Exception {
     extractFixture(release, directory);
     Path output = directory.resolve("restored");
     CommandRunner.runCommand(
@@ -130,7 +136,7 @@ class CompatibilityTest {
       ApiCaller api = new ApiCaller(cluster);
       JsonNode answers =
           JsonFiles.read(directory.resolve(StoredCluster.BACKUP_ANSWERS_FILE), JsonNode.class);
-      assertThat(answers).hasSize(12);
+      assertThat(answers).hasSize(answerCount);
       answers.forEachEntry(
           (path, lines) ->
               assertThat(StoredCluster.readLines(api, path))
@@ -141,8 +147,60 @@ class CompatibilityTest {
       assertThat(api.post("/v1/score", record.put("model_version", 1)).get("model_version").asInt())
           .isEqualTo(1);
       assertThat(api.get("/v1/status").toString()).doesNotContain("clock_step_unconfirmed");
+      if (answers.has("/v1/predictions/small")) {
+        assertStoredChangesApply(api);
+      }
     } finally {
       cluster.stop();
+    }
+  }
+
+  /** To its nodes, the time since the fixture was written is an outage of every machine. */
+  private static void confirmClock(ApiCaller api) {
+    Instant startTime = Instant.now();
+    ApiCaller.waitUntil(
+        "the cluster clock reaches " + startTime,
+        () -> {
+          api.post("/v1/admin/clock/confirm", Map.of());
+          return StoredCluster.readClock(api).isAfter(startTime);
+        });
+  }
+
+  /** The stored aggregates, policy, erasure, source and window apply to new calls. */
+  private static void assertStoredChangesApply(ApiCaller api) {
+    Instant time = StoredCluster.readClock(api);
+    api.score("erased", time, Map.of("card", "k"));
+    api.sendLabels("disputes", List.of(ApiCaller.createLabel("erased", time, "fraud", 0)));
+    api.flush();
+    assertThat(api.send("/v1/predictions/erased", null).statusCode()).isEqualTo(404);
+
+    Map<String, Object> request =
+        Map.of(
+            "request_id",
+            "new",
+            "event_time",
+            time.toString(),
+            "merchant_id",
+            "m",
+            "features",
+            Map.of("card", "k", "amount", 101),
+            "return_derived_features",
+            true);
+    AtomicReference<JsonNode> reply = new AtomicReference<>();
+    ApiCaller.waitUntil(
+        "both aggregates have values",
+        () -> {
+          reply.set(api.post("/v1/score", request));
+          JsonNode values = reply.get().get("derived_features");
+          return values.hasNonNull("card_count") && values.hasNonNull("card_sum");
+        });
+    assertThat(reply.get().at("/derived_features/card_count").asInt()).isEqualTo(2);
+    assertThat(reply.get().at("/derived_features/card_sum").asDouble()).isEqualTo(250);
+    assertThat(reply.get().get("decision").asText()).isEqualTo("decline");
+    assertThat(api.getLines("/v1/examples?window=2h")).isEmpty();
+    // Their windows would forbid the shorter retention of assertConfigChangesApply.
+    for (String name : List.of("card_count", "card_sum")) {
+      api.post("/v1/admin/aggregates/" + name + "/retire", Map.of());
     }
   }
 
@@ -166,7 +224,7 @@ class CompatibilityTest {
     Instant paymentTime = StoredCluster.START.plus(Duration.ofHours(101));
     api.sendLabels("review", List.of(ApiCaller.createLabel("r101", paymentTime, "fraud", 0)));
     // The retention ends half an hour before r101, and so half an hour after r100.
-    Instant now = Instant.parse(api.get("/v1/status").get("now").asText());
+    Instant now = StoredCluster.readClock(api);
     long retentionMinutes = Duration.between(paymentTime, now).toMinutes() + 30;
     api.post("/v1/admin/retention", Map.of("retention", retentionMinutes + "m"));
     ApiCaller.waitUntil(
@@ -193,8 +251,7 @@ class CompatibilityTest {
   }
 
   private static void extractFixture(String release, Path directory) throws Exception {
-    try (FileSystem zip =
-        FileSystems.newFileSystem(Path.of("src/test/fixtures/cluster-" + release + ".zip"))) {
+    try (FileSystem zip = FileSystems.newFileSystem(StoredCluster.getFixtureFile(release))) {
       StoredCluster.copyFiles(zip.getPath("/"), directory);
     }
   }

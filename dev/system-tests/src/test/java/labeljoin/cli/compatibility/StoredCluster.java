@@ -18,11 +18,13 @@ import labeljoin.cli.api.ApiCaller;
 import labeljoin.cli.cluster.LocalCluster;
 import labeljoin.cli.cluster.LocalNode;
 import labeljoin.server.identity.JsonFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes the fixture of {@link CompatibilityTest}: a killed three-node cluster, a backup of it, and
- * its answers. Run {@link #main} with the path of a new zip file when a release changes a format,
- * and keep the earlier fixtures.
+ * its answers. When a release changes a format, run {@code bin/test system -Dtest=StoredCluster},
+ * and keep the earlier fixtures. This class's name excludes it from every other run.
  */
 final class StoredCluster {
   static final String ANSWERS_FILE = "answers.json";
@@ -31,23 +33,26 @@ final class StoredCluster {
   static final Instant START = Instant.parse("2025-01-01T00:00:00Z");
 
   /** The members' addresses are stored data too, so the fixture always uses these ports. */
-  private static final int BASE_PORT = 14_870;
+  private static final int BASE_PORT = 15_470;
 
   private static final Duration CHECKPOINT_DELAY = Duration.ofSeconds(15);
   private static final String CONFIG =
       """
-      clock: {origin: 2026-01-01T00:00:00Z, speed: 1}
-      features: [{name: amount, type: float32}, {name: rate, type: float64}, {name: count, type: int64}, {name: online, type: bool}, {name: country, type: string}]
+      features: [{name: amount, type: float32}, {name: rate, type: float64}, {name: count, type: int64}, {name: online, type: bool}, {name: country, type: string}, {name: card, type: string, log_only: true}]
+      aggregates: [{name: card_count, key: card, function: count, window: 36500d}]
       label_sources: [{name: issuer}]
       windows: [1h, 7d]
       retention: 36500d
       training: {interval: 1s}
       """;
 
-  private StoredCluster() {}
+  static Path getFixtureFile(String release) {
+    return Path.of("src/test/fixtures/cluster-" + release + ".zip");
+  }
 
-  public static void main(String[] arguments) throws Exception {
-    Path directory = Files.createTempDirectory("labeljoin-fixture");
+  /** Writes or replaces the fixture of the release that {@code --version} prints. */
+  @Test
+  void writeFixture(@TempDir Path directory) throws Exception {
     LocalCluster cluster =
         LocalCluster.create(
             directory, new LocalCluster.Settings(CONFIG, 3, BASE_PORT, false, List.of()));
@@ -74,12 +79,9 @@ final class StoredCluster {
       sendLabelByAlias(api, "late");
       api.flush();
       sendAlias(api, "used", "r4");
+      changeConfigAndSendCardPayments(cluster, api);
       JsonFiles.write(directory.resolve(BACKUP_ANSWERS_FILE), readAnswers(api, "r299"));
-      CommandRunner.runCommand(
-          List.of(
-              "backup",
-              "--to=" + directory.resolve(BACKUP_DIRECTORY),
-              "--url=" + cluster.getScorerUrls().getFirst()));
+      runAdminCommand(cluster, "backup", "--to=" + directory.resolve(BACKUP_DIRECTORY));
       Thread.sleep(CHECKPOINT_DELAY);
       // These are in the log alone.
       sendPayments(api, 300, 330);
@@ -91,20 +93,77 @@ final class StoredCluster {
     }
     Files.delete(directory.resolve("cluster.json"));
     LocalCluster.deleteRecursively(directory.resolve("logs"));
+    // It has this machine's LABELJOIN_JAVA_OPTIONS.
+    Files.writeString(directory.resolve("java.options"), "");
+    String release =
+        CommandRunner.runCommand(List.of("--version")).strip().replace("labeljoin ", "");
+    Files.deleteIfExists(getFixtureFile(release));
     try (FileSystem zip =
-        FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", true))) {
+        FileSystems.newFileSystem(getFixtureFile(release), Map.of("create", true))) {
       copyFiles(directory, zip.getPath("/"));
     }
-    LocalCluster.deleteRecursively(directory);
   }
 
-  /** Scores and labels one payment an hour, and returns once a model has been trained on them. */
+  /**
+   * Stores a policy, an added source, window and aggregate, a declaration, and three current
+   * payments of one card, of which one is erased.
+   */
+  private static void changeConfigAndSendCardPayments(LocalCluster cluster, ApiCaller api) {
+    runAdminCommand(
+        cluster, "policy", "set", "--threshold=0", "--explore=1", "--explore-limit=amount=100");
+    runAdminCommand(cluster, "sources", "add", "disputes", "--before=issuer");
+    runAdminCommand(cluster, "windows", "add", "2h");
+    runAdminCommand(
+        cluster,
+        "aggregates",
+        "add",
+        "card_sum",
+        "--key=card",
+        "--function=sum",
+        "--feature=amount",
+        "--window=36500d");
+    api.post("/v1/admin/sources/disputes/calendar", Map.of("weekdays", List.of("mon", "thu")));
+    Instant time = readClock(api);
+    api.score("small", time, Map.of("card", "k", "amount", 50));
+    api.score("large", time, Map.of("card", "k", "amount", 200));
+    api.score("erased", time, Map.of("card", "k", "amount", 1000, "country", "erased"));
+    api.sendLabels(
+        "disputes",
+        List.of(
+            Map.of(
+                "request_id",
+                "small",
+                "label_id",
+                "dispute-1",
+                "event_time",
+                time.toString(),
+                "label_time",
+                time.toString(),
+                "label",
+                "fraud")));
+    runAdminCommand(cluster, "erase", "--feature=country=erased");
+  }
+
+  static Instant readClock(ApiCaller api) {
+    return Instant.parse(api.get("/v1/status").get("now").asText());
+  }
+
+  private static void runAdminCommand(LocalCluster cluster, String... arguments) {
+    CommandRunner.runCommand(
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--url=" + cluster.getScorerUrls().getFirst()))
+            .toList());
+  }
+
+  /**
+   * Scores and labels one payment an hour, and returns once a model has been trained on them. The
+   * payments precede every trained version, so each names the newest one.
+   */
   static void sendPayments(ApiCaller api, int firstIndex, int endIndex) {
+    int modelVersion = api.get("/v1/status").get("model_version").asInt();
     for (int index = firstIndex; index < endIndex; index++) {
       Instant time = START.plus(Duration.ofHours(index));
-      api.score(
-          "r" + index,
-          time,
+      Map<String, Object> features =
           index % 7 == 6
               ? Map.of()
               : Map.of(
@@ -117,7 +176,20 @@ final class StoredCluster {
                   "online",
                   index % 2 == 0,
                   "country",
-                  "c" + index % 3));
+                  "c" + index % 3);
+      api.post(
+          "/v1/score",
+          Map.of(
+              "request_id",
+              "r" + index,
+              "event_time",
+              time.toString(),
+              "merchant_id",
+              "m",
+              "features",
+              features,
+              "model_version",
+              modelVersion));
       if (index % 10 == 0) {
         api.sendLabels(
             "issuer",
@@ -129,7 +201,11 @@ final class StoredCluster {
                     0)));
       }
     }
-    api.sendWatermark("issuer", START.plus(Duration.ofHours(endIndex)));
+    api.get("/v1/cuts/" + api.flush().get("cut"))
+        .get("sources")
+        .fieldNames()
+        .forEachRemaining(
+            source -> api.sendWatermark(source, START.plus(Duration.ofHours(endIndex))));
     long cut = api.flush().get("cut").asLong();
     ApiCaller.waitUntil(
         "a model covers cut " + cut,
@@ -164,6 +240,9 @@ final class StoredCluster {
             "/v1/predictions/r1",
             "/v1/alias-conflicts",
             "/v1/predictions/held",
+            "/v1/predictions/small",
+            "/v1/predictions/large",
+            "/v1/admin/declarations",
             "/v1/models?limit=1")
         .collect(Collectors.toMap(path -> path, path -> readLines(api, path)));
   }
