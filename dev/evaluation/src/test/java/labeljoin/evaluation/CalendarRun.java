@@ -151,7 +151,9 @@ final class CalendarRun {
     if (result.learned().candidate() != null) {
       ungatedModel = GatedRun.loadModel(result.learned().candidate());
     }
-    isUngated = result.refusalReason() == null && result.verdict().notes().isEmpty();
+    isUngated =
+        result.refusalReason() == null
+            && Objects.equals(result.verdict().candidate(), result.learned().candidate());
     if (result.refusalReason() == null) {
       model = GatedRun.loadModel(Objects.requireNonNull(result.verdict().candidate()));
     }

@@ -4,8 +4,6 @@ import static labeljoin.cli.api.ApiCaller.waitUntil;
 import static labeljoin.cli.deployment.Deployment.NODE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -111,13 +109,5 @@ class ForkedHistoryTest extends RollbackFixture {
                 .toString()
                 .contains("`labeljoin nodes confirm " + nodeId + " --yes`"));
     runAdminCommand("nodes", "confirm", nodeId, "--yes");
-  }
-
-  private String readLog(String nodeId) {
-    try {
-      return deployment.readLog(nodeId);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -5,6 +5,7 @@ import static labeljoin.cli.deployment.Deployment.NODE_IDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -118,6 +119,14 @@ abstract class RollbackFixture {
   boolean isForkNamed(String nodeId) {
     JsonNode status = admin.get("/v1/status?allow_stale=true");
     return status.get("wait_reasons").toString().contains(nodeId + " has the other branch");
+  }
+
+  String readLog(String nodeId) {
+    try {
+      return deployment.readLog(nodeId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void startNodes(List<String> nodeIds) throws IOException {
