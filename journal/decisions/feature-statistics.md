@@ -21,3 +21,10 @@ A change within a part is therefore dated to within 1/64 of the period. This pat
 
 The index against the week before is always high for the hour of the day or a weekend flag. So a warning also needs a difference from the same hours a week earlier.
 Missing values have their own warning, and drift is judged on the present ones, so that an added feature gets none. With 500 payments and 10 bins, chance gives an index of about 0.02.
+
+## The constants in release 0.4
+
+The index's bins are missing, the reference week's deciles, and each value with a share of 2%.
+A period of up to 64 million / (features + 32) payments is read whole, and its missing shares are exact. Of a larger one, the start of each of 64 equal parts is read. Values are binned from a sample of up to 16,384 rows.
+
+The trainer checks the last hour, or up to 32 hours until it has 500 payments. On a cluster younger than a week, the second reference is the same hours of the previous day.

@@ -71,3 +71,32 @@ The three changes were not measured apart. At 90,000/s a call takes 17.6 to 18.6
 
 What remains is 7.6 µs for the `send` of each call and 3 for wake-ups. Joining calls in one write would remove most of that, but gateways do not batch. The replies still go through Netty's decoders, which keeps them
 an independent check of the server's frames.
+
+## Faults and `replay` in release 0.4
+
+| `--fault` | Effect, after a third of the measurement |
+|---|---|
+| `kill`, `pause` | SIGKILL or SIGSTOP of `--fault-node`, from a separate process. It returns after 10 s, or a further third if that is shorter |
+| `restart` | SIGTERM and restart of every node in turn, each once the last is ready and `under_replicated_count` is 0 |
+| `replay` | Every label partition sends all its labels again and again, as fast as they are accepted, for as long |
+| `burst` | The history has one second at ten times the rate in every `--seconds`, so one such burst reaches the end of the 60-day window during the measurement |
+
+| Fault | Effect on a node, or on a zone |
+|---|---|
+| `kill` | SIGKILL, and a restart up to 6 s later |
+| `pause` | SIGSTOP, and SIGCONT |
+| `wipe` | A restart on an empty directory |
+| `rollback` | A restart on a copy of the directory from a few seconds earlier |
+| `corrupt` | A restart after three files had a bit flipped, were truncated, or were deleted |
+| `restart_all` | SIGKILL of every node at once |
+
+In `replay`, every other column is a feature. It is a string if most of its values are text, if they are IP addresses or codes such as `02134`, or if
+`--string-columns` names it. Otherwise it is a float32, or an int64 or float64 if its values have more digits than that holds. Numbers may have a
+decimal point or comma and digit grouping; empty cells, `NA`, `N/A`, `NaN`, `null` and `\N` are missing. With semicolons, `1.250` needs `--decimal-mark` unless another value shows the mark.
+In the output, an id that a spreadsheet would evaluate, such as `=1+1`, gets a leading apostrophe.
+
+With `--url`, the features are the cluster's, and times are shifted by whole
+days if they do not fit its clock and retention. `replay` raises the watermarks of every source, so
+do not point it at a cluster that serves real traffic. If the cluster has one of a sample of the file's ids, as after an earlier replay, its models may have learned the labels, so the result has no ROC AUC or average precision.
+
+The file may be larger than memory: `replay` sorts it in Java's temporary directory. The audit takes about 2 kB for each row and 100 bytes for each value. If that exceeds a third of the heap, it covers a sample of the ids, and says so.

@@ -59,3 +59,10 @@ and never ended: on day 206 the ratios were 0.86 and 0.76. Now the warning is `s
 ## Tests
 
 The store's property test changes the configuration about ten times a run, against the naive join. It and the simulator (seeds from 4,000,000) both found a cached timeline for unlabeled rows that lacked the new window.
+
+## A change of the retention in release 0.4
+
+| Change | Result |
+|---|---|
+| Longer | What had expired stays expired, and its `event_time` still gets a 400. Everything else stays for the new retention, held labels too. Expired records that were not yet erased may stay on the disks, unreadable, as long as live ones of their age |
+| Shorter | Older predictions, cuts and model versions expire, **which cannot be undone**. Older held labels become unmatched, and are no longer listed once they are twice the new retention old. The records leave the disks by the new retention's deadline, counted from the command. An earlier backup keeps them, and restores them with its own retention |
