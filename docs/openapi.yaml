@@ -2,9 +2,37 @@ openapi: 3.1.0
 info:
   title: labeljoin
   version: "1"
-  description: >-
+  description: |
     The HTTP API of a scorer. docs/api.md has the value rules and docs/semantics.md the meaning.
     Replies may gain fields. Every call below /v1/admin takes the query parameter deadline; see docs/commands.md.
+
+    A body may have any Content-Type. A leap second counts as the millisecond before it, and replies use UTC. In a path or a query, + is a plus sign.
+    1.0 and 1e3 are integers. Invalid UTF-8, a lone surrogate, a repeated field, and an aggregate's name in features get 400.
+    A scorer that may have missed a change answers 503 to an unknown feature, partition or token.
+
+    Keep-alive, chunked bodies, Expect: 100-continue and pipelining work. Up to 1,024 pipelined scores of a connection run concurrently, and any other
+    call runs alone. A client that shuts down its sending side still gets its replies; with TLS that needs version 1.3.
+
+    A request gets 403 if its Origin or Sec-Fetch-Site names another origin. Without tokens, Host must be an IP address, localhost, a name without a dot,
+    or the node's configured host, which stops DNS rebinding.
+
+    | Limit | Value | Beyond it |
+    |---|---|---|
+    | JSON nesting; characters in a number | 16; 4,096 | 400 |
+    | Request line; headers | 8 KiB; 16 KiB | 413 |
+    | Time to send a request | 30 s, plus 3 s per MiB | 408 |
+    | Time to send a gRPC message | 90 s | DEADLINE_EXCEEDED |
+    | Time to leave a reply unread | 2 min | The connection is closed, or a gRPC call gets UNAVAILABLE |
+    | Labels a second to a scorer that is scoring | 40,000, plus one per scored request | The reply is delayed by up to 5 s. Only one batch at a time may need longer; a second gets 503 |
+    | The same to any scorer, while the join lags by over 20 cuts | Falls with the square of the lag, to 2,500 at 80 cuts | The same |
+    | Records that await the log | 1/32 of the heap, at most 32 MiB | 503 |
+    | Bodies and gRPC messages in progress | 1/16 of the heap, at least 20 MiB, for scoring, and as much for other calls | 503 |
+    | Unread gRPC replies, except streamed reads | 1/32 of the heap, at least 16 MiB, and a quarter of that for one connection | Flow control, then UNAVAILABLE |
+    | One id's records, labels and examples in a look-up | 40 MiB | 413; all are still kept and joined |
+    | Concurrent look-ups of ids with over 256 KiB | 1 | 503 after 5 s |
+    | Concurrent streamed reads | One per 16 MiB of heap, from 8 to 256. A read counts once more for every 128 string features | 503 after 5 s |
+    | HTTP connections | One per 128 KiB of heap, from 1,024 to 32,768, and at most half of the file descriptor limit | The connection is closed |
+    | gRPC connections | One per 2 MiB of heap, from 256 to 8,192, and at most an eighth of that limit | The connection is closed |
 servers:
   - url: http://127.0.0.1:{port}
     variables: {port: {default: "7400"}}
@@ -52,7 +80,7 @@ paths:
   /v1/flush:
     post:
       operationId: flush
-      summary: Waits for a joined cut that holds all that was acknowledged before the call. Scope read.
+      summary: Waits for a joined cut that holds all that was acknowledged before the call; 503 after 30 s. Scope read.
       responses:
         "200": {description: The cut., content: {application/json: {schema: {$ref: "#/components/schemas/Cut"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -114,7 +142,7 @@ paths:
   /v1/examples:
     get:
       operationId: readExamples
-      summary: Streams each example of a window as of a cut, once. Scope read.
+      summary: Streams each example of a window as of a cut, once, in no particular order. Scope read.
       parameters:
         - {name: window, in: query, required: true, description: "newest gives each prediction once, with the longest window that has its example.", schema: {type: string}, example: 1h}
         - {name: cut, in: query, description: "Default: the newest joined cut.", schema: {type: integer, minimum: 0}, example: 3}
@@ -130,7 +158,7 @@ paths:
       operationId: readExampleChanges
       summary: Streams each example or revision emitted after one cut and up to another, in cut order. Scope read.
       parameters:
-        - {name: after_cut, in: query, schema: {type: integer, minimum: 0, default: 0}, example: 2}
+        - {name: after_cut, in: query, description: 410 if it is above 0 and has expired., schema: {type: integer, minimum: 0, default: 0}, example: 2}
         - {name: window, in: query, description: "Default: every window.", schema: {type: string}, example: 1h}
         - {name: cut, in: query, description: "Default: the newest joined cut.", schema: {type: integer, minimum: 0}, example: 3}
         - {name: shard, in: query, schema: {type: integer, minimum: 0}, example: 0}
@@ -169,8 +197,8 @@ paths:
         - {name: to_time, in: query, description: "Exclusive. Default: the present.", schema: {$ref: "#/components/schemas/Time"}, example: "2026-01-08T00:00:00Z"}
         - {name: model, in: query, description: "Up to 8 times: served, a version or a candidate.", schema: {type: string, default: served}, example: served}
         - {name: decline_rate, in: query, description: "Up to 32 times. Default: 0.001, 0.005, 0.01, 0.02 and 0.05.", schema: {type: number, exclusiveMinimum: 0, maximum: 1}, example: 0.01}
-        - {name: by, in: query, description: "A feature, or merchant_id.", schema: {type: string}, example: merchant_id}
-        - {name: amount_feature, in: query, description: The numeric feature that fraud_amount sums., schema: {type: string}, example: amount}
+        - {name: by, in: query, description: "A feature, an aggregate or merchant_id. A float with over 16 values, or an int64 with over 256, is divided into deciles.", schema: {type: string}, example: merchant_id}
+        - {name: amount_feature, in: query, description: The numeric feature that fraud_amount sums. A missing or negative value counts as 0., schema: {type: string}, example: amount}
       responses:
         "200":
           description: The report, as of the newest joined cut.
@@ -183,11 +211,11 @@ paths:
                   cut: {type: integer}
                   from_time: {$ref: "#/components/schemas/Time"}
                   to_time: {$ref: "#/components/schemas/Time"}
-                  label_time: {$ref: "#/components/schemas/Time"}
+                  label_time: {$ref: "#/components/schemas/Time", description: Labels count up to this time.}
                   payment_count: {type: integer, description: An estimate if the period was sampled.}
-                  unmeasured_share: {type: [number, "null"]}
-                  reported_fraud_count: {type: integer}
-                  explored_fraud_count: {type: integer}
+                  unmeasured_share: {type: [number, "null"], description: The share of the payments that the estimates leave out.}
+                  reported_fraud_count: {type: integer, description: The sampled fraud labels behind the estimates.}
+                  explored_fraud_count: {type: integer, description: Those of them that were explored.}
                   fraud_rate: {$ref: "#/components/schemas/Estimate"}
                   models: {type: array, items: {$ref: "#/components/schemas/ModelQuality"}}
                   segments:
@@ -206,7 +234,7 @@ paths:
                         models: {type: array, items: {$ref: "#/components/schemas/ModelQuality"}}
                   notes:
                     type: array
-                    description: Why estimates are null, and what limits the others.
+                    description: Why estimates are null, and what limits the others. docs/quality.md has the actions.
                     items: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/feature-statistics:
@@ -239,7 +267,7 @@ paths:
   /v1/models:
     get:
       operationId: listModels
-      summary: Returns the manifest of each later version, in order. Scope read.
+      summary: Returns the manifest of each later version, in order. Without a controller, 503 if the list may be incomplete. Scope read.
       parameters:
         - {name: after_version, in: query, schema: {type: integer, minimum: 0, default: 0}, example: 0}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}, example: 100}
@@ -841,9 +869,9 @@ components:
         mean_score: {type: [number, "null"]}
         average_precision: {$ref: "#/components/schemas/Estimate"}
         log_loss: {$ref: "#/components/schemas/Estimate"}
-        observed_over_expected: {$ref: "#/components/schemas/Estimate"}
-        average_precision_gain: {$ref: "#/components/schemas/Estimate"}
-        log_loss_gain: {$ref: "#/components/schemas/Estimate"}
+        observed_over_expected: {$ref: "#/components/schemas/Estimate", description: The fraud over the sum of the scores.}
+        average_precision_gain: {$ref: "#/components/schemas/Estimate", description: "The difference from the first model on the same payments, positive if this one is better."}
+        log_loss_gain: {$ref: "#/components/schemas/Estimate", description: "Likewise. Both gains are null while assumed delays supply over a third of the labels."}
         thresholds:
           type: array
           items:
@@ -1040,12 +1068,13 @@ components:
         derived_features: {$ref: "#/components/schemas/DerivedFeatures"}
     Example:
       allOf: [{$ref: "#/components/schemas/Record"}]
+      description: "Its key is (request_id, event_time, window), and its event_time is the prediction's."
       required: [window, label, label_source, weight, revision, cut]
       properties:
         window: {type: string}
         label: {enum: [0, 1]}
-        label_source: {type: [string, "null"]}
-        weight: {enum: [0, 1]}
+        label_source: {type: [string, "null"], description: Null if no label applies.}
+        weight: {enum: [0, 1], description: 0 if the label that applies is declined.}
         revision: {type: integer, minimum: 1}
         cut: {type: integer, description: Where this revision was emitted.}
         exposure: {type: number, description: "Only for the window newest. The estimated share of the longest window's fraud labels that this example's window has."}
@@ -1101,6 +1130,7 @@ components:
         notes: {type: object, additionalProperties: {type: string}}
     Manifest:
       type: object
+      description: "It never changes. Versions rise by one, except that a restore skips numbers. An imported model has cut 0."
       required: [version, parent_version, cut, effective_from, sha256, completeness_threshold, windows, notes]
       properties:
         version: {type: integer}
@@ -1117,7 +1147,7 @@ components:
             properties:
               frontier: {$ref: "#/components/schemas/OptionalTime"}
               completeness: {type: number}
-              example_count: {type: integer}
+              example_count: {type: integer, description: "As of cut, counted since the cluster's start."}
               positive_count: {type: integer}
         threshold: {type: [number, "null"], format: float, description: Present if the policy had a decline rate when the version was published.}
         notes: {type: object, additionalProperties: {type: string}}
@@ -1126,11 +1156,11 @@ components:
       required: [stale, now, speed, model_version, trainer_node, held_label_count, under_replicated_count, nodes]
       properties:
         stale: {type: boolean, description: "The controller did not answer, so this is the scorer's cached view."}
-        now: {$ref: "#/components/schemas/Time"}
+        now: {$ref: "#/components/schemas/Time", description: "The cluster clock. A scorer whose clock is unconfirmed answers 503, unless allow_stale is set."}
         speed: {type: number}
-        model_version: {type: integer}
+        model_version: {type: integer, description: "The version that this scorer serves."}
         trainer_node: {type: [string, "null"]}
-        held_label_count: {type: integer}
+        held_label_count: {type: integer, description: "Distinct label events that wait for their prediction."}
         source_states:
           type: object
           additionalProperties:
@@ -1150,16 +1180,17 @@ components:
               blocking_partitions: {type: array, items: {type: integer}, description: "Those whose watermarks hold back a window, slowest first."}
               uses_aliases: {type: boolean, description: Whether the alias watermark limits its windows.}
               awaits_resend: {type: boolean, description: "Present after a restore, until the source is resumed. No watermark is applied meanwhile."}
-        under_replicated_count: {type: integer}
-        pending_count: {type: integer}
-        join_disk_bytes: {type: integer}
+        under_replicated_count: {type: integer, description: "Streams, partitions and files with too few copies. At least 1 without a report from a controller."}
+        pending_count: {type: integer, description: "Live predictions."}
+        join_disk_bytes: {type: integer, description: "The size of one copy of the join's checkpoints."}
         checkpointed_cut: {type: integer}
-        wait_reasons: {type: array, items: {type: string}}
+        wait_reasons: {type: array, items: {type: string}, description: "One sentence for each thing that progress waits for."}
         wait_reason_codes:
           description: A permanent code for each of `wait_reasons`, such as `node_down`. The texts may change.
           type: array
           items: {type: string}
         stages:
+          description: "For scoring, join and training."
           type: object
           additionalProperties:
             type: object
@@ -1169,15 +1200,16 @@ components:
         training_paused: {type: boolean}
         pinned_version: {type: [integer, "null"]}
         trained_cut: {type: integer}
-        refusal_reason: {type: [string, "null"]}
-        training_warnings: {type: array, items: {type: string}}
-        training_suggestions: {type: array, items: {type: string}}
+        refusal_reason: {type: [string, "null"], description: "Why the newest round's model was not published."}
+        training_warnings: {type: array, items: {type: string}, description: "Why the served fraud rate may be wrong: a code and its evidence. See docs/gate.md."}
+        training_suggestions: {type: array, items: {type: string}, description: "calendar_undeclared or coverage_undeclared, where the labels point to a declaration."}
         fraud_rate_nowcast:
+          description: "The approved payments' fraud rate by the label counts, or null with too few. prior_share is the part that rests on training.delay_prior."
           type: [object, "null"]
           properties: {estimate: {type: number}, low: {type: number}, high: {type: number}, prior_share: {type: number}}
-        match_rates: {type: object, additionalProperties: {type: [number, "null"]}}
-        predicted_fraud_rate: {type: [number, "null"]}
-        observed_fraud_rate: {type: [number, "null"]}
+        match_rates: {type: object, additionalProperties: {type: [number, "null"]}, description: "By source, the share of its label events that found their payment, over its newest days that have 100 events."}
+        predicted_fraud_rate: {type: [number, "null"], description: "The mean of all scorers' scores of about the last hour, or of the last 2,000 if that is more."}
+        observed_fraud_rate: {type: [number, "null"], description: "The recent rate by labels, corrected for their delay, with the learner's estimate for declined payments."}
         policy: {$ref: "#/components/schemas/Policy"}
         protocol_version: {type: integer, description: "That of the messages between nodes and of the stored formats, which `upgrade finalize` raises."}
         retention_ms: {type: integer}

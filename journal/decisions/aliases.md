@@ -64,3 +64,7 @@ or any label that names one ends with an exchange: every joiner reads every part
 | A partition splits | Both halves inherit its aliases and outboxes |
 | Two joiners cannot reach each other | A third relays their requests |
 | A partition is declared lost | Its aliases are lost with it. Send them again |
+
+## Costs of a read
+
+Storing an alias reads nothing. A label that names one reads up to 16 KiB from each of the partition's alias files, which merge up to 16 GiB, and `GET /v1/alias-conflicts` reads all of them.

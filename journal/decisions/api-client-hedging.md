@@ -55,3 +55,12 @@ The first client of a process opens one spare connection and drops it, so that t
 
 Retries and hedges are safe because [scoring is idempotent](../../docs/semantics.md#2-model-version): both
 scorers log the same record, and the join keeps one.
+
+## Additions of release 0.4.0
+
+A scorer whose recent latency is over twice the best one's, and 4 ms above it, gets a sixteenth of its share, hedged at once, until it recovers.
+
+An old payment may wait for its version to be loaded, and its batch with it. The client therefore opens further threads and connections for such payments. A caller that builds its own `ScoreBatches` messages should separate them too.
+
+Each scorer is sent at most about 4 MiB of unanswered batches, and less once its replies come after the timeout. Further batches wait in the client, where the newest is sent first and
+an expired one is dropped. Under overload `scoreWhenReady` therefore slows down, and `score` keeps succeeding at the rate that the scorers allow.

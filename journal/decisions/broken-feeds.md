@@ -59,3 +59,11 @@ was not repeated for this entry.
 
 The thresholds are judgments, checked on synthetic Poisson feeds, on the simulated cluster and on the
 traffic generator. No real feed outage was available.
+
+## The rules of release 0.4.0
+
+- `feed_silent` means that the watermark advanced for three rounds, while at least 100 labels were expected and at most 2% of them came. Publishing continues when 80% have arrived, or the
+  partition has run for four times its outage. For a partition that never sends `fraud`, and whose source neither declines nor overrides, it continues as soon as labels do. A paused partition is not silent, since its watermark stands still.
+  Nor is a source of `declined` labels, once the examples show that the scores that it declined are no longer served; so its silence counts only when it is older than the shortest window. No label is expected on the closed days of a declared calendar, and declaring one ends the hold. Without one, a holiday or a first quiet weekend looks like an outage. Later weekends do not: a gap counts as usual until none as long has recurred for 90 to 180 days.
+- `feed_all_fraud` means that fraud labels exceed 60% of the partition's payments and five times their usual rate, or that over 90% of a mixed feed has become fraud. Rounds then wait for up to
+  1/32 of `retention`, so labels that are corrected in that time never reach the learner. A burst of under 2 hours is taken to be real once it has ended.

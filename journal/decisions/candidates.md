@@ -51,3 +51,23 @@ scores that the version will serve, so there the version's own tables fill them 
 
 A compiled split reaches its two subtrees from many ranges. Only one copy of each has the weight, and successive splits on one feature count as one split, so each subtree is visited once.
 A learned pattern adds odds and not log-odds, so its term depends on the earlier trees. Its mean is taken at the base, and the remainder is shared among the earlier contributions in proportion; otherwise the base would differ by payment.
+
+## The rules of release 0.4.0
+
+`promote`, and `import` without `--stage`, first rescore the payments of the last 30 days or the longest window, whichever is longer. They exit with the evidence (409) if a whole 95% interval shows one of these:
+
+| Cause | Limit |
+|---|---|
+| `level` | The fraud is over 5 times what the scores predict, or under a fifth of it, as after training with class weights |
+| `ranking` | The half of the payments with the highest scores has under 75% of the fraud that a random half has |
+| `ranking` | The average precision is under half of that of the served scores |
+
+Without payments or fraud labels there is no evidence, and the model is accepted. In a cluster's first 15 days without history, slow labels look like high scores,
+so too little fraud counts only against a mean score above 0.1, and average precision is not compared. `--force` skips the check, which is also the way to import while the join is down.
+`pin` and `rollback` are never checked.
+
+| Model | The contributions are |
+|---|---|
+| Imported | Those of LightGBM's `pred_contrib` or XGBoost's `pred_contribs` (TreeSHAP), within 1e-7 on the test models. Like the score, they include LightGBM's `sigmoid` and a random forest's averaging |
+| Learned | TreeSHAP against the recent payments at its training |
+| Published by a release before 0.4 | TreeSHAP with both sides of each split taken as equally likely. They add up, but overstate what is common. Import the file again for the library's values |

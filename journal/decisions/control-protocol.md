@@ -39,7 +39,7 @@ and after a restart until the log, join and archive components of its roles have
 
 The controller polls the log every 250 ms (2 ms per member above 125 members, at most 1 s), and at once for a flush.
 It commits a cut if the log grew or a watermark or frontier moved, and otherwise once a second (20 ms per member above 50 members, at most 10 s), since
-expiry follows a cut's time. Each cut holds the hash of the one before. [completeness.md](../../docs/completeness.md) describes its frontiers.
+expiry follows a cut's time. Each cut holds the hash of the one before. [The manual](../../docs/learning.md#completeness) describes its frontiers.
 
 After eight rounds without a change, a fully replicated cluster is **idle**, and the controller polls only for those cuts. A scorer that takes a write
 wakes it within 100 ms, and so do a flush and a change of a member's state. Joiners receive each cut with their heartbeat's reply.

@@ -144,3 +144,23 @@ A longer horizon does not help. Means of 8 seeds:
 
 The rate at which late reports arrive now would show whether they are ending. That was not built, since it means nothing when a
 history is loaded in one burst. Instead the status says when the level rests on the prior, and `demo` loads history first.
+
+## The rules of release 0.4.0
+
+Exposure is a product over the remaining steps between windows. With `y(j)` the label at window j:
+
+    step(j, x) = P(y(j) = 1 | y(j+1) = 1, x) / P(y(j+1) = 1 | y(j) = 1, x)
+
+The numerator is the share of fraud that is reported early. The denominator is the share of early fraud labels
+that survive reversals and overrides. Both depend on the features, and are fitted for each step on the predictions
+that have both of its windows. The numerator also follows changes over time, and the hour of the week and of the day. If an hour or a day has over twice the frauds that
+such an exposure explains, as after a first weekend, its exposure is raised toward the usual one. A short flood of fraud labels that were retracted is left out.
+
+A new merchant or string value has no predictions in the later steps. If other sources report its fraud than usual, its fraud rate is estimated source by source, and its exposure is raised to match. On a young cluster this applies to every such segment, since none has completed the last steps.
+That takes a week of labels. A merchant with declared coverage has the delays of its sources from its first payment.
+
+Reports that contradict the prior replace it for their step. If they are far fewer than it predicts, the later steps are lowered too.
+While late reports are behind their weekly mean, as between two weekly files, the earlier estimate stays. A step's first closed frauds replace it only as they become many, or contradict it.
+While a step has fewer than 20 frauds of history, the manifest and `training_warnings` have the note `cold_start`. The note `maturity` gives each window's mean exposure.
+
+While a change of delays matures, the learner can be off by a factor of three, or of twenty if the quickest source becomes days slower, and the gate holds the level.

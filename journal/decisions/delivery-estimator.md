@@ -69,3 +69,14 @@ controller saves it to the archive every 10 s, and a successor reads the cuts si
 
 The estimate assumes that each feed's share and delays stay as they were. An attack that begins
 during a pause, on the paused partition's merchants, is missing to a larger degree than estimated.
+
+## Additions of release 0.4.0
+
+- A feed lags once its watermark is `training.interval` (and at least 1 s of wall time) behind the highest, or once all watermarks have stood still for that long. Each
+  window then advances as far as the estimate allows, but never past the feeds that do not lag.
+
+A past event counts for every partition of its source if its own is unknown, or says too little:
+
+- It was logged by a release before 0.4, or sent with `covers_other_partitions: true`. Set that in a backfill of several partitions' labels. `payments import` and `replay` do, and so does a `labels import` that does not name exactly one `--partition`.
+  If such events fill the start of the history, the estimate also tries the predictions after them alone, and takes the higher frontier.
+- It is not `fraud`, and there are fewer such events than the bound needs.

@@ -47,3 +47,19 @@ It now hides those before the settled frontier, and answers 503 only between tha
 
 The shorter sample costs some calibration. With `retention` equal to a 7-day window and 2,000 payments a day, two segments were scored at 1.04 and 0.96 of their fraud rate, in one run. The grace period
 is 1.75 days at that clock's speed. With it removed, as on the wall clock, they were at 1.10 and 0.92. The sample of 1.5 windows had given 1.02 and 1.00.
+
+## The rules of release 0.4.0
+
+Cuts and model versions stay readable for `retention`. Expired predictions leave the example calls within 30 s. While the newest joined cut is over 15 s old,
+they omit those that would have expired since. The change feed answers 503 for a change of one where that is uncertain.
+
+| Situation | Result |
+|---|---|
+| A frontier has not passed a prediction that is older than `retention` | The prediction stays, and takes labels. `status` names the window; send the missing watermarks |
+| The frontier then passes it | It expires once its last example has been readable for 15 s of wall time, or a quarter of `retention` if that is shorter. A read that has begun by then gets all of them, or 410 |
+| A backfilled payment passes `retention` before a cut holds it, behind every frontier | It arrives expired, and gets no example |
+
+With a `retention` below 1.5 times the longest window, the learner has at worst the predictions of 3/64 of `retention` with that window's label.
+
+An expired prediction that has had a label still counts, so a redelivered event is held and labels no later use. Nothing is known of one that never had a label: its
+first event goes to the next use if it is dated within those 2 days before that. So send `event_time` if ids are reused.

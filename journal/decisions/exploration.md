@@ -104,3 +104,17 @@ A retiring feature is served but not trained on. The controller drops it once ne
 Dropping it in the scorers by version was rejected by reasoning: it would have put a list of features into each manifest, and a rollback would have brought a dropped feature back into the records.
 
 `FraudRateMismatch` compared the mean of all scores with the fitted rate of the approved payments alone. Both now cover all payments: their quotient was 0.92 to 1.16 while an attack was blocked.
+
+## The rules of release 0.4.0
+
+Before a version is published, the trainer scores a sample of the last one to seven days with it, and takes the threshold that comes closest to R. The manifest shows it as `threshold`.
+R counts the declines, so explored payments are not part of it. Payments without merchant features, such as imported history, get them from the version's tables.
+
+A version that has served for 3 hours is checked every 3 hours, on the newest payments of the join, which need no label or watermark. If another threshold is closer to R by over 3% of it, and by more than chance,
+the same model is published with that threshold and the notes `new_threshold_for` and `model_effective_from`. So `model_version` can rise during a pin or a hold, while `sha256` stays. The check scans up to 2 million rows of 40 features for each of four to seven days.
+
+- Declined payments are left out, and an explored one is sampled with the inverse of its `approve_probability`.
+- A pattern whose payments are declined stays until the explored ones show its end. Without exploration it stays for good, and `training_warnings`
+  has `declines_without_policy` while you decline without a policy, with the share of the predicted fraud that no label can confirm.
+- After the retirement of a feature that decided declines, the payments that it declined train with labels drawn from their logged scores. The explored payments of the same period,
+  weighted by the inverse of their `approve_probability`, correct those scores. An unmeasured payment keeps its logged score.

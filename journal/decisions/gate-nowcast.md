@@ -79,3 +79,40 @@ Its rows from 2018-05-16 on were played through the learner and the gate in memo
 - A young cluster whose frauds are reported twice is scored up to 1.5 times too high in its fourth week: the prior adds late fraud that is mostly repeated reports.
 - A loss of half of the quickest source, followed by a surge of about twice, has the labels of a recovery until another source reports.
 - If a changed source has most of the labels and omits a segment, the end of an attack on that segment is taken for a fault of the others.
+
+## The rules of release 0.4.0
+
+    labels[source, event day, report day] ~ Poisson(exposure * level[event day] * delay curve[source])
+
+The gate fits this *nowcast* to the complete days of the longest window and nine more weeks. Imported history counts at once.
+
+| Part | How it is estimated |
+|---|---|
+| Exposure | The day's approved payments, weighted by the scores of a recent model. Only steps of the mean score over 10% count, not its drift. Each merchant with 3% of the payments has its own factor for each source. So declines, and merchants that join or leave, are no change of the level |
+| Level | A random walk with jumps, and a factor for each weekday. It is less certain on a day on which the exposure moved |
+| Report days | A day without labels, or with few that the next day makes up for, counts as closed. Silence counts as a loss after 14 days |
+| Delays that no payment has reached | `training.delay_prior` |
+| Faults | Each source may have had one since any of the last 21 days. The level moves only as far as every plausible explanation does. A source whose fault has been certain for a week gets a new curve, and then shows real changes again |
+| Frauds per label | Retractions, overrides and repeated reports are subtracted |
+
+If the candidate's mean score on recent payments is more than 7% from the nowcast, or more than its sampling error, its odds are multiplied until it is not. A factor under 5% is not applied. The manifest's note `calibration_factor` records it.
+For a week after the payments' own scores have moved by a fifth, as declines or a changed unit move them, the bounds span both mixes.
+The nowcast is a day late at best, so an attack on a segment passes at once if the recent frauds are concentrated there, also during a warning. A shortfall on the highest scores alone does not raise the others.
+
+A warning has these conditions. The interval of `fraud_rate_nowcast` spans every plausible cause of a change, and assumes that the delay prior is about right.
+
+| Code | Evidence | Effect | It ends when |
+|---|---|---|---|
+| `feed_changed` | A source's fraud labels have risen, fallen or moved to other delays, and the other sources do not agree | The level follows the other sources, or stays | They confirm the change, the labels return, or you state its cause |
+| | A sixth fewer of a source's fraud labels of the last four weeks still stand. Or it sends `legit` or `declined` for a quarter of the payments, beyond twice its former highest day | The same | The labels return, or you accept them |
+| `source_added` | A source was added, and the earlier payments lack its labels | The level follows the other sources | You import those labels, or the longest window and a week have passed |
+| `feed_unmatched` | A source's match rate has fallen by a sixth or more, beyond what fewer scored payments explain | The same | Its labels match again |
+| | Otherwise, under half of a source's labels match, as in a pilot | None | |
+| `level_held` | During one of those, the candidate is off the level | Its odds are multiplied by the stated factor | They agree |
+| `model_held` | The candidate raises a segment that only a source with a declared fault reports | The model from before the fault is published again, at the current level | The candidate no longer does, or the fault ends |
+| `new_merchant` | A merchant with 3% of the payments has joined, and no coverage names it | While one source alone has reported it, and more than the usual fraud rate, sources without a declared coverage are assumed to omit it | After 14 days, or when a coverage names it |
+| `unsupported_move` | No factor makes the candidate right; see segments | Nothing is published | The candidate and the counts agree |
+
+With only one source and no option, a change is accepted once it is twice as old as the source's median delay, since slower labels look like fewer ones until then. `--since` reaches up to 56 days back. Every form of `models resume` also ends a pause, and a hold on a broken partition.
+
+In the matrix without declarations, the interval held the true rate on 94% of the days, and 9 of the 10 skewed runs had a warning that names a cause.

@@ -49,4 +49,13 @@ chargebacks either, and some cards have one source, so that would unblock real a
 ## On a cluster
 
 The first three cluster runs of seed 701 loaded 100 days and changed the feed 10 days later. On the busy machine the load took longer than that, so version 0 served until up to 1.5 days after the change
-(lowest ratios 0.35, 0.58 and 0.75; highest 1.29). The loader now starts 20 days earlier, and those three were run again. The figures in docs/gate.md are all from that loader.
+(lowest ratios 0.35, 0.58 and 0.75; highest 1.29). The loader now starts 20 days earlier, and those three were run again. The figures in [publication-gate.md](publication-gate.md#measured-on-release-030) are all from that loader.
+
+## The rules of release 0.4.0
+
+One factor cannot repair a candidate whose segments are wrong in different ways. So nothing is published, and the last good model serves, if the factor would exceed 20, or if a large part of the
+payments moves apart from the rest without the support of the labels. Segments are compared with a model that passed 7 to 14 days ago, or before the warning. On a new cluster, the first such model needs 30 frauds in its examples, or a day that has passed the longest window. A fall passes once the recent frauds have left
+those segments, as they do when an attack ends. Features that were added or retired since are left out of the comparison.
+
+A payment that is declined without a `declined` label trains as legitimate, so the model forgets the attack that it blocks. The gate therefore counts the frauds that high scores
+should have shown since their last label, and warns when at least 10 are missing. It expects fewer if the low scores lack labels too, as on a weekend. A candidate that would keep under 80% of those scores is then not published.

@@ -40,3 +40,18 @@ half of their numbers are on or next to a threshold. XGBoost sums its leaves in 
 python pipeline/model/src/test/fixtures/make_imported_models.py "$directory" 100000 500 6
 bin/mvn -pl :labeljoin-model -am test -Dtest='ImportedModelTest#scores*' -Dlabeljoin.imported="$directory"
 ```
+
+## The rules of release 0.4.0
+
+- A LightGBM file does not name its `category` columns, so they must be exactly its categorical features. A file that contradicts this, or is ambiguous, is refused.
+  A `category` column of numbers can be ambiguous beside a small count, a constant feature, or a flag that is not `bool`. Use strings as its categories, or a plain integer column.
+  The cluster's types resolve other cases, so add the features that no tree uses too.
+- An XGBoost model whose `best_iteration` is not its last is refused, since the library's two interfaces score it differently. Save a slice of it.
+- A file has at most 16 MiB, a tree 200 levels, and the compiled model 2,000,000 nodes. The scorer that imports or promotes it needs 180 bytes of heap for each node, and 100 for each node of the last hour's models. Give all scorers the same heap. A categorical split takes up to four nodes for each category that it lists.
+
+An imported version's manifest has `cut` 0, windows without a frontier or examples, and the notes `imported_from` and `source_sha256`. It bypasses the gate, and cannot be
+reproduced. One that reads merchant features has the cut and windows of its tables.
+
+- A pin and a pause are independent, so a pin that is still running publishes after a pause too. A rollback during a pin moves the pin to its new version.
+- A feature that the pinned model reads is retired only with `--immediately`, and is then missing for it too.
+- The pin is set before the version is published. After a 503 the previous version may be pinned: run the command again.

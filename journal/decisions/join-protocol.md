@@ -35,7 +35,7 @@ per replica group, and none of the traffic crosses zones. A node that is both sc
   size of a cut.
 - Each cut's `previousHash` is checked against the partition's last cut. A mismatch stops the node.
 
-A cut with [aliases](../../docs/aliases.md#in-the-join) ends with an exchange between the partitions.
+A cut with [aliases](aliases.md#the-exchange) ends with an exchange between the partitions.
 
 ## Reports
 

@@ -38,7 +38,7 @@ Mean score over the true rate, seed 1, with a round each 12 hours. The columns a
 | An added feature, without `AddedFeatures` | 1.03; 1.01 to 1.08 | 1.02; 1.02 to 1.04 |
 | Amounts in cents | 4.58; 2.29 to 4.08 | 4.49; 2.42 to 4.33 |
 
-docs/learning.md has unused seeds. Without any fault, two of nine seeds have 1.2, in 0.3.1 too, so a null feature has little margin there.
+[The last table](#unused-seeds-for-release-040) has unused seeds. Without any fault, two of nine seeds have 1.2, in 0.3.1 too, so a null feature has little margin there.
 On three nodes, with seeds 11 and 24, every six hours without the strongest feature had 1.04 to 1.10.
 
 Average precision was equal to four digits on the claims, Bank Marketing and ULB tables, which lack no value. With a fourth of Bank Marketing's cells blanked it was 0.5817, against 0.5827.
@@ -94,3 +94,15 @@ On another of those seeds the first fit, whose features were all noise, was refu
 - **A set for each feature, of those that are usually missing with it.** With 2,000 features that are each missing half of the time, a fit took 345 s and the artifact 43 MB. Sets must now hold in all of those rows: 26 s and 0.4 MB, against 21 s in 0.3.1. A score there still takes half as long again.
 - **A changed unit** is not corrected. Each rule that I drafted to detect it also fits the hour of the day or a flood of card tests. The [monitor](feature-statistics.md) names the feature, and the operator decides.
 - **Wrong guess.** I expected that a surge during an outage would be taken for the effect of absence, and undone. On one seed it was followed sooner than without the outage, but overshot to 1.30 on day 10.
+
+## Unused seeds, for release 0.4.0
+
+The mean score over the true fraud rate, on 6,000 simulated payments a day with 70 days of history. These are ranges over three seeds of `FeatureFaultRun FAULT 41,42,43 2 12`, in the tests of `dev/evaluation`:
+
+| Fault | Before retraining | First two days |
+|---|---|---|
+| None | 0.99 to 1.13 | 0.97 to 1.11 |
+| One feature is null: the strongest, a string, one of three correlated ones, or one whose absence was a signal | 0.97 to 1.15 | 0.93 to 1.16 |
+| Three correlated features are null | 1.20 to 1.23 | 1.02 to 1.14 |
+| A strong string has a new value in 40% of the payments, or only new values | 0.99 to 1.14 | 0.95 to 1.11 |
+| Amounts are in cents | 2.65 to 3.70 | 2.55 to 3.63 |

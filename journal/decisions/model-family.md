@@ -109,3 +109,30 @@ see [fraud-patterns.md](fraud-patterns.md).
 - **More sample for the newest hours would speed detection.** At 100,000 payments a day it changed
   nothing (8,728 without, 8,738 with). It stays because at 40,000/s the last hour would otherwise hold
   about 9 sampled frauds, against about 100 with it. That is arithmetic, not a measurement.
+
+## The model of release 0.4.0
+
+    odds = (exp(base trees) + patterns) * exp(correction trees)
+
+| Part | Content |
+|---|---|
+| Base trees | A weighted mean of two forests. In the first, of up to 80 trees, each split passes a significance test, which suits a few strong effects. The second is ordinary boosting, which suits many weak ones. The holdout chooses its length, up to 200 trees, and its weight, which is the note `blend_weight` |
+| Patterns | Kinds of fraud that began within the sample. Each is a start time, possibly an end time, up to 5 conditions on the caller's features or the merchant, and the odds that it adds. About 10 reported frauds can be enough. A fit finds up to 3, besides blocked ones and those of watched values. The note `pattern_count` tells how many there are |
+| Correction trees | Significant effects that remain, such as variation within a pattern |
+
+| Input | Treatment |
+|---|---|
+| Number or bool | Up to 255 quantile bins; any scale, and int64 exactly |
+| String, `merchant_id` | Splits on up to 254 watched or frequent values, and a risk level (observed over expected fraud) for every sampled value |
+| Missing value, or a feature added later | Scores as the expectation over its values. A retired feature is dropped at the next fit |
+| Event time | Bounds a pattern or a branch to a period. Requests always take the newest branch, so a score does not depend on `event_time` |
+| `merchant_volume` (derived) | Payments, with a half-life of 7 days, as a power of 4 |
+| `merchant_fraud_rate` (derived) | Reported fraud over that volume, as a power of 2; 0 if none |
+
+Derived features come from merchant tables that are published with each version, and training reads them as they were logged. Version 0 and imported models have no table, so imported history and their payments lack them.
+For those rows the learner reconstructs `merchant_fraud_rate` from the sampled frauds that were known at the time; their examples do not change.
+
+Merchants and strings are told apart by a 64-bit hash, so the chance that any two of 12 million collide is 4 in a million. A table takes 8.4 bytes a merchant, and a scorer holds up to three for current payments.
+
+Once the sample is large enough, 20% of its negatives and 10% of its fraud are held out. They set the blend, and correct the overall level for significant overfitting. A candidate is refused as `worse_than_constant` if
+its log loss on them is significantly higher than that of a constant score, and as `non_finite_weights` if it has a NaN or an infinity. The gate compares it with what serves.

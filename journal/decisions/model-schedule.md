@@ -53,3 +53,23 @@ In one process, loading a 52 MB table did not lengthen any collector pause, and 
 not: each of six loads gave a second with a p99 of 32 to 72 ms, against about 14. The collector's log had no long pause then. The
 spikes followed the table's write to disk, whose one sync held up those of the log. With a sync after each MiB, four loads gave at
 most 13.3 ms, against about 9. The two runs were on different VMs, each with three scorers on one disk.
+
+## The rules of release 0.4.0
+
+| Situation | Behavior |
+|---|---|
+| The scorer was paused, suspended, restarted or wiped | Requests wait for a poll, and for the versions that it names |
+| No peer that answers is current | After 200 ms the scorer uses the newest list that it has heard |
+| No peer answers for 2 s | Requests get 503, since they could not be logged either |
+| A version's files cannot be fetched | The last loaded version serves while the load is retried. If there is none, requests and `/readyz` get 503 |
+| The controller fails, or loses every scorer, between committing a version and announcing it | Unless a scorer has the version, a controller gives it a later `effective_from`. Its manifest was not readable before |
+
+Each scorer also keeps every retained version in `models/history/`, so an old request needs no other role. A background thread loads a version on its first
+use, into a cache of 1/64 of the heap and at most 32 versions. Requests for one version share its load. Send a large backfill in roughly ascending time, or it loads each version many times.
+
+| Situation | Behavior |
+|---|---|
+| The scorer is new, upgraded or wiped, has missed versions, or finds a file damaged | It copies them from its peers or the archive, newest first. `labeljoin_model_history_missing_files` falls to 0. Meanwhile a request fetches its own version |
+| No peer has the version, and the coordinators are down | The requests for it get 503 |
+| The disk is nearly full | The scorer leaves the space to the log, and fetches a version on each use |
+| A version has waited 10 s behind others | Its requests get 503 |

@@ -42,3 +42,14 @@ A backtest needs the newest version for an old payment, so it says so with `mode
 - A payment that 0.3.1 backfilled gets another score if it is sent again without `model_version`. Its examples keep the first record.
 - Scorers of two zones that hear of no new version cannot tell that from an outage of the trainer and the coordinators, in which promise 5 requires an answer. They use their last version for current requests. [An old one gets 503](../runs/check-0.4-scores-and-labels.md#finds).
 - The join no longer slows a backfill, so a large one grows the log until the join has caught up.
+
+## The cases of release 0.4.0
+
+| Situation | Result |
+|---|---|
+| An old request names a version | That version scores it. The merchant features are missing if the version was trained on data after the `event_time` |
+| It names an unknown version, or an expired one | 404, or 410. Without a controller it gets 503, unless the other scorers prove that its number is above the newest |
+| A request that is not old names a version | 400 |
+| An old request's version cannot be loaded | 503, never another version |
+| A scorer cannot load the current version | Current requests get its last one, which the record's `model_version` names. If it can load none, they get 503, never version 0 |
+| A scorer reaches no controller, and scorers of two zones do not answer it | It may lack a version. Current requests get its last one. An old request whose `event_time` lies in that outage gets 503; after a restart, so does any from its newest version on |

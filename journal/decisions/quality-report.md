@@ -27,7 +27,7 @@ The weights first depended on the models' scores, and now depend on features; `c
 | Half of an unseen fraud in each interval, of the period's typical size | The challenger's average precision had 83% to 93% coverage. Taking the size from the reported frauds' third moment too gave 87% to 92%, and every miss but one was too low: the rare slow fraud at the top of the ranking is absent from exactly the samples that need it |
 | That size from each payment's own fitted weight | The gain in average precision had intervals of 0.29 for an error of 0.021. A term that occurs in one sample of a thousand dominated the third moment |
 | The size limited to one predicted standard deviation | 0.13. On seeds 1000 to 1199 with 8,000 payments a day, the served model's average precision still had 88.5%, all misses too low |
-| Its upper limit on a logarithmic scale | The table in `docs/quality.md`, on seeds that no step had used |
+| Its upper limit on a logarithmic scale | [The table below](#coverage-and-cost), on seeds that no step had used |
 
 On a cluster of 8 days, the log loss gain had 46% coverage: it was 0.0002 for a true 0.0046, since no chargeback had arrived. No data shows which model the late labels favor, so gains are null while the prior supplies over a third of the labels.
 
@@ -61,4 +61,37 @@ The report has its own scan. Each partition counts the rows of the overlapping b
 Regular intervals keep `payment_count` within a block for each partition; a random choice of 2,000 blocks would be 2% off. The intervals treat the sampled rows as independent, which understates the error of a burst that fills single blocks.
 
 With a model of 500 trees, half of the stack samples of a 20 s report were in scoring single records, so records are now scored in batches of 64. Reports took 19.6 to 21.6 s before, and 13.3 to 29.9 s after, on a VM
-whose host took a varying share of the CPU. The two were not timed alternately, so the gain is not established. Three of the five latency runs in `docs/quality.md` are from before that change.
+whose host took a varying share of the CPU. The two were not timed alternately, so the gain is not established. Three of the five latency runs [below](#coverage-and-cost) are from before that change.
+
+## Coverage and cost
+
+These simulations have 2.3% fraud, of which a tenth more is reversed, and declines from a score of 0.2. The challenger is better at fraud that is reported after weeks. The first row and the last three have 200 seeds and the others 60, each with 42 to 54 figures of two models and a segment.
+Unless it says otherwise, there are 8,000 payments a day, 90 days of history and 5% exploration, and the period is 1 to 8 days old.
+
+| Scenario | Coverage of the 95% intervals: lowest, mean | Seeds in which the challenger has the lower log loss |
+|---|---|---|
+| As above | 91%, 98.1% | 200 |
+| The last 30 days, sampled 1 in 8 | 92%, 97.4% | 60 |
+| 1% exploration | 95%, 98.7% | 60 |
+| 1,000 payments a day | 98%, 99.7% | 56 |
+| Declines without a policy, against the approved payments | 93%, 98.2% | 200 |
+| A cluster of 30 days | 98%, 99.7% | 200 |
+| A cluster of 8 days | 99%, 99.9% | The gains are null, since none of its extra fraud has been reported |
+
+```sh
+bin/mvn -q -pl :labeljoin-model -am test-compile
+"$(bin/find-jdk)/bin/java" -cp platform/core/target/classes:pipeline/model/target/classes:pipeline/model/target/test-classes labeljoin.learning.quality.CoverageRun 5000 200
+```
+
+A scorer computes one report at a time, on one background thread. A further call waits up to 30 s, and then gets 503. With 40 features, the joiners read blocks of at most 8 million rows of the period and 4 million earlier ones.
+Of those, the scorer keeps up to 25,000 frauds each, and about 250,000 other payments of the period. More features lower the limits on rows. A smaller period is read whole.
+
+Three nodes with 1 GiB heaps shared 3 vCPUs of a busy VM, and held 12.6 million imported payments of 40 features. The period was a month of 9 million, which is above the limit.
+
+| Measured | Result |
+|---|---|
+| `labeljoin quality --from TIME` | 6.7 and 11.2 s |
+| With `--model served`, a `--model` of 500 trees, `--by` and `--amount-feature` | 13.3 and 20.0 s, and 29.9 s just after a restart |
+| p99 of one connection's `/v1/score` calls to that scorer, in five such reports | 6 to 15 ms, against 4 to 19 ms just before. The slowest call took 32 to 64 ms, against 6 to 37 ms |
+
+A month of 100 million payments was not loaded. It reads about as many rows, and only its list of blocks is longer. Blocks in cold storage were not measured. These runs predate the delay fit on features.

@@ -3,7 +3,7 @@
 **In release 0.4.** Rounds and publishing work as described. A scorer now keeps [every retained version](old-requests.md), a late announcement is
 [postponed](../bugs/0.3.1/K14-version-announced-late.md), and [a joiner trains](expiry.md#trainings-copies) while no trainer is up.
 
-[The manual](../../docs/training.md) explains the design. This entry records the rules, constants and stored state that were chosen, for whoever changes them.
+[The manual](../../docs/learning.md#rounds) explains the design. This entry records the rules, constants and stored state that were chosen, for whoever changes them.
 
 ## Rounds
 

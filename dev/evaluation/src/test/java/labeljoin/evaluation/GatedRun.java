@@ -34,8 +34,8 @@ import labeljoin.learning.model.MerchantTable;
  * Plays a {@link FeedChangeStream} through the learner and the gate, in memory. The first {@link
  * #HISTORY_DAY_COUNT} days are loaded in one round.
  *
- * <p>Its {@code main} prints the figures of docs/gate.md. The arguments are lists of mixes, changes
- * and seeds, and the number of days after the change.
+ * <p>Its {@code main} prints the figures of journal/decisions/publication-gate.md. The arguments
+ * are lists of mixes, changes and seeds, and the number of days after the change.
  */
 final class GatedRun {
   /**
