@@ -8,7 +8,7 @@ info:
 
     A body may have any Content-Type. A leap second counts as the millisecond before it, and replies use UTC. In a path or a query, + is a plus sign.
     1.0 and 1e3 are integers. Invalid UTF-8, a lone surrogate, a repeated field, and an aggregate's name in features get 400.
-    A scorer that may have missed a change answers 503 to an unknown feature, partition or token.
+    A scorer that may have missed a change, as while no controller is up, answers 503 to an unknown feature, source, partition, window or token.
 
     Keep-alive, chunked bodies, Expect: 100-continue and pipelining work. Up to 1,024 pipelined scores of a connection run concurrently, and any other
     call runs alone. A client that shuts down its sending side still gets its replies; with TLS that needs version 1.3.
