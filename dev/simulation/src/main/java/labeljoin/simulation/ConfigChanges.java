@@ -27,6 +27,10 @@ import labeljoin.workload.api.Pipeline;
  */
 final class ConfigChanges {
   private static final long CALL_TIMEOUT_MILLIS = 2000;
+
+  /** A command takes 4 s while a live scorer cannot store it, as with a hung disk. */
+  private static final long RETRY_TIMEOUT_MILLIS = 5000;
+
   private static final long RETRY_MILLIS = 300;
   private static final long MAX_GAP_MILLIS = 4000;
 
@@ -62,7 +66,8 @@ final class ConfigChanges {
   void start(SimulatedClients clients) {
     if (!pending.isEmpty()) {
       simulator.scheduleMillis(
-          random.nextLong(MAX_GAP_MILLIS), () -> sendNext(clients, simulator.getEventTime()));
+          random.nextLong(MAX_GAP_MILLIS),
+          () -> sendNext(clients, simulator.getEventTime(), CALL_TIMEOUT_MILLIS));
     }
   }
 
@@ -96,14 +101,14 @@ final class ConfigChanges {
     return scorer.services().state().getConfig(scorer.services().context());
   }
 
-  private void sendNext(SimulatedClients clients, long firstSendTime) {
+  private void sendNext(SimulatedClients clients, long firstSendTime, long timeoutMillis) {
     ConfigChange change = pending.element();
     // Without a deadline, a paused scorer could relay an earlier retention after the last one.
     long deadline = simulator.getEventTime() + toEventDuration(CALL_TIMEOUT_MILLIS);
     cluster
         .call(
             cluster.chooseScorer(),
-            CALL_TIMEOUT_MILLIS,
+            timeoutMillis,
             scorer ->
                 sendCommand(scorer.admin().withDeadline(deadline), change)
                     .thenApply(_ -> getConfig(scorer)))
@@ -116,7 +121,8 @@ final class ConfigChanges {
                         finishChange(clients, config, firstSendTime);
                       } else if (((ServiceException) failure).getCode() == ErrorCode.UNAVAILABLE) {
                         simulator.scheduleMillis(
-                            RETRY_MILLIS, () -> sendNext(clients, firstSendTime));
+                            RETRY_MILLIS,
+                            () -> sendNext(clients, firstSendTime, RETRY_TIMEOUT_MILLIS));
                       } else {
                         throw new AssertionError(
                             "VALID_INPUT: " + change + ": " + failure.getMessage(), failure);
