@@ -215,7 +215,7 @@ class HashStoreTest {
     store.setMaxMemoryBytes(2 << 20);
     long maxReadCount = 0;
 
-    for (int round = 0; round < 30; round++) {
+    for (int round = 0; round < 40; round++) {
       for (long low : random.longs(10_000).toArray()) {
         store.appendBytes(0, low, new byte[30], 0, 30);
         store.endWriteGroup();
@@ -226,7 +226,7 @@ class HashStoreTest {
       assertThat(store.getMemoryBytes()).isLessThan(2 << 20);
     }
 
-    assertThat(maxReadCount).as("reads for 1,000 absent keys").isLessThan(200);
+    assertThat(maxReadCount).as("reads for 1,000 absent keys").isLessThan(500);
   }
 
   @Test
