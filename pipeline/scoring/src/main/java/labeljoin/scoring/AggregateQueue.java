@@ -14,12 +14,12 @@ import labeljoin.core.runtime.Lease;
 /**
  * The requests of one event loop that wait for their aggregates. Not thread-safe.
  *
- * <p>Only a window of them is in progress, so the copies' queues stay far shorter than the
- * deadline. The others wait here, encoded, and those of bulk loads wait longest. If a backlog
- * lasts, new requests are shed: they get no values and cost the copies no read.
+ * <p>Only a {@linkplain AggregateWindow window} of them is in progress, so the copies' queues stay
+ * shorter than the deadline. The others wait here, encoded, and those of bulk loads wait longest.
+ * If a backlog lasts, new requests are shed: they get no values and cost the copies no read.
  */
 final class AggregateQueue {
-  static final int WINDOW_REQUEST_COUNT = 512;
+
   private static final int MAX_BATCH_SIZE = 128;
 
   /** The burst of callers that have asked to wait on overload may last this many deadlines. */
@@ -37,14 +37,17 @@ final class AggregateQueue {
 
   /** The batches that were sent together. */
   private static final class Round {
+    final long startMillis;
     int remainingBatchCount;
 
-    Round(int batchCount) {
+    Round(long startMillis, int batchCount) {
+      this.startMillis = startMillis;
       remainingBatchCount = batchCount;
     }
   }
 
   private final Aggregates aggregates;
+  private final Clock clock;
   private final Runnable flusher;
   private final Executor executor;
   private final Sink sink;
@@ -54,7 +57,7 @@ final class AggregateQueue {
   private final AggregateBacklog backlog;
 
   private final AggregateBacklog bulkBacklog;
-  private int windowCount;
+  private final AggregateWindow window;
   private int shedCount;
   private boolean hasEndedRound;
 
@@ -68,6 +71,8 @@ final class AggregateQueue {
     flusher = aggregates.createFlusher();
     this.executor = executor;
     this.sink = sink;
+    this.clock = clock;
+    window = new AggregateWindow(clock, aggregates.getDeadlineMillis());
     backlog = new AggregateBacklog(clock, aggregates.getDeadlineMillis());
     bulkBacklog = new AggregateBacklog(clock, BULK_DEADLINE_COUNT * aggregates.getDeadlineMillis());
   }
@@ -78,7 +83,7 @@ final class AggregateQueue {
 
   /** Returns whether no request waits for its aggregates. */
   boolean isEmpty() {
-    return windowCount == 0;
+    return window.isEmpty();
   }
 
   /**
@@ -102,7 +107,7 @@ final class AggregateQueue {
   }
 
   boolean isWindowFull() {
-    return windowCount == WINDOW_REQUEST_COUNT;
+    return window.isFull();
   }
 
   /** Returns whether the next request must go on without values, and if so counts it. */
@@ -119,7 +124,7 @@ final class AggregateQueue {
     }
     unsent.getLast().batch.addRecord(request.record);
     unsent.getLast().requests.add(request);
-    windowCount++;
+    window.addRequest();
   }
 
   /** Calls {@code decoder} once the window has room for its request. */
@@ -129,12 +134,16 @@ final class AggregateQueue {
 
   void sendBatches() {
     if (!unsent.isEmpty()) {
-      Round round = new Round(unsent.size());
+      Round round = new Round(clock.getMonotonicMillis(), unsent.size());
       for (Pending pending : unsent) {
         pending
             .batch
             .submit()
-            .thenAccept(lease -> executor.execute(() -> finishBatch(pending, round, lease)));
+            .thenAccept(
+                lease -> {
+                  long endMillis = clock.getMonotonicMillis();
+                  executor.execute(() -> finishBatch(pending, round, lease, endMillis));
+                });
       }
       unsent.clear();
       flusher.run();
@@ -145,9 +154,10 @@ final class AggregateQueue {
     }
   }
 
-  private void finishBatch(Pending pending, Round round, Lease lease) {
+  private void finishBatch(Pending pending, Round round, Lease lease, long endMillis) {
     hasEndedRound |= --round.remainingBatchCount == 0;
-    windowCount -= pending.requests.size();
+    window.removeRequests(
+        pending.requests.size(), round.startMillis, endMillis - round.startMillis);
     if (!backlog.isEmpty() || !bulkBacklog.isEmpty()) {
       fillWindow(backlog);
       fillWindow(bulkBacklog);

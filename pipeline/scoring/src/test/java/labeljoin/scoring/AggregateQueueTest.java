@@ -60,6 +60,24 @@ final class AggregateQueueTest {
     assertThat(copies.shedCount).isZero();
   }
 
+  /** The whole window would wait for 512 ms, which is beyond the deadline. */
+  @Test
+  void theWindowShrinksToWhatSlowCopiesAnswerInTimeAndGrowsAgain() {
+    copies.capacity = 1;
+    runForMillis(5000, 3);
+    resetCounts();
+    runForMillis(5000, 3);
+
+    assertThat(answeredCount).isGreaterThan(4500);
+    assertThat(maxWaitMillis).isLessThan(200);
+
+    copies.capacity = CAPACITY;
+    runForMillis(200, CAPACITY / 2);
+    resetCounts();
+    runForMillis(1000, CAPACITY * 9 / 10);
+    assertThat(copies.shedCount).isZero();
+  }
+
   @Test
   void oneLargeCallIsNotShed() {
     addCall(false, 1000 * CAPACITY);
@@ -93,7 +111,7 @@ final class AggregateQueueTest {
 
     assertThat(answeredBulkCount).isEqualTo(300 * CAPACITY);
     assertThat(copies.shedCount).isZero();
-    assertThat(maxWaitMillis).isLessThan(2 * AggregateQueue.WINDOW_REQUEST_COUNT / CAPACITY);
+    assertThat(maxWaitMillis).isLessThan(2 * AggregateWindow.MAX_REQUEST_COUNT / CAPACITY);
   }
 
   @Test
@@ -158,10 +176,11 @@ final class AggregateQueueTest {
   private final class Copies implements Aggregates {
     private final Queue<SentBatch> sentBatches = new ArrayDeque<>();
     private int credit;
+    int capacity = CAPACITY;
     int shedCount;
 
     void answerBatches() {
-      credit = sentBatches.isEmpty() ? 0 : credit + CAPACITY;
+      credit = sentBatches.isEmpty() ? 0 : credit + capacity;
       while (!sentBatches.isEmpty() && sentBatches.element().requestCount <= credit) {
         credit -= sentBatches.element().requestCount;
         sentBatches.remove().result.complete(new Lease(clock, 0));
