@@ -145,6 +145,21 @@ class AggregateCallTest {
     assertThat(fixture.readAggregates("later").getFirst()).containsEntry("merchant_count", 261.0);
   }
 
+  @Test
+  void whileANodeIsDownAShortStallOfTheRepairsMakesNoValueMissing() {
+    scorers.get(2).kill();
+    simulator.runForMillis(5000);
+    simulator
+        .getNetwork()
+        .setFilter((_, _, endpoint, _) -> endpoint.name().equals("aggregates.sync"));
+    simulator.runForMillis(400);
+    sendMerchantPayment(scorers.getFirst(), "stalled");
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    fixture.applyCuts();
+
+    assertThat(fixture.readAggregates("stalled").getFirst()).containsKey("merchant_count");
+  }
+
   private void sendMerchantPayment(SimulatedMachine scorer, String id) {
     score(scorer, createRequest(id, simulator.getEventTime(), "large", id, 1, 0));
   }

@@ -25,7 +25,7 @@ final class PeerLink {
   /** While the copy is read, a request follows as soon as the covered time is this old. */
   private static final long REFRESH_AGE_MILLIS = 40;
 
-  /** A copy that is further behind refuses at once, and does not let a read wait. */
+  /** A large key's values may lack the last second after a failure. */
   private static final long MAX_LAG_MILLIS = 900;
 
   private static final long UNKNOWN_CUT = Long.MAX_VALUE;
@@ -75,6 +75,17 @@ final class PeerLink {
   /** Returns whether each side could answer without the third copy, or the peer is unreachable. */
   boolean isStartComplete() {
     return hasLastCallFailed || (peerCoveredPosition >= 0 && isInSync(copy.getAppliedCut()));
+  }
+
+  /** Returns whether the peer has failed by the controller's view and by this link's. */
+  boolean isPeerDown() {
+    return hasLastCallFailed
+        && !context
+            .state()
+            .getMembership()
+            .findMember(peerId)
+            .map(member -> member.up())
+            .orElse(true);
   }
 
   /** It needs no lease, since it says nothing of the peer's later batches. */

@@ -165,6 +165,8 @@ final class SlotCopy {
       return;
     }
     long coveredMillis = Long.MIN_VALUE;
+    // After a failure the tolerance is the lease's, since no second link can replace a slow one.
+    boolean isLeaseSufficient = links.stream().anyMatch(PeerLink::isPeerDown) && isInSync();
     for (PeerLink link : links) {
       if (isInSync(link)) {
         coveredMillis = Math.max(coveredMillis, link.refreshCoveredMillis());
@@ -175,7 +177,8 @@ final class SlotCopy {
     for (WaitingRead read; (read = waitingReads.peekFirst()) != null; waitingReads.removeFirst()) {
       if (read.arrivalMillis < minArrivalMillis) {
         read.result.completeExceptionally(createRefusal("not in sync"));
-      } else if (coveredMillis > read.arrivalMillis - MAX_LARGE_KEY_LAG_MILLIS) {
+      } else if (isLeaseSufficient
+          || coveredMillis > read.arrivalMillis - MAX_LARGE_KEY_LAG_MILLIS) {
         startAnswers(read.batch, read.result);
       } else {
         return;
