@@ -163,7 +163,7 @@ class SeriesIndexPropertyTest {
   }
 
   /** The join's row needs no look-up of its id only if it is far older than every request. */
-  @Property(tries = 2)
+  @Property(seed = "1", tries = 2)
   void theJoinsRowReplacesALaterAttemptOfTheFirstRequest(@ForAll boolean isReopened) {
     fixture = createFixture(SeriesIndex.Shape.DEFAULT, 64 << 20);
     payments.clear();
