@@ -1,5 +1,6 @@
 package labeljoin.simulation;
 
+import labeljoin.learning.trainer.Reproduction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -365,7 +366,7 @@ public final class Simulation {
 
   private static void checkReproducibility(SimulatedCluster cluster) {
     int version = cluster.readStatus().modelVersion();
-    ModelAdmin.Reproduction reproduction =
+    Reproduction reproduction =
         cluster.callUntilAvailable(
             scorer -> {
               NodeServices services = scorer.services();

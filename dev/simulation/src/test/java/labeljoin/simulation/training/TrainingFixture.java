@@ -2,6 +2,7 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import labeljoin.learning.trainer.Reproduction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,7 +107,7 @@ final class TrainingFixture {
   }
 
   void assertReproducible(int version) {
-    ModelAdmin.Reproduction reproduction = runAdminCommand(admin -> admin.reproduce(version));
+    Reproduction reproduction = runAdminCommand(admin -> admin.reproduce(version));
     assertThat(reproduction.actualSha256()).isEqualTo(reproduction.expectedSha256());
   }
 

@@ -48,7 +48,7 @@ import labeljoin.storage.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link PartitionStore} on a store loop, from one checkpoint until it is closed or fails.
+ * Applies cuts to one {@link PartitionStore} on a store loop, from one checkpoint until it is closed or fails.
  * The methods may be called from any thread: they queue work on that loop.
  */
 final class PartitionRunner implements CutFeed.Sink {
@@ -79,8 +79,8 @@ final class PartitionRunner implements CutFeed.Sink {
   private final StoreOptions options;
   private final Listener listener;
   private final CheckpointPolicy policy;
-  private final ScanCursors scanCursors;
-  private final LongConsumer checkpointCount;
+  private final CheckpointWriter checkpoints;
+  private final PartitionQueries queries;
   private final LongConsumer appliedByteCount;
   private final ArrayDeque<Long> heldLabelCounts = new ArrayDeque<>();
   private final AtomicLong finishedTaskCount = new AtomicLong();
@@ -99,9 +99,6 @@ final class PartitionRunner implements CutFeed.Sink {
   private volatile @Nullable String readProblem;
   private volatile @Nullable String transferProblem;
   private volatile @Nullable String postponingWindow;
-  private CheckpointPointer newestCheckpoint;
-  private @Nullable String parentCatalogName;
-  private List<String> proposedNames = List.of();
   private boolean maintenanceScheduled;
 
   PartitionRunner(
@@ -117,8 +114,7 @@ final class PartitionRunner implements CutFeed.Sink {
     this.listener = listener;
     updates = new TimeSlicedQueue<>(context.getClock(), loop, this::runUpdate);
     epoch = assignment.epoch();
-    newestCheckpoint = assignment.checkpoint();
-    committedCut = newestCheckpoint.cut();
+    committedCut = assignment.checkpoint().cut();
     RandomGenerator random = context.createRandom();
     storeId = random.nextLong();
     String filePrefix = assignment.range().startSlot() + "-" + HexFormat.of().toHexDigits(storeId);
@@ -139,17 +135,14 @@ final class PartitionRunner implements CutFeed.Sink {
                         bucket.uploadNamePrefix(),
                         () -> loop.execute(this::scheduleMaintenance)));
     policy = new CheckpointPolicy(context, state::getMembership);
-    scanCursors = new ScanCursors(context, random, this);
+    checkpoints = new CheckpointWriter(context, options, assignment.checkpoint());
+    queries = new PartitionQueries(context, random, this);
     appliedByteCount =
         context
             .getMetrics()
             .addCounter(
                 "join_applied_bytes_total",
                 "Bytes of log entries applied by this node's partitions.");
-    checkpointCount =
-        context
-            .getMetrics()
-            .addCounter("join_checkpoints_total", "Checkpoints written by this node's partitions.");
   }
 
   /** Opens the assignment's checkpoint; {@code catalog} is null if that is empty. */
@@ -158,12 +151,13 @@ final class PartitionRunner implements CutFeed.Sink {
         () ->
             runGuarded(
                 () -> {
+CheckpointPointer checkpoint = checkpoints.getNewestCheckpoint();
                   store =
                       catalog == null
-                          ? PartitionStore.createEmpty(options, newestCheckpoint.cut())
+                          ? PartitionStore.createEmpty(options, checkpoint.cut())
                           : PartitionStore.open(options, catalog.manifestName());
-                  store.dropLostObjects(newestCheckpoint.listLostKeys());
-                  store.setLastLegacyCut(newestCheckpoint.lastLegacyCut());
+                  store.dropLostObjects(checkpoint.listLostKeys());
+                  store.setLastLegacyCut(checkpoint.lastLegacyCut());
 
                   heldLabelCounts.add(store.getHeldLabelCount());
                   publishReport(store);
@@ -180,8 +174,8 @@ final class PartitionRunner implements CutFeed.Sink {
         () -> {
           updates.resume();
           finishedTaskCount.incrementAndGet();
-          scanCursors.removeIdleCursors();
-          if (scanCursors.isEmpty()) {
+          queries.removeIdleScans();
+          if (!queries.hasOpenScans()) {
             closeStore();
           }
         });
@@ -329,92 +323,42 @@ final class PartitionRunner implements CutFeed.Sink {
           recordHeldLabelCount(openStore);
           boolean isBackupCut = openStore.getAppliedCut() == JoinBackup.getBackupCut(state);
           if (isBackupCut) {
-            writeSnapshot(openStore, cutHash);
+            listener.onSnapshot(checkpoints.writeSnapshot(openStore, cutHash));
           }
           publishReport(openStore);
           boolean lacksSpace =
               policy.isCheckpointNeededForSpace(getRange(), context.getDisk().getUsableBytes());
           if (!isBackupCut
-              && newestCheckpoint.cut() <= committedCut
+              && checkpoints.getNewestCheckpoint().cut() <= committedCut
               && (lacksSpace
                   || policy.isCheckpointDue(openStore.getAppliedCut() <= getJoinedCut()))) {
-            writeCheckpoint(openStore, cutHash);
+            checkpoints.writeCheckpoint(openStore, cutHash);
+policy.recordCheckpoint();
             publishReport(openStore);
           }
           if (lacksSpace) {
             // Further cuts could fill the disk before the checkpoints of the peers are copied.
-            awaitedCut = newestCheckpoint.cut();
+            awaitedCut = checkpoints.getNewestCheckpoint().cut();
           }
-          scanCursors.removeIdleCursors();
+          queries.removeIdleScans();
           scheduleMaintenance();
         },
         onApplied);
   }
 
-  /**
-   * Runs {@code query} on the store, or fails with {@code UNAVAILABLE} unless that is open and has
-   * applied {@code cut}. A query that waits for the bucket is run again, and fails if the read
-   * does.
-   */
-  <T> CompletableFuture<T> submitQuery(long cut, Function<PartitionStore, T> query) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    loop.execute(() -> completeQuery(cut, query, result));
-    return result;
+  PartitionQueries getQueries() {
+    return queries;
   }
 
-  private <T> void completeQuery(
-      long cut, Function<PartitionStore, T> query, CompletableFuture<T> result) {
-    try {
-      result.complete(runQuery(cut, query));
-    } catch (ServiceException failure) {
-      result.completeExceptionally(failure);
-    } catch (ReadPendingException pending) {
-      loop.onComplete(
-          pending.getRead(),
-          _ -> completeQuery(cut, query, result),
-          failure -> result.completeExceptionally(createBucketFailure(failure)));
-    }
-  }
-
-  /** A missing object must not reach a client as {@code NOT_FOUND}. */
-  static ServiceException createBucketFailure(ServiceException cause) {
-    return ServiceException.unavailable("cold storage failed: " + cause.getMessage());
-  }
-
-  /** Like {@link #submitQuery}, on the store loop; it passes on a {@link ReadPendingException}. */
-  <T> T runQuery(long cut, Function<PartitionStore, T> query) {
-    String partition = "join partition " + PartitionTable.formatRange(getRange());
-    if (store == null || store.getAppliedCut() < cut) {
-      throw ServiceException.unavailable(
-          partition + " has not applied cut " + cut + " on node " + context.getSelf().id());
-    }
-    try {
-      return query.apply(store);
-    } catch (CorruptDataException | UncheckedIOException e) {
-      fail(e);
-      throw ServiceException.unavailable(partition + " is being repaired: " + e.getMessage());
-    }
-  }
-
-  CompletableFuture<QueryProtocol.Page> readPage(
-      QueryProtocol.ScanRequest request, QueryProtocol.PagePosition position, int storeCount) {
-    return loop.submit(() -> scanCursors.readPage(request, position, storeCount))
-        .thenCompose(page -> page);
-  }
-
-  void renewScan(long scanId) {
-    loop.execute(() -> scanCursors.renewCursor(scanId));
-  }
-
-  void closeScan(long scanId) {
-    loop.execute(() -> scanCursors.removeCursor(scanId));
+  @Nullable PartitionStore findOpenStore() {
+    return store;
   }
 
   /** Returns the files that the store uses, and those of its last proposal. */
   CompletableFuture<List<String>> listFilesInUse() {
     return loop.submit(
         () -> {
-          List<String> names = new ArrayList<>(proposedNames);
+          List<String> names = new ArrayList<>(checkpoints.getProposedNames());
           if (store != null) {
             names.addAll(store.getFilesInUse());
           }
@@ -452,7 +396,8 @@ final class PartitionRunner implements CutFeed.Sink {
     }
   }
 
-  private void fail(RuntimeException cause) {
+  /** Closes the store after a damaged file or an I/O error. Call it on the store loop. */
+  void fail(RuntimeException cause) {
     closeStore();
     listener.onFailure(this, cause);
   }
@@ -488,65 +433,9 @@ final class PartitionRunner implements CutFeed.Sink {
             openStore.getAppliedCut(),
             heldLabelCounts.stream().mapToLong(Long::longValue).toArray(),
             openStore.getPredictionCount(),
-            newestCheckpoint,
-            parentCatalogName);
+            checkpoints.getNewestCheckpoint(),
+            checkpoints.getParentCatalogName());
     listener.onProgress(this);
-  }
-
-  private FileRef writeCatalog(CheckpointCatalog catalog, long cut) {
-    byte[] content = catalog.encode();
-    FileRef file = FileRef.of(options.filePrefix() + "-" + cut + ".catalog", content);
-    context.getDisk().writeAtomically(CheckpointReplica.DIRECTORY + "/" + file.name(), content);
-    return file;
-  }
-
-  /**
-   * Writes a checkpoint that is never proposed, so it need not wait for the previous one's commit.
-   */
-  private void writeSnapshot(PartitionStore openStore, long cutHash) {
-    long cut = openStore.getAppliedCut();
-    CheckpointCatalog catalog = CheckpointCatalog.of(openStore.writeCheckpoint());
-    List<PartitionSnapshot.ColdObjects> coldFiles =
-        catalog.listColdFiles().stream()
-            .map(
-                file ->
-                    new PartitionSnapshot.ColdObjects(
-                        file.id().getKeyPrefix(),
-                        file.partCount(),
-                        new FileRef(
-                            file.source().name(), file.source().size(), file.source().checksum())))
-            .toList();
-    listener.onSnapshot(
-        new PartitionSnapshot(
-            getRange().startSlot(),
-            getRange().endSlot(),
-            context.getSelf().id(),
-            cut,
-            cutHash,
-            writeCatalog(catalog, cut),
-            catalog.files(),
-            coldFiles,
-            openStore.getHeldLabelCount(),
-            openStore.getPredictionCount()));
-  }
-
-  private void writeCheckpoint(PartitionStore openStore, long cutHash) {
-    Checkpoint checkpoint = openStore.writeCheckpoint();
-    CheckpointCatalog catalog = CheckpointCatalog.of(checkpoint);
-    FileRef catalogFile = writeCatalog(catalog, checkpoint.cut());
-    proposedNames =
-        Stream.concat(catalog.files().stream(), Stream.of(catalogFile)).map(FileRef::name).toList();
-    parentCatalogName = newestCheckpoint.getCatalogName();
-    newestCheckpoint =
-        new CheckpointPointer(
-                checkpoint.cut(),
-                cutHash,
-                catalogFile,
-                catalog.files().stream().mapToLong(FileRef::size).sum(),
-                checkpoint.coldFiles().stream().mapToLong(file -> file.source().size()).sum())
-            .withLastLegacyCut(newestCheckpoint.lastLegacyCut());
-    policy.recordCheckpoint();
-    checkpointCount.accept(1);
   }
 
   private void scheduleMaintenance() {

@@ -42,14 +42,14 @@ final class QueryServer {
         QueryProtocol.RENEW_SCAN,
         loop,
         (_, request) -> {
-          partitions.listOpenStores().forEach(runner -> runner.renewScan(request.scanId()));
+          partitions.listOpenStores().forEach(runner -> runner.getQueries().renewScan(request.scanId()));
           return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
         });
     network.serve(
         QueryProtocol.CLOSE_SCAN,
         loop,
         (_, request) -> {
-          partitions.listOpenStores().forEach(runner -> runner.closeScan(request.scanId()));
+          partitions.listOpenStores().forEach(runner -> runner.getQueries().closeScan(request.scanId()));
           return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
         });
   }
@@ -70,7 +70,7 @@ final class QueryServer {
   private CompletableFuture<JoinReader.History> lookUp(QueryProtocol.LookUpRequest request) {
     BlockReads reads = new BlockReads(0);
     return getRunner(request.range())
-        .submitQuery(
+        .getQueries().submitQuery(
             Math.max(request.cut(), getErasureCut()),
             store -> store.lookUp(request.requestId(), request.cut(), request.maxBytes(), reads));
   }
@@ -78,7 +78,7 @@ final class QueryServer {
   private CompletableFuture<JoinReader.IdUses> lookUpUses(QueryProtocol.LookUpRequest request) {
     BlockReads reads = new BlockReads(0);
     return getRunner(request.range())
-        .submitQuery(
+        .getQueries().submitQuery(
             request.cut(), store -> store.lookUpUses(request.requestId(), request.cut(), reads));
   }
 
@@ -108,9 +108,9 @@ final class QueryServer {
         position.pageIndex() == 0 && request.query().kind().isExport() ? getErasureCut() : 0;
     return erasureCut > request.query().cut()
         ? runner
-            .submitQuery(erasureCut, _ -> true)
-            .thenCompose(_ -> runner.readPage(request, position, storeCount))
-        : runner.readPage(request, position, storeCount);
+            .getQueries().submitQuery(erasureCut, _ -> true)
+            .thenCompose(_ -> runner.getQueries().readPage(request, position, storeCount))
+        : runner.getQueries().readPage(request, position, storeCount);
   }
 
   /** A store that replays the log would otherwise show erased rows as of an earlier cut. */

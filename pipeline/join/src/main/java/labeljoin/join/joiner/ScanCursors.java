@@ -204,7 +204,7 @@ final class ScanCursors {
     OpenCursor(QueryProtocol.ScanRequest request, ScanType<T> type) {
       this.request = request;
       this.type = type;
-      cursor = runner.runQuery(request.query().cut(), store -> type.opener().apply(store, request));
+      cursor = runner.getQueries().runQuery(request.query().cut(), store -> type.opener().apply(store, request));
     }
 
     boolean isFinished() {
@@ -285,7 +285,7 @@ final class ScanCursors {
             if (bucketFailure != null
                 && clock.getMonotonicMillis() - failingSinceMillis > BUCKET_TIMEOUT_MILLIS) {
               // The cursor stays, so that a repeated request gets this cause too.
-              page.completeExceptionally(PartitionRunner.createBucketFailure(bucketFailure));
+              page.completeExceptionally(PartitionQueries.createBucketFailure(bucketFailure));
             } else {
               fillPage(writer, deadlineMillis);
             }
@@ -310,7 +310,7 @@ final class ScanCursors {
         } else {
           items.clear();
           nextItemIndex = 0;
-          exhausted = !runner.runQuery(request.query().cut(), _ -> cursor.readPage(items));
+          exhausted = !runner.getQueries().runQuery(request.query().cut(), _ -> cursor.readPage(items));
         }
       }
     }

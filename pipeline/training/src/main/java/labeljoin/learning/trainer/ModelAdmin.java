@@ -67,15 +67,6 @@ import org.jspecify.annotations.Nullable;
  * thread, and fail with a {@link ServiceException}.
  */
 public final class ModelAdmin {
-  /**
-   * The result of training a version again.
-   *
-   * @param actualSha256 null if the last round gave no candidate
-   * @param roundCount the rounds trained, from the newest base checkpoint before the version
-   */
-  public record Reproduction(
-      int version, String expectedSha256, @Nullable String actualSha256, long roundCount) {}
-
   private static final String ROLLBACK_NOTE = "rollback_of";
   private static final String PIN_NOTE = "pin_of";
 
@@ -85,8 +76,8 @@ public final class ModelAdmin {
   private final VersionReader versions;
   private final CandidateReader candidates;
   private final ModelCopier files;
+  private final VersionReproducer reproducer;
   private final long deadline;
-  private boolean reproducing;
 
   public ModelAdmin(
       NodeContext context, ClusterState state, Cuts cuts, JoinReader joinReader, Archive archive) {
@@ -98,6 +89,7 @@ public final class ModelAdmin {
     versions = new VersionReader(state, archive, loop);
     candidates = new CandidateReader(state, archive, loop);
     files = new ModelCopier(archive, scope);
+    reproducer = new VersionReproducer(services, scope);
     deadline = TimedCommand.NO_DEADLINE;
   }
 
@@ -108,6 +100,7 @@ public final class ModelAdmin {
     versions = other.versions;
     files = other.files;
     candidates = other.candidates;
+    reproducer = other.reproducer;
     this.deadline = deadline;
   }
 
@@ -353,16 +346,7 @@ public final class ModelAdmin {
 
   /** Trains {@code version} again on this node from its committed rounds. It changes nothing. */
   public CompletableFuture<Reproduction> reproduce(int version) {
-    return runOnLoop(
-        () -> {
-          if (reproducing) {
-            throw TrainingProtocol.createConflict("this node is already reproducing a version");
-          }
-          reproducing = true;
-          return readVersion(version)
-              .thenCompose(this::trainAgain)
-              .whenComplete((_, _) -> reproducing = false);
-        });
+    return runOnLoop(() -> reproducer.reproduceVersion(() -> readVersion(version)));
   }
 
   private boolean isEffectiveSoon(Manifest manifest) {
@@ -457,50 +441,6 @@ public final class ModelAdmin {
             TrainingProtocol.PUBLISH_CHOSEN,
             new PublishChosen(parent.getNumber(), candidate, parent.commandNumber(), deadline))
         .thenApply(PublishedVersion::manifest);
-  }
-
-  private CompletableFuture<Reproduction> trainAgain(PublishedVersion version) {
-    if (version.manifest().notes().containsKey(ImportedModel.FORMAT_NOTE)) {
-      throw TrainingProtocol.createConflict(
-          "cannot reproduce model version %d: it was imported, not trained here"
-              .formatted(version.getNumber()));
-    }
-    RoundRunner runner =
-        new RoundRunner(services.context(), services.state(), services.joinReader(), scope);
-    AtomicReference<RoundResult.@Nullable Candidate> lastCandidate = new AtomicReference<>();
-    return scope
-        .callController(
-            TrainingProtocol.FIND_RECOVERY_POINT, new RecoveryQuery(version.sourceRound()))
-        .thenCompose(
-            point ->
-                runner
-                    .restore(services.archive(), point.checkpoint())
-                    .thenCompose(
-                        _ ->
-                            runner.replay(
-                                version.sourceRound(),
-                                finished -> {
-                                  requireSameLearner(version, finished.round());
-                                  lastCandidate.set(finished.result().verdict().candidate());
-                                }))
-                    .thenApply(
-                        _ -> {
-                          RoundResult.Candidate candidate = lastCandidate.get();
-                          return new Reproduction(
-                              version.getNumber(),
-                              version.manifest().sha256(),
-                              candidate == null ? null : Sha256.computeHash(candidate.artifact()),
-                              version.sourceRound() - point.checkpoint().round());
-                        }));
-  }
-
-  private static void requireSameLearner(PublishedVersion version, TrainingRound round) {
-    if (round.learnerVersion() != Learner.VERSION) {
-      throw TrainingProtocol.createConflict(
-          "cannot reproduce model version %d: it depends on round %d, which learner version %d trained, and this node has learner version %d; use the release that trained it"
-              .formatted(
-                  version.getNumber(), round.number(), round.learnerVersion(), Learner.VERSION));
-    }
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> command) {

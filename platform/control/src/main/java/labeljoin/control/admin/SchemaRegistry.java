@@ -57,7 +57,6 @@ public final class SchemaRegistry {
   /** Holds the schema before such a change, until that is in effect. */
   private static final String PREVIOUS_KEY = KEY + "-previous";
 
-  private static final long FETCH_TIMEOUT_MILLIS = 500;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final Envelope ENVELOPE = new Envelope("LJSC", 3, 1);
 
@@ -122,80 +121,10 @@ public final class SchemaRegistry {
                 term.publish(StateKeys.SCHEMA, schema);
                 return CompletableFuture.completedFuture(true);
               }
-              return isUnannounced(schema)
-                  .thenCompose(
-                      unannounced -> {
-                        setSchema(
-                            unannounced
-                                ? undoChange(ENVELOPE.decode(previous, Schema.class), schema)
-                                : schema);
+return SchemaRecovery.recoverSchema(term, ENVELOPE.decode(previous, Schema.class), schema).thenCompose(recovered -> { setSchema(recovered);
                         return commitSchema().thenApply(_ -> true);
                       });
             });
-  }
-
-  /**
-   * Returns {@code previous}, with changes that cancel out. Scorers take the schema with more
-   * changes for the newer one.
-   */
-  private static Schema undoChange(Schema previous, Schema changed) {
-    List<Schema.Feature> result = new ArrayList<>();
-    for (Schema.Feature feature : previous.features()) {
-      List<Long> times = new ArrayList<>(feature.changeTimes());
-      int addedCount = changed.features().get(result.size()).changeTimes().size() - times.size();
-      times.addAll(
-          Collections.nCopies(2 * addedCount, times.isEmpty() ? Times.NONE : times.getLast()));
-      result.add(feature.withRetirement(feature.retired(), times));
-    }
-    return new Schema(
-        result,
-        new PolicySchedule(previous.policies().entries(), changed.policies().changeCount() + 1),
-        previous.configChanges());
-  }
-
-  /**
-   * Returns whether no scorer has the last change of {@code schema}. It waits until one has it, or
-   * scorers of two zones answer.
-   */
-  private CompletableFuture<Boolean> isUnannounced(Schema schema) {
-    NodeContext context = term.getContext();
-    Membership membership = term.get(StateKeys.MEMBERSHIP);
-    List<NodeSpec> scorers =
-        membership == null
-            ? context.getCluster().getInitialNodes(Role.SCORER)
-            : membership.getMembers(Role.SCORER).stream().map(Membership.Member::spec).toList();
-    long requiredZoneCount = Math.min(2, scorers.stream().map(NodeSpec::zone).distinct().count());
-    Set<String> answeringZones = new HashSet<>();
-    Set<String> holderIds = new HashSet<>();
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (NodeSpec scorer : scorers) {
-      calls.add(
-          context
-              .getNetwork()
-              .call(
-                  scorer.id(),
-                  AgentProtocol.FETCH_STATE_ENTRIES,
-                  new AgentProtocol.KnownVersions(Map.of()),
-                  FETCH_TIMEOUT_MILLIS,
-                  term.getLoop())
-              .thenAccept(
-                  update -> {
-                    answeringZones.add(scorer.zone());
-                    if (update.stateEntries().stream()
-                        .filter(entry -> entry.name().equals(StateKeys.SCHEMA.name()))
-                        .map(entry -> Codec.decode(entry.content(), Schema.class))
-                        .anyMatch(schema::equals)) {
-                      holderIds.add(scorer.id());
-                    }
-                  }));
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> !holderIds.isEmpty() || answeringZones.size() >= requiredZoneCount)
-        .thenCompose(
-            conclusive ->
-                conclusive
-                    ? CompletableFuture.completedFuture(holderIds.isEmpty())
-                    : createDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> isUnannounced(schema)));
   }
 
   /** Returns the configuration after every started change, committed or not. */
@@ -459,7 +388,7 @@ public final class SchemaRegistry {
   private CompletableFuture<Boolean> commitTimedChange(
       Schema previous, LongConsumer change, long leadMillis) {
     if (!term.isTimeKnown()) {
-      return createDelay(RETRY_DELAY_MILLIS)
+      return term.getLoop().createDelay(RETRY_DELAY_MILLIS)
           .thenCompose(_ -> commitTimedChange(previous, change, leadMillis));
     }
     NodeContext context = term.getContext();
@@ -476,7 +405,7 @@ public final class SchemaRegistry {
                 return commitTimedChange(previous, change, LEAD_MILLIS + elapsedMillis);
               }
               term.publish(StateKeys.SCHEMA, schema);
-              return createDelay(leadMillis - elapsedMillis + ClusterClock.MAX_SKEW_MILLIS)
+              return term.getLoop().createDelay(leadMillis - elapsedMillis + ClusterClock.MAX_SKEW_MILLIS)
                   .thenCompose(_ -> commitSchema())
                   .thenApply(_ -> true);
             });
@@ -492,12 +421,6 @@ public final class SchemaRegistry {
     policies = schema.policies();
     configChanges = schema.configChanges();
     config = config.applyChanges(configChanges);
-  }
-
-  private CompletableFuture<Boolean> createDelay(long delayMillis) {
-    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-    term.getLoop().scheduleMillis(delayMillis, () -> elapsed.complete(true));
-    return elapsed;
   }
 
   private int findIndex(String name) {

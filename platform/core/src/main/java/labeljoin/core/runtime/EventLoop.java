@@ -50,6 +50,13 @@ public interface EventLoop extends Executor {
     return scheduleMicros(delayMillis * 1000, task);
   }
 
+  /** Returns a future that completes on this loop after {@code delayMillis}. */
+  default CompletableFuture<Boolean> createDelay(long delayMillis) {
+    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+    scheduleMillis(delayMillis, () -> elapsed.complete(true));
+    return elapsed;
+  }
+
   /** Runs {@code task} every {@code periodMillis} until the node stops. */
   default void repeatMillis(long periodMillis, Runnable task) {
     scheduleMillis(

@@ -1,5 +1,6 @@
 package labeljoin.server.http;
 
+import labeljoin.learning.trainer.Reproduction;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
@@ -290,7 +291,7 @@ final class AdminRoutes {
   }
 
   private Reply reproduce(Request request) {
-    ModelAdmin.Reproduction result =
+    Reproduction result =
         Blocking.await(modelAdmin.reproduce(request.getPathVersion()), REPRODUCTION_TIMEOUT);
     return Reply.createJson(
         json -> {

@@ -98,13 +98,10 @@ public final class TrainingCoordinator implements ControllerModule {
     private final FeatureRetirement retirement;
     private final TrainerSelector selector;
     private final StoredValue<Assignment> assignment;
+    private final TrainingCommands commands;
     private final RecentScores recentScores = new RecentScores();
     private Report report;
     private long trainedCut;
-
-    /** Until then a command may still publish, and a version with new tables would refuse it. */
-    private long commandEndMillis;
-
     private long lastExpiryTime = Times.NONE;
 
     ActiveTerm(
@@ -124,7 +121,7 @@ public final class TrainingCoordinator implements ControllerModule {
           new ThresholdReviser(term, versions, thresholds, publisher, this::mayPublishAgain);
       retirement = new FeatureRetirement(term, state, archive);
       report = Report.createEmpty(0, 0, 0);
-      commandEndMillis = getMonotonicMillis() + TrainingProtocol.COMMAND_TIMEOUT_MILLIS;
+      commands = new TrainingCommands(term, assignment, versions, publisher, () -> report, this::publishState);
     }
 
     void start() {
@@ -134,33 +131,7 @@ public final class TrainingCoordinator implements ControllerModule {
       serveTrainer();
       serveReaders();
       candidates.serveRequests();
-      TimedCommand.serveEndpoint(
-          term,
-          TrainingProtocol.PAUSE,
-          (_, request) -> {
-            Assignment next = assignment.getLatest().withPaused(true);
-            return applyCommand(
-                request.rollback() ? next.withPinCommandNumber(Assignment.NO_COMMAND) : next);
-          });
-      term.serve(
-          TrainingProtocol.RESUME,
-          (_, request) ->
-              request.resolution() == null
-                  ? resume(request.acceptFeeds(), request.deadline())
-                  : resolveChange(request.resolution(), request.deadline()));
-      serveDeclarations();
-      TimedCommand.serveEndpoint(
-          term,
-          TrainingProtocol.SET_PINNED,
-          (_, request) -> {
-            Assignment current = assignment.getLatest();
-            long pinCommandNumber =
-                request.pinned() ? current.commandNumber() + 1 : Assignment.NO_COMMAND;
-            return applyCommand(
-                current.withPinned(request.pinned()).withPinCommandNumber(pinCommandNumber));
-          });
-      term.serve(TrainingProtocol.END_PIN, (_, request) -> endPin(request.commandNumber()));
-      term.serve(TrainingProtocol.PUBLISH_CHOSEN, (_, request) -> publishChosen(request));
+      commands.serveRequests();
       term.serve(
           ServingProtocol.CONFIRM_STAGED,
           (sender, model) -> {
@@ -174,35 +145,6 @@ public final class TrainingCoordinator implements ControllerModule {
             return CompletableFuture.completedFuture(Empty.INSTANCE);
           });
       term.getLoop().repeatMillis(TICK_MILLIS, this::runPeriodicTasks);
-    }
-
-    private void serveDeclarations() {
-      term.serve(
-          TrainingProtocol.DECLARE_CALENDAR,
-          (_, request) ->
-              declare(
-                  current -> current.withCalendar(request.source(), request.calendar()),
-                  request.deadline()));
-      term.serve(
-          TrainingProtocol.DECLARE_COVERAGE,
-          (_, request) ->
-              declare(
-                  current -> current.withCoverage(request.source(), request.coverage()),
-                  request.deadline()));
-      term.serve(
-          TrainingProtocol.READ_DECLARATIONS,
-          (_, _) ->
-              term.confirmLeadership()
-                  .thenApply(_ -> assignment.getCommitted().statements().declarations()));
-    }
-
-    private CompletableFuture<Declarations> declare(
-        UnaryOperator<Declarations> change, long deadline) {
-      TimedCommand.checkDeadline(deadline, term.getContext().getClusterClock().getEventTime());
-      Statements current = assignment.getLatest().statements();
-      Statements next = current.withDeclarations(change.apply(current.declarations()));
-      return setAssignment(assignment.getLatest().withStatements(next))
-          .thenApply(_ -> next.declarations());
     }
 
     private void serveTrainer() {
@@ -296,7 +238,7 @@ public final class TrainingCoordinator implements ControllerModule {
     private boolean mayPublishAgain() {
       return !assignment.getLatest().paused()
           && publisher.isIdle()
-          && getMonotonicMillis() >= commandEndMillis;
+          && !commands.isCommandRunning();
     }
 
     private CompletableFuture<PublishedVersion> publishTables(PublishTables request) {
@@ -309,119 +251,8 @@ public final class TrainingCoordinator implements ControllerModule {
       return publisher.publish(request.candidate(), /* chosen= */ false);
     }
 
-    private long getMonotonicMillis() {
-      return term.getContext().getClock().getMonotonicMillis();
-    }
-
-    private CompletableFuture<PublishedVersion> publishChosen(PublishChosen request) {
-      PublishedVersion newest = versions.getSchedule().getNewest();
-      if (newest != null
-          && newest.manifest().parentVersion() == request.parentVersion()
-          && newest.files().equals(request.candidate().files())) {
-        return CompletableFuture.completedFuture(newest);
-      }
-      if (!term.isTimeKnownOrHeld()) {
-        throw ServiceException.unavailable(
-            WaitReason.Code.PUBLISHING_TIME_UNKNOWN.createReason().formatText());
-      }
-      boolean hasLaterCommand = assignment.getLatest().commandNumber() != request.commandNumber();
-      if ((hasLaterCommand && !isLastPin(request))
-          || versions.getSchedule().getNewestNumber() != request.parentVersion()) {
-        throw TrainingProtocol.createConflict(
-            "another command was given, or another version was published, during the command");
-      }
-      if (hasLaterCommand) {
-        TimedCommand.checkDeadline(
-            request.deadline(), term.getContext().getClusterClock().getEventTime());
-      }
-      return publisher
-          .publish(request.candidate(), /* chosen= */ true)
-          .thenApply(
-              version -> {
-                if (assignment.getLatest().commandNumber() == request.commandNumber()) {
-                  commandEndMillis = getMonotonicMillis();
-                }
-                return version;
-              })
-          .exceptionallyCompose(
-              failure ->
-                  CompletableFuture.failedFuture(
-                      // A pause or resume has dropped the candidate. A caller that still waits
-                      // stages it again.
-                      isLastPin(request)
-                              && ServiceException.unwrap(failure) instanceof ServiceException cause
-                          ? ServiceException.unavailable(cause.getMessage())
-                          : failure));
-    }
-
-    private CompletableFuture<Empty> endPin(long commandNumber) {
-      Assignment current = assignment.getLatest();
-      CompletableFuture<?> commit =
-          current.pinCommandNumber() == commandNumber
-              ? applyCommand(current.withPinned(false).withPinCommandNumber(Assignment.NO_COMMAND))
-              : setAssignment(current);
-      return commit.thenApply(_ -> Empty.INSTANCE);
-    }
-
-    private boolean isLastPin(PublishChosen request) {
-      return request.commandNumber() == assignment.getLatest().pinCommandNumber();
-    }
-
-    /** Commits {@code next}, and cancels the candidate of an earlier command or of a round. */
-    private CompletableFuture<NewestVersion> applyCommand(Assignment next) {
-      commandEndMillis = getMonotonicMillis() + TrainingProtocol.COMMAND_TIMEOUT_MILLIS;
-      Assignment current = assignment.getLatest();
-      CompletableFuture<?> idle =
-          current.paused() || current.pinned() || next.paused() || next.pinned()
-              ? publisher.cancelStaging("the operator gave a later command")
-              : publisher.awaitCommit();
-      return setAssignment(next.withNextCommand())
-          .thenCombine(
-              idle,
-              (_, _) ->
-                  new NewestVersion(versions.getSchedule().getNewest(), next.commandNumber() + 1));
-    }
-
-    /** See {@code ModelAdmin.resume} and {@code ModelAdmin.acceptFeeds}. */
-    private CompletableFuture<PauseState> resume(boolean acceptFeeds, long deadline) {
-      Assignment current = assignment.getLatest();
-      boolean endsPause = current.paused() || current.resumedCut() > 0;
-      if ((acceptFeeds || !endsPause) && report.recovering()) {
-        throw ServiceException.unavailable(
-            "no trainer has reported whether the label feeds hold training");
-      }
-      // The check follows the wait for a trainer, so that a timeout names that cause.
-      TimedCommand.checkDeadline(deadline, term.getContext().getClusterClock().getEventTime());
-      boolean accepts = (acceptFeeds || !endsPause) && report.acceptable();
-      Assignment next =
-          current.paused() ? current.withPaused(false).withResumedCut(getNewestCut()) : current;
-      return applyCommand(accepts ? addResolution(next, Resolution.ACCEPTED) : next)
-          .thenApply(_ -> new PauseState(false, accepts));
-    }
-
-    /** See {@code ModelAdmin.resolveChange}. */
-    private CompletableFuture<PauseState> resolveChange(Resolution resolution, long deadline) {
-      TimedCommand.checkDeadline(deadline, term.getContext().getClusterClock().getEventTime());
-      Assignment current = assignment.getLatest();
-      Assignment next =
-          current.paused() ? current.withPaused(false).withResumedCut(getNewestCut()) : current;
-      return applyCommand(addResolution(next, resolution))
-          .thenApply(_ -> new PauseState(false, resolution.acceptsLabels()));
-    }
-
-    private Assignment addResolution(Assignment current, Resolution resolution) {
-      long acceptedCut = Math.max(getNewestCut(), current.acceptedCut() + 1);
-      return current
-          .withAcceptedCut(acceptedCut)
-          .withStatements(current.statements().addResolution(acceptedCut, resolution));
-    }
-
     CompletableFuture<?> acceptDataLoss() {
-      return setAssignment(assignment.getLatest().withLostCut(getNewestCut()));
-    }
-
-    private long getNewestCut() {
-      return Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT)).number();
+      return commands.acceptDataLoss();
     }
 
     private CompletableFuture<?> setAssignment(Assignment value) {

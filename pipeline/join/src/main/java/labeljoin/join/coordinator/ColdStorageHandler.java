@@ -1,0 +1,114 @@
+package labeljoin.join.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.ColdStorage;
+import labeljoin.core.runtime.Clock;
+import labeljoin.core.runtime.Endpoint;
+import labeljoin.join.checkpoint.JoinBackup;
+import labeljoin.join.cold.ColdStorageProtocol;
+import labeljoin.join.partition.CheckpointPointer;
+import labeljoin.join.partition.JoinMetadata;
+import labeljoin.join.partition.JoinerProtocol;
+import labeljoin.join.partition.PartitionRecord;
+import labeljoin.join.partition.PartitionTable;
+import labeljoin.join.partition.UploadOrigin;
+import labeljoin.join.store.ColdFileId;
+import labeljoin.join.store.HashRange;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the controller's endpoints of {@link ColdStorageProtocol}. Used on the term's loop. */
+final class ColdStorageHandler {
+  private final ControllerTerm term;
+  private final PartitionLedger ledger;
+
+  ColdStorageHandler(ControllerTerm term, PartitionLedger ledger) {
+    this.term = term;
+    this.ledger = ledger;
+  }
+
+  void serveRequests() {
+    term.serve(
+        ColdStorageProtocol.GET_STATUS,
+        (_, _) -> term.confirmLeadership().thenApply(_ -> getStatus()));
+    term.serve(ColdStorageProtocol.UPDATE, (_, settings) -> updateSettings(settings));
+    term.serve(
+        ColdStorageProtocol.LIST_PARTITIONS,
+        (_, range) ->
+            CompletableFuture.completedFuture(
+                new ColdStorageProtocol.Partitions(
+                    ledger.getPartitionsIn(range)
+                        .stream()
+                        .map(partition -> partition.record)
+                        .toList(),
+                    ledger.listOrigins(),
+                    Objects.requireNonNullElse(term.get(JoinBackup.BACKUP_CUT), 0L))));
+    ColdStorage initial = term.getContext().getCluster().config().initialColdStorage();
+    if (ledger.getColdStorage() == null && initial != null) {
+      term.getLoop().onComplete(updateSettings(initial), _ -> {}, _ -> {});
+    }
+  }
+
+  private ColdStorageProtocol.Status getStatus() {
+    List<CheckpointPointer> checkpoints =
+        ledger.getPartitions().stream()
+            .map(partition -> partition.record.checkpoint())
+            .toList();
+    return new ColdStorageProtocol.Status(
+        ledger.getColdStorage(),
+        checkpoints.stream().mapToLong(CheckpointPointer::byteCount).sum(),
+        checkpoints.stream().mapToLong(CheckpointPointer::coldByteCount).sum());
+  }
+
+  /**
+   * Commits the settings with a new epoch of every partition. So each store reopens with them, and
+   * no upload to the former location is ever committed.
+   */
+  private CompletableFuture<ColdStorageProtocol.Status> updateSettings(ColdStorage settings) {
+    if (ledger.getPartitions().stream().anyMatch(partition -> partition.writing)) {
+      return ledger.waitForWrites().thenCompose(_ -> updateSettings(settings));
+    }
+    ColdStorage coldStorage = ledger.getColdStorage();
+    if (settings.equals(coldStorage)) {
+      return term.confirmLeadership().thenApply(_ -> getStatus());
+    }
+    if (coldStorage != null
+        && !settings.location().equals(coldStorage.location())
+        && getStatus().coldByteCount() > 0) {
+      return CompletableFuture.failedFuture(
+          new ServiceException(
+              ErrorCode.CONFLICT,
+              "url, endpoint and region cannot change, since "
+                  + coldStorage.location().url()
+                  + " holds "
+                  + getStatus().coldByteCount()
+                  + " bytes of the join"));
+    }
+    List<PartitionRecord> records =
+        ledger.getPartitions().stream()
+            .map(partition -> partition.record.withOwner(partition.record.ownerId()))
+            .toList();
+    return ledger.writeColdStorage(settings, records)
+        .thenApply(_ -> getStatus());
+  }
+
+}
