@@ -337,7 +337,7 @@ public final class ClusterAgent implements ClusterState {
       loop.onComplete(
           sendHeartbeat(coordinator.id(), false, SEARCH_TIMEOUT_MILLIS),
           update -> handleReply(coordinator.id(), update, attempt, sent),
-          this::noteRefusal);
+          this::recordRefusal);
     }
     loop.scheduleMillis(
         outage ? OUTAGE_SEARCH_INTERVAL_MILLIS : SEARCH_INTERVAL_MILLIS,
@@ -375,7 +375,7 @@ public final class ClusterAgent implements ClusterState {
   private void handleReply(String controllerId, Update update, long attempt, Lease.Start sent) {
     boolean forked = update.history().conflictsWith(storage.getHistory());
     if (forked) {
-      noteRefusal(
+      recordRefusal(
           new ServiceException(
               ErrorCode.CONFLICT,
               "the metadata history has forked: controller %s lacks commits that node %s has acted on. See the runbook"
@@ -404,7 +404,7 @@ public final class ClusterAgent implements ClusterState {
     }
   }
 
-  private void noteRefusal(ServiceException failure) {
+  private void recordRefusal(ServiceException failure) {
     if (failure.getCode() != ErrorCode.UNAVAILABLE && !failure.getMessage().equals(refusalReason)) {
       refusalReason = failure.getMessage();
       LOG.error("the controller refuses this node: {}", refusalReason);

@@ -388,7 +388,7 @@ class ZooKeeperServiceTest {
 
     for (String name : List.of("first", "second", "third")) {
       Files.createFile(files.getRoot().resolve("version-2").resolve(name));
-      files.setDatabaseAside();
+      files.quarantineDatabase();
     }
 
     assertThat(files.getRoot().resolve("damaged-first/first")).exists();

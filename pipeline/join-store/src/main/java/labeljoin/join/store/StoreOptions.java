@@ -96,7 +96,7 @@ public record StoreOptions(
   }
 
   /**
-   * Returns how many annotations of one prediction, or held events of one id, are kept in one
+   * Returns how many deltas of one prediction, or held events of one id, are kept in one
    * value. Further ones go to tables that are read a page at a time.
    */
   public int getMaxInlineCount() {

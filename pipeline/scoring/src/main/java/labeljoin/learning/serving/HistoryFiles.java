@@ -37,7 +37,7 @@ final class HistoryFiles {
   private final EventLoop loop;
   private final Archive archive;
   private final Supplier<List<String>> peerIds;
-  private final ModelFileStore residentFiles;
+  private final ModelFileCache residentFiles;
   private final FileTransfer transfer;
   private final Set<String> storedNames = new TreeSet<>();
 
@@ -56,7 +56,7 @@ final class HistoryFiles {
       EventLoop loop,
       Archive archive,
       Supplier<List<String>> peerIds,
-      ModelFileStore residentFiles) {
+      ModelFileCache residentFiles) {
     this.context = context;
     this.loop = loop;
     this.archive = archive;
@@ -119,7 +119,7 @@ final class HistoryFiles {
     if (content != null) {
       return CompletableFuture.completedFuture(content);
     }
-    return ModelFileStore.fetchFromAny(
+    return ModelFileCache.fetchFromAny(
         peerIds.get(),
         nodeId ->
             context
@@ -131,8 +131,8 @@ final class HistoryFiles {
                     CALL_TIMEOUT_MILLIS,
                     loop)
                 .thenCompose(file -> transfer.downloadToMemory(nodeId, file, /* offered= */ false))
-                .thenApply(downloaded -> ModelFileStore.verify(hash, downloaded)),
-        () -> ModelFileStore.readArchive(archive, period, hash, loop),
+                .thenApply(downloaded -> ModelFileCache.verify(hash, downloaded)),
+        () -> ModelFileCache.readArchive(archive, period, hash, loop),
         loop);
   }
 

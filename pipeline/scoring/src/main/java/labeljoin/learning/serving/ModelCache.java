@@ -52,7 +52,7 @@ public final class ModelCache implements ServedModels {
   private final EventLoop loaderLoop;
   private final ScheduleGossip gossip;
   private final ModelDirectory directory;
-  private final ModelFileStore fileStore;
+  private final ModelFileCache fileStore;
   private final ModelLoader loader;
   private final VersionReader reader;
   private final byte[] priorArtifact = Artifacts.createPrior();
@@ -81,7 +81,7 @@ public final class ModelCache implements ServedModels {
     ScorerPeers peers = new ScorerPeers(context.getSelf(), state);
     directory = new ModelDirectory(context);
     gossip = new ScheduleGossip(context, state, gossipLoop, peers, directory, new GossipListener());
-    fileStore = new ModelFileStore(context, loaderLoop, archive, peers, gossip::getFileSources);
+    fileStore = new ModelFileCache(context, loaderLoop, archive, peers, gossip::getFileSources);
     loader =
         new ModelLoader(context, state, loaderLoop, fileStore, directory, prior, this::setLoaded);
     reader = new VersionReader(state, archive, loaderLoop);

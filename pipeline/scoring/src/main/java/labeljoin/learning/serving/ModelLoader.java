@@ -20,7 +20,7 @@ import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.learning.model.Artifacts;
 import labeljoin.learning.model.MerchantTable;
-import labeljoin.learning.serving.ModelFileStore.Route;
+import labeljoin.learning.serving.ModelFileCache.Route;
 import labeljoin.learning.serving.ServingProtocol.StagedModel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +47,7 @@ final class ModelLoader {
   private final PipelineConfig config;
   private final ClusterState state;
   private final EventLoop loop;
-  private final ModelFileStore fileStore;
+  private final ModelFileCache fileStore;
   private final ModelDirectory directory;
   private final Version prior;
   private final Consumer<LoadedVersions> listener;
@@ -69,7 +69,7 @@ final class ModelLoader {
       NodeContext context,
       ClusterState state,
       EventLoop loop,
-      ModelFileStore fileStore,
+      ModelFileCache fileStore,
       ModelDirectory directory,
       Version prior,
       Consumer<LoadedVersions> listener) {

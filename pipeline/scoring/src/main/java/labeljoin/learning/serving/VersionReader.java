@@ -63,7 +63,7 @@ public final class VersionReader {
   }
 
   public CompletableFuture<byte[]> readFile(long period, String hash) {
-    return ModelFileStore.readArchive(archive, period, hash, loop);
+    return ModelFileCache.readArchive(archive, period, hash, loop);
   }
 
   CompletableFuture<List<PublishedVersion>> readVersions(int firstVersion, int maxCount) {

@@ -168,14 +168,14 @@ public final class Election {
         context.getNetwork().call(peerId, PING, Empty.INSTANCE, PING_TIMEOUT_MILLIS, loop),
         status -> {
           if (status.activeEpoch() > 0 && status.activeEpoch() >= knownEpoch) {
-            noteOtherHolder(status.activeEpoch());
+            recordOtherHolder(status.activeEpoch());
           }
           repliesByPeer.put(peerId, new PingReply(status, context.getClock().getMonotonicMillis()));
         },
         failure -> {});
   }
 
-  private void noteOtherHolder(long epoch) {
+  private void recordOtherHolder(long epoch) {
     knownEpoch = epoch;
     silenceMillis = 0;
     lastHolder = false;
@@ -222,7 +222,7 @@ public final class Election {
               && stored.epoch() > knownEpoch
               && !stored.holderId().equals(context.getSelf().id())) {
             // Another coordinator was elected; it gets the full time to answer a ping.
-            noteOtherHolder(stored.epoch());
+            recordOtherHolder(stored.epoch());
             campaigning = false;
           } else if (isStillNeeded.getAsBoolean()) {
             claimEpoch(stored, entry == null ? MetadataStore.ABSENT_VERSION : entry.version());

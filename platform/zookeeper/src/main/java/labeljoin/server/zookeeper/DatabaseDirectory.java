@@ -164,7 +164,7 @@ final class DatabaseDirectory {
    * Moves the database to {@code damaged/}, where it replaces any earlier one but the first: the
    * later ones came from the peers. The server then goes on as after the loss of its disk.
    */
-  void setDatabaseAside() throws IOException {
+  void quarantineDatabase() throws IOException {
     Path damaged = root.resolve("damaged");
     Path first = root.resolve("damaged-first");
     if (FileDisk.isPresent(damaged) && !FileDisk.isPresent(first)) {

@@ -74,7 +74,7 @@ final class MetadataSession implements AutoCloseable {
   long commit(String guardKey, int guardVersion, Map<String, byte[]> puts, Set<String> deletes)
       throws Exception {
     checkSize(puts, deletes);
-    noteKey(guardKey, guardVersion != MetadataStore.ABSENT_VERSION);
+    recordKey(guardKey, guardVersion != MetadataStore.ABSENT_VERSION);
     for (int attempt = 1; ; attempt++) {
       List<CuratorOp> operations = new ArrayList<>();
       // The root's new modification zxid is the commit's position.
@@ -174,7 +174,7 @@ final class MetadataSession implements AutoCloseable {
     knownKeys.addAll(keys);
   }
 
-  private void noteKey(String key, boolean exists) {
+  private void recordKey(String key, boolean exists) {
     if (exists) {
       knownKeys.add(key);
     } else {

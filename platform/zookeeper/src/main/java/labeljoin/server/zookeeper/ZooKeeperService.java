@@ -292,7 +292,7 @@ public final class ZooKeeperService implements AutoCloseable {
     }
     LOG.error("moving ZooKeeper's database to damaged/; the peers will refill it: {}", damage);
     try {
-      directory.setDatabaseAside();
+      directory.quarantineDatabase();
     } catch (IOException e) {
       return "it cannot set its damaged database aside: " + e;
     }

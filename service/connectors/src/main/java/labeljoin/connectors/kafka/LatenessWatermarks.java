@@ -117,7 +117,7 @@ final class LatenessWatermarks implements AutoCloseable {
     int partitionCount = views.values().stream().mapToInt(Map::size).max().orElse(0);
     Map<Integer, Map<Integer, Integer>> epochsByLeader = new HashMap<>();
     Map<Integer, Leadership> leaders = ConfirmedLeaders.findLeaders(views);
-    noteDeposedBrokers(views.keySet(), ConfirmedLeaders.findDeposedBrokers(views, leaders));
+    recordDeposedBrokers(views.keySet(), ConfirmedLeaders.findDeposedBrokers(views, leaders));
     // Below this count Kafka refuses the writes of producers that wait for every replica.
     int minInSyncCount = Math.min(topic.readMinInSyncReplicaCount(), topic.getReplicationFactor());
     leaders.forEach(
@@ -145,7 +145,7 @@ final class LatenessWatermarks implements AutoCloseable {
                                 Objects.requireNonNull(epochs.get(partition))))));
   }
 
-  private void noteDeposedBrokers(Set<Integer> answeringIds, Set<Integer> deposedIds) {
+  private void recordDeposedBrokers(Set<Integer> answeringIds, Set<Integer> deposedIds) {
     deposedProbeCount = deposedIds.isEmpty() ? 0 : deposedProbeCount + 1;
     if (deposedProbeCount >= MAX_DEPOSED_PROBE_COUNT) {
       currentBrokers =

@@ -14,8 +14,8 @@ import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
 import labeljoin.join.store.state.ErasedRow;
-import labeljoin.join.store.state.Journal;
-import labeljoin.join.store.state.JournalEntry;
+import labeljoin.join.store.state.CutChangelog;
+import labeljoin.join.store.state.ChangelogEntry;
 import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   private final StoreState state;
   private final MiniblockExtents miniblocks;
   private final CutRange range;
-  private final Journal.Scan journal;
+  private final CutChangelog.Scan changelog;
   private final RowScanner rows;
   private final Map<Bucket, Counts> buckets =
       new TreeMap<>(
@@ -68,7 +68,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
                 source ->
                     IntStream.generate(() -> source).limit(sources.get(source).partitionCount()))
             .toArray();
-    journal = state.journal.startScan(afterCut, cut);
+    changelog = state.changelog.startScan(afterCut, cut);
     erasedRows = state.erasures.isEmpty() ? null : state.erasures.readRows();
     rows = new RowScanner(state, RowScanner.Mode.KEYS_ONLY);
     rows.planLazily(
@@ -78,7 +78,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   @Override
   public boolean readPage(List<JoinActivity> output) {
     range.checkRowsAreKept(Long.MIN_VALUE, Long.MAX_VALUE);
-    journal.readPage(this::countEntry);
+    changelog.readPage(this::countEntry);
     if (erasedRows != null) {
       List<ErasedRow> page = new ArrayList<>();
       erasedRows = erasedRows.readPage(page) ? erasedRows : null;
@@ -87,7 +87,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
           .forEach(row -> addRowCounts(row.eventTime(), row.arrivalCut(), -1));
     }
     boolean remaining =
-        rows.scanPage(this::countRow) || !journal.isComplete() || erasedRows != null;
+        rows.scanPage(this::countRow) || !changelog.isComplete() || erasedRows != null;
     if (!remaining || buckets.size() >= MAX_BUCKET_COUNT) {
       output.add(takeCounts());
     }
@@ -219,7 +219,7 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
     pendingPredictionCount = 0;
   }
 
-  private void addDailyCount(DailyCount.Kind kind, JournalEntry entry, int eventDay, int count) {
+  private void addDailyCount(DailyCount.Kind kind, ChangelogEntry entry, int eventDay, int count) {
     dailyCounts.addCount(
         new DailyCount.Key(
             kind,
@@ -229,40 +229,40 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
         count);
   }
 
-  private void countEntry(JournalEntry entry) {
-    boolean isLabel = !entry.hasFlag(JournalEntry.WITHDRAWAL);
+  private void countEntry(ChangelogEntry entry) {
+    boolean isLabel = !entry.hasFlag(ChangelogEntry.WITHDRAWAL);
     int eventCount =
-        entry.hasFlag(JournalEntry.NEW_EVENT) ? 1 : entry.hasFlag(JournalEntry.FORWARDED) ? -1 : 0;
+        entry.hasFlag(ChangelogEntry.NEW_EVENT) ? 1 : entry.hasFlag(ChangelogEntry.FORWARDED) ? -1 : 0;
     if (isLabel && eventCount != 0) {
       addDailyCount(DailyCount.Kind.EVENT, entry, 0, eventCount);
     }
-    if (isLabel && entry.hasFlag(JournalEntry.HELD | JournalEntry.CLAIMED)) {
+    if (isLabel && entry.hasFlag(ChangelogEntry.HELD | ChangelogEntry.CLAIMED)) {
       addDailyCount(
-          DailyCount.Kind.UNMATCHED_EVENT, entry, 0, entry.hasFlag(JournalEntry.HELD) ? 1 : -1);
+          DailyCount.Kind.UNMATCHED_EVENT, entry, 0, entry.hasFlag(ChangelogEntry.HELD) ? 1 : -1);
     }
-    if (entry.hasFlag(JournalEntry.DATED)) {
+    if (entry.hasFlag(ChangelogEntry.DATED)) {
       addDailyCount(
-          entry.hasFlag(JournalEntry.FRAUD_ADDED)
+          entry.hasFlag(ChangelogEntry.FRAUD_ADDED)
               ? DailyCount.Kind.FRAUD_ADDED
               : DailyCount.Kind.FRAUD_REMOVED,
           entry,
           DailyCount.toDay(entry.eventTime()),
           1);
     }
-    if (entry.hasFlag(JournalEntry.WINDOW_LABELS)) {
-      int sign = entry.hasFlag(JournalEntry.FRAUD_EVENT) ? 1 : -1;
+    if (entry.hasFlag(ChangelogEntry.WINDOW_LABELS)) {
+      int sign = entry.hasFlag(ChangelogEntry.FRAUD_EVENT) ? 1 : -1;
       for (int window = 0; window < range.windowCount && !range.isAddedWindow(window); window++) {
         reportedFraudCounts[window] += sign * (entry.windowMask() >> window & 1L);
       }
     }
-    if (eventCount != 0 || entry.hasFlag(JournalEntry.FRAUD_ADDED | JournalEntry.FRAUD_REMOVED)) {
+    if (eventCount != 0 || entry.hasFlag(ChangelogEntry.FRAUD_ADDED | ChangelogEntry.FRAUD_REMOVED)) {
       long startTime =
           entry.labelTime() - Math.floorMod(entry.labelTime(), JoinActivity.BUCKET_MILLIS);
       Counts counts =
           buckets.computeIfAbsent(new Bucket(entry.feedIndex(), startTime), _ -> new Counts());
       counts.eventCount += eventCount;
-      counts.fraudCount += entry.hasFlag(JournalEntry.FRAUD_ADDED) ? 1 : 0;
-      counts.fraudCount -= entry.hasFlag(JournalEntry.FRAUD_REMOVED) ? 1 : 0;
+      counts.fraudCount += entry.hasFlag(ChangelogEntry.FRAUD_ADDED) ? 1 : 0;
+      counts.fraudCount -= entry.hasFlag(ChangelogEntry.FRAUD_REMOVED) ? 1 : 0;
     }
   }
 }

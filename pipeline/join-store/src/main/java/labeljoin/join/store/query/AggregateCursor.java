@@ -10,8 +10,8 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.record.FeatureType;
 import labeljoin.join.store.Cursor;
-import labeljoin.join.store.state.Journal;
-import labeljoin.join.store.state.JournalEntry;
+import labeljoin.join.store.state.CutChangelog;
+import labeljoin.join.store.state.ChangelogEntry;
 import labeljoin.join.store.state.StoreState;
 
 /**
@@ -69,7 +69,7 @@ final class AggregateCursor implements Cursor<byte[]> {
     private final SeriesChanges changes;
     private final long afterTime;
     private final RowScanner rows;
-    private Journal.Scan journal;
+    private CutChangelog.Scan changelog;
     private boolean hasRows = true;
 
     Pass(SeriesChanges changes, List<Series> series, boolean fraud) {
@@ -91,12 +91,12 @@ final class AggregateCursor implements Cursor<byte[]> {
                   && extent.minCut() <= query.cut()
                   && extent.maxTime() > afterTime,
           rows::planBlock);
-      journal = startJournalScan();
+      changelog = startChangelogScan();
     }
 
-    /** From cut 0, every row is new, so the journal names no further one. */
-    private Journal.Scan startJournalScan() {
-      return state.journal.startScan(
+    /** From cut 0, every row is new, so the changelog names no further one. */
+    private CutChangelog.Scan startChangelogScan() {
+      return state.changelog.startScan(
           query.afterCut() == 0 ? query.cut() : query.afterCut(), query.cut());
     }
 
@@ -105,18 +105,18 @@ final class AggregateCursor implements Cursor<byte[]> {
         return true;
       } else if (!hasRows) {
         return false;
-      } else if (!journal.isComplete()) {
-        journal.readPage(
+      } else if (!changelog.isComplete()) {
+        changelog.readPage(
             entry -> {
-              if (entry.hasFlag(JournalEntry.ANNOTATED)) {
+              if (entry.hasFlag(ChangelogEntry.UPDATED)) {
                 rows.planRow(entry.rowId());
               }
             });
       }
-      if (!journal.isComplete() || rows.scanPage(row -> visitRow(row, output))) {
+      if (!changelog.isComplete() || rows.scanPage(row -> visitRow(row, output))) {
         return true;
       }
-      journal = startJournalScan();
+      changelog = startChangelogScan();
       hasRows = rows.startNextPass();
       return hasRows || changes.hasOverflowPages();
     }
@@ -127,7 +127,7 @@ final class AggregateCursor implements Cursor<byte[]> {
           row.arrivalCut <= query.cut()
               && row.eventTime > Math.max(afterTime, state.getDroppedTime())
               && (row.arrivalCut > query.afterCut()
-                  || row.isAnnotatedAfter(query.afterCut())
+                  || row.hasDeltaAfter(query.afterCut())
                   || row.getErasureCut() <= query.cut())
               && row.getErasureCut() > query.afterCut();
       return mayHaveChanged && row.isOwned() && !row.isPurged()

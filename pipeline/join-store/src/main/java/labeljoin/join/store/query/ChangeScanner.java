@@ -1,12 +1,12 @@
 package labeljoin.join.store.query;
 
 import labeljoin.join.store.block.BlockInfo;
-import labeljoin.join.store.state.Journal;
-import labeljoin.join.store.state.JournalEntry;
+import labeljoin.join.store.state.CutChangelog;
+import labeljoin.join.store.state.ChangelogEntry;
 import labeljoin.join.store.state.StoreState;
 
 /**
- * Visits each row that a range of cuts may have changed, once: the journal names the revised ones,
+ * Visits each row that a range of cuts may have changed, once: the changelog names the revised ones,
  * and the blocks' extents the newly emitted ones.
  */
 final class ChangeScanner {
@@ -18,7 +18,7 @@ final class ChangeScanner {
 
   private final RowScanner rows;
   private final MiniblockExtents miniblocks;
-  private Journal.Scan revisions;
+  private CutChangelog.Scan revisions;
   private long earliestPlannedTime = Long.MAX_VALUE;
 
   /** With {@code sampled}, only rows that are in the training sample or flagged are visited. */
@@ -35,7 +35,7 @@ final class ChangeScanner {
     this.sampled = sampled;
     this.fromTime = fromTime;
     this.toTime = toTime;
-    revisions = state.journal.startScan(range.afterCut, range.cut);
+    revisions = state.changelog.startScan(range.afterCut, range.cut);
     rows =
         new RowScanner(
             state, sampled ? RowScanner.Mode.SAMPLED_OR_FLAGGED_ROWS : RowScanner.Mode.ALL_ROWS);
@@ -59,7 +59,7 @@ final class ChangeScanner {
     if (!rows.startNextPass()) {
       return false;
     }
-    revisions = state.journal.startScan(range.afterCut, range.cut);
+    revisions = state.changelog.startScan(range.afterCut, range.cut);
     return true;
   }
 
@@ -91,8 +91,8 @@ final class ChangeScanner {
     earliestPlannedTime = Math.min(earliestPlannedTime, block.extent().minTime());
   }
 
-  private void planRevision(JournalEntry entry) {
-    if (entry.hasFlag(sampled ? JournalEntry.TRAINING : JournalEntry.REVISION)
+  private void planRevision(ChangelogEntry entry) {
+    if (entry.hasFlag(sampled ? ChangelogEntry.TRAINING : ChangelogEntry.REVISION)
         && isInTimeRange(entry.eventTime())) {
       rows.planRow(entry.rowId());
       earliestPlannedTime = Math.min(earliestPlannedTime, entry.eventTime());
@@ -101,7 +101,7 @@ final class ChangeScanner {
 
   private boolean mayHaveChanged(ScannedRow row) {
     return isInTimeRange(row.eventTime)
-        && (row.isAnnotatedAfter(range.afterCut)
+        && (row.hasDeltaAfter(range.afterCut)
             || row.getErasureCut() == range.cut
             || range.emitsAnyExample(row.eventTime, row.arrivalCut))
         && row.isOwned();

@@ -6,7 +6,7 @@ import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,23 +113,23 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
       }
       return;
     }
-    Timeline timeline = row.createTimeline();
-    boolean annotated = row.isAnnotatedAfter(cuts.afterCut);
+    RevisionHistory history = row.createRevisionHistory();
+    boolean updated = row.hasDeltaAfter(cuts.afterCut);
     for (int window = 0; window < cuts.windowCount; window++) {
       if (!filter.includesWindow(window)) {
         continue;
       }
       if (cuts.emitsExample(window, row.eventTime, row.arrivalCut)) {
         checkExpiryIsKnown(row);
-        collector.addExample(row, timeline, window, cuts.cut, cuts.cut);
-      } else if (annotated
+        collector.addExample(row, history, window, cuts.cut, cuts.cut);
+      } else if (updated
           && cuts.wasEmittedBefore(window, row.eventTime, row.arrivalCut)
-          && !timeline
+          && !history
               .getSnapshot(cuts.afterCut)
-              .hasSameExample(timeline.getSnapshot(cuts.cut), window)) {
+              .hasSameExample(history.getSnapshot(cuts.cut), window)) {
         checkExpiryIsKnown(row);
         long emissionCut = state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
-        collector.addExample(row, timeline, window, emissionCut, cuts.cut);
+        collector.addExample(row, history, window, emissionCut, cuts.cut);
       }
     }
   }

@@ -11,7 +11,7 @@ import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.column.MiniblockRows;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +45,13 @@ final class ExampleCollector {
   }
 
   /** Adds the row's example of {@code window}, as of {@code cut}. */
-  void addExample(ScannedRow row, Timeline timeline, int window, long emissionCut, long cut) {
-    byte[] attemptRecord = state.readAttemptRecord(timeline.getSnapshot(cut));
+  void addExample(ScannedRow row, RevisionHistory history, int window, long emissionCut, long cut) {
+    byte[] attemptRecord = state.readAttemptRecord(history.getSnapshot(cut));
     if (attemptRecord != null) {
       copyDeferredRows();
     }
     writer.addOutcome(
-        timeline.createExample(DEFERRED_RECORD, row.eventTime, window, emissionCut, cut));
+        history.createExample(DEFERRED_RECORD, row.eventTime, window, emissionCut, cut));
     if (attemptRecord != null) {
       writer.addRecord(attemptRecord);
       updateSize();

@@ -74,10 +74,10 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
   private void addExample(ScannedRow row) {
     int window = query.windowIndex();
     if (window == ExampleQuery.ALL_PREDICTIONS) {
-      collector.addExample(row, row.createTimeline(), 0, query.cut(), query.cut());
+      collector.addExample(row, row.createRevisionHistory(), 0, query.cut(), query.cut());
       return;
     }
     long emissionCut = state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
-    collector.addExample(row, row.createTimeline(), window, emissionCut, query.cut());
+    collector.addExample(row, row.createRevisionHistory(), window, emissionCut, query.cut());
   }
 }

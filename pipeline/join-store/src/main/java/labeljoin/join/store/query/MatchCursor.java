@@ -9,7 +9,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.OverflowLists;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 
 /** The predictions of which any record has a value of a feature. */
 public final class MatchCursor implements Cursor<PredictionKey> {
@@ -59,13 +59,13 @@ public final class MatchCursor implements Cursor<PredictionKey> {
   private boolean matchesRow(ScannedRow row) {
     if (matchesRecord(row.block.readRecord(row.getRowIndex()))) {
       return true;
-    } else if (!row.isAnnotatedAfter(0)
+    } else if (!row.hasDeltaAfter(0)
         || (row.eventTime < state.getExpiryTime() && row.eventTime <= state.getDroppedTime())) {
       return false;
     }
-    Timeline timeline = row.createTimeline();
-    if (!timeline.hasOverflowed(cut)) {
-      return state.readAttemptRecords(timeline, 0, cut).stream().anyMatch(this::matchesRecord);
+    RevisionHistory history = row.createRevisionHistory();
+    if (!history.hasOverflowed(cut)) {
+      return state.readAttemptRecords(history, 0, cut).stream().anyMatch(this::matchesRecord);
     }
     boolean[] matches = {false};
     OverflowLists.Scan scan =

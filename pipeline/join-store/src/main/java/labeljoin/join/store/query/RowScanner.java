@@ -177,8 +177,8 @@ final class RowScanner {
     if (mode != Mode.SAMPLED_OR_FLAGGED_ROWS || block.isSampled()) {
       return true;
     }
-    state.blockAnnotations.loadRows(block.id(), 0, block.rowCount());
-    return state.blockAnnotations.findFlaggedRow(0) >= 0;
+    state.blockDeltas.loadRows(block.id(), 0, block.rowCount());
+    return state.blockDeltas.findFlaggedRow(0) >= 0;
   }
 
   /** Stops before the ids that are not planned yet, which it would otherwise pass. */
@@ -246,14 +246,14 @@ final class RowScanner {
 
   private void scanRows(ScannedRow row, int endIndex, Visitor visitor) {
     if (mode != Mode.KEYS_ONLY) {
-      state.blockAnnotations.loadRows(row.info.id(), nextRowIndex, endIndex);
+      state.blockDeltas.loadRows(row.info.id(), nextRowIndex, endIndex);
     }
     pageCost += RANGE_COST;
     boolean flaggedOnly = mode == Mode.SAMPLED_OR_FLAGGED_ROWS && !row.info.isSampled();
     int miniblock = nextRowIndex / MINIBLOCK_ROW_COUNT;
     do {
       int rowIndex =
-          flaggedOnly ? state.blockAnnotations.findFlaggedRow(nextRowIndex) : nextRowIndex;
+          flaggedOnly ? state.blockDeltas.findFlaggedRow(nextRowIndex) : nextRowIndex;
       if (rowIndex < 0) {
         nextRowIndex = endIndex;
         break;

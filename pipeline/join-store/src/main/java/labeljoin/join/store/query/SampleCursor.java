@@ -13,7 +13,7 @@ import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 
 /**
  * A weighted sample of a period's predictions. A first pass over the blocks' extents sets two
@@ -107,15 +107,15 @@ public final class SampleCursor implements Cursor<SampledPrediction> {
   }
 
   private int addRow(ScannedRow row, List<SampledPrediction> output) {
-    boolean flagged = state.blockAnnotations.isFlagged(row.getRowIndex());
+    boolean flagged = state.blockDeltas.isFlagged(row.getRowIndex());
     // The lowest bits of the hash choose a row's block, and the highest its partition.
     long hashBits = (row.getIdHash() >>> 8) & 0xFFFF_FFFFL;
     if (!flagged && hashBits * unflaggedWeight >= 0x1p32) {
       return 0;
     }
-    Timeline timeline = row.createTimeline();
-    List<LabelEvent> events = flagged ? timeline.listLabelEvents(query.cut()) : List.of();
-    Timeline.Snapshot snapshot = timeline.getSnapshot(query.cut());
+    RevisionHistory history = row.createRevisionHistory();
+    List<LabelEvent> events = flagged ? history.listLabelEvents(query.cut()) : List.of();
+    RevisionHistory.Snapshot snapshot = history.getSnapshot(query.cut());
     byte[] record = row.readRecord(snapshot);
     output.add(
         new SampledPrediction(
@@ -124,7 +124,7 @@ public final class SampleCursor implements Cursor<SampledPrediction> {
             flagged ? blockWeight : blockWeight * unflaggedWeight,
             record,
             snapshot.outcomes()[query.windowIndex()].weight() == 0
-                || row.hasVaryingProbability(record, timeline, query.cut()),
+                || row.hasVaryingProbability(record, history, query.cut()),
             flagged ? listLabelChangeTimes(row.eventTime, events) : NO_TIMES,
             events.stream()
                 .filter(event -> event.value() == LabelValue.FRAUD)

@@ -12,7 +12,7 @@ import labeljoin.join.store.block.RowIds;
 import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.state.ErasureTable;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,16 +99,16 @@ final class ScannedRow {
             && state.erasures.isPurged(getIdHash());
   }
 
-  boolean isAnnotatedAfter(long cut) {
-    return state.blockAnnotations.isAnnotatedAfter(rowIndex, cut);
+  boolean hasDeltaAfter(long cut) {
+    return state.blockDeltas.hasDeltaAfter(rowIndex, cut);
   }
 
-  Timeline createTimeline() {
-    return state.blockAnnotations.createTimeline(rowIndex, eventTime);
+  RevisionHistory createRevisionHistory() {
+    return state.blockDeltas.createRevisionHistory(rowIndex, eventTime);
   }
 
   /** Returns the record that the examples of {@code snapshot} carry. */
-  byte[] readRecord(Timeline.Snapshot snapshot) {
+  byte[] readRecord(RevisionHistory.Snapshot snapshot) {
     byte[] record = state.readAttemptRecord(snapshot);
     return record == null ? block.readRecord(rowIndex) : record;
   }
@@ -117,18 +117,18 @@ final class ScannedRow {
    * Returns that record as of {@code cut}, but without its decision if the prediction's records
    * differ in {@code approve_probability}. Its chance of approval is then unknown (rule 15).
    */
-  byte[] readTrainingRecord(Timeline timeline, long cut) {
-    byte[] record = readRecord(timeline.getSnapshot(cut));
-    return hasVaryingProbability(record, timeline, cut)
+  byte[] readTrainingRecord(RevisionHistory history, long cut) {
+    byte[] record = readRecord(history.getSnapshot(cut));
+    return hasVaryingProbability(record, history, cut)
         ? PredictionRecord.removeDecision(record)
         : record;
   }
 
   /** Returns whether {@code record} has an {@code approve_probability} that another one lacks. */
-  boolean hasVaryingProbability(byte[] record, Timeline timeline, long cut) {
+  boolean hasVaryingProbability(byte[] record, RevisionHistory history, long cut) {
     float decision = PredictionRecord.readDecision(record);
     List<byte[]> attempts =
-        Decisions.isPresent(decision) ? state.readAttemptRecords(timeline, 0, cut) : List.of();
+        Decisions.isPresent(decision) ? state.readAttemptRecords(history, 0, cut) : List.of();
     return !attempts.isEmpty()
         && Stream.concat(attempts.stream(), Stream.of(block.readRecord(rowIndex)))
             .map(other -> Decisions.getApproveProbability(PredictionRecord.readDecision(other)))

@@ -23,7 +23,7 @@ import labeljoin.join.store.FraudSpan;
 import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.state.OverflowLists;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,8 @@ final class SeriesChanges {
     int startSize = output.getSize();
     byteCount = 0;
     boolean erased = row.getErasureCut() <= query.cut();
-    if (erased || row.isAnnotatedAfter(0)) {
-      addTimelineChanges(row, erased);
+    if (erased || row.hasDeltaAfter(0)) {
+      addHistoryChanges(row, erased);
       writeChanges(output);
     } else if (!allSeries.getFirst().isFraud()) {
       writeOnlyRecord(row, output);
@@ -102,19 +102,19 @@ final class SeriesChanges {
     changesByKey.clear();
   }
 
-  private void addTimelineChanges(ScannedRow row, boolean erased) {
-    Timeline timeline = row.createTimeline();
+  private void addHistoryChanges(ScannedRow row, boolean erased) {
+    RevisionHistory history = row.createRevisionHistory();
     if (allSeries.getFirst().isFraud()) {
       if (!erased) {
-        addFrauds(row, timeline, query.cut(), false);
+        addFrauds(row, history, query.cut(), false);
       }
       if (row.arrivalCut <= query.afterCut()) {
-        addFrauds(row, timeline, query.afterCut(), true);
+        addFrauds(row, history, query.afterCut(), true);
       }
     } else if (erased) {
-      removePayments(row, timeline);
+      removePayments(row, history);
     } else {
-      addPayments(row, timeline);
+      addPayments(row, history);
     }
   }
 
@@ -135,20 +135,20 @@ final class SeriesChanges {
     return true;
   }
 
-  private void addPayments(ScannedRow row, Timeline timeline) {
+  private void addPayments(ScannedRow row, RevisionHistory history) {
     boolean isNew = row.arrivalCut > query.afterCut();
-    Timeline.Snapshot start = timeline.getSnapshot(query.afterCut());
-    Timeline.Snapshot end = timeline.getSnapshot(query.cut());
-    boolean hasOverflowed = timeline.hasOverflowed(query.cut());
+    RevisionHistory.Snapshot start = history.getSnapshot(query.afterCut());
+    RevisionHistory.Snapshot end = history.getSnapshot(query.cut());
+    boolean hasOverflowed = history.hasOverflowed(query.cut());
     List<byte[]> addedRecords =
         hasOverflowed
             ? List.of()
-            : state.readAttemptRecords(timeline, query.afterCut(), query.cut());
+            : state.readAttemptRecords(history, query.afterCut(), query.cut());
     if (!isNew && !hasOverflowed && addedRecords.isEmpty() && start.hasSameRecord(end)) {
       return;
     }
     byte[] carried = row.readRecord(end);
-    int attempt = Math.max(RecordFields.getAttempt(carried), timeline.getMaxAttempt(query.cut()));
+    int attempt = Math.max(RecordFields.getAttempt(carried), history.getMaxAttempt(query.cut()));
     addPayment(carried, row.eventTime, attempt, false);
     if (!start.hasSameRecord(end)) {
       addPayment(row.readRecord(start), row.eventTime, attempt, true);
@@ -160,7 +160,7 @@ final class SeriesChanges {
   }
 
   /** Adds tombstones that no attempt supersedes, at each time at which a copy may have a record. */
-  private void removePayments(ScannedRow row, Timeline timeline) {
+  private void removePayments(ScannedRow row, RevisionHistory history) {
     long eventTime = row.eventTime;
     Consumer<byte[]> removeRecord =
         encoded -> {
@@ -168,14 +168,14 @@ final class SeriesChanges {
           addTombstone(encoded, Integer.MAX_VALUE);
         };
     removeRecord.accept(row.block.readRecord(row.getRowIndex()));
-    if (timeline.hasOverflowed(query.cut())) {
+    if (history.hasOverflowed(query.cut())) {
       OverflowLists.Scan scan =
           state
               .openOverflowLists(row.getRowId(), eventTime)
               .scanAttempts(0, query.cut(), removeRecord);
       overflowScans.addLast(new OverflowScan(eventTime, scan::readPage));
     } else {
-      state.readAttemptRecords(timeline, 0, query.cut()).forEach(removeRecord);
+      state.readAttemptRecords(history, 0, query.cut()).forEach(removeRecord);
     }
   }
 
@@ -215,17 +215,17 @@ final class SeriesChanges {
     }
   }
 
-  private void addFrauds(ScannedRow row, Timeline timeline, long cut, boolean removed) {
+  private void addFrauds(ScannedRow row, RevisionHistory history, long cut, boolean removed) {
     List<LabelEvent> events =
-        timeline.hasOverflowed(cut)
+        history.hasOverflowed(cut)
             ? state
                 .openOverflowLists(row.getRowId(), row.eventTime)
                 .listLabelEvents(cut, MAX_RESOLVED_LABEL_COUNT)
-            : timeline.listLabelEvents(cut);
+            : history.listLabelEvents(cut);
     if (events == null) {
-      events = timeline.listLabelEvents(cut);
+      events = history.listLabelEvents(cut);
       if (!removed) {
-        scanOverflowedLabels(row, timeline);
+        scanOverflowedLabels(row, history);
       }
     }
     List<FraudSpan> spans =
@@ -233,7 +233,7 @@ final class SeriesChanges {
     if (spans.isEmpty()) {
       return;
     }
-    decodeRecord(row.readRecord(timeline.getSnapshot(cut)));
+    decodeRecord(row.readRecord(history.getSnapshot(cut)));
     long idHash = row.getIdHash();
     for (Series series : allSeries) {
       Rows rows = findRows(series);
@@ -244,9 +244,9 @@ final class SeriesChanges {
   }
 
   /** Tells the key's copy the latest time of the labels that no earlier range has covered. */
-  private void scanOverflowedLabels(ScannedRow row, Timeline timeline) {
-    Timeline.Snapshot start = timeline.getSnapshot(query.afterCut());
-    Timeline.Snapshot end = timeline.getSnapshot(query.cut());
+  private void scanOverflowedLabels(ScannedRow row, RevisionHistory history) {
+    RevisionHistory.Snapshot start = history.getSnapshot(query.afterCut());
+    RevisionHistory.Snapshot end = history.getSnapshot(query.cut());
     OverflowLists lists = state.openOverflowLists(row.getRowId(), row.eventTime);
     boolean hasEarlierTimes =
         start.flagged()

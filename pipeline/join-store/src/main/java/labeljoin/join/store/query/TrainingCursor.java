@@ -9,7 +9,7 @@ import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.state.ErasedRow;
 import labeljoin.join.store.state.StoreState;
-import labeljoin.join.store.state.Timeline;
+import labeljoin.join.store.state.RevisionHistory;
 import org.jspecify.annotations.Nullable;
 
 /** The net change between two cuts of each flagged or sampled prediction. */
@@ -62,9 +62,9 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     if (range.omitsRow(row.getErasureCut())) {
       return 0;
     }
-    Timeline timeline = row.createTimeline();
-    Timeline.Snapshot start = timeline.getSnapshot(range.afterCut);
-    Timeline.Snapshot end = timeline.getSnapshot(range.cut);
+    RevisionHistory history = row.createRevisionHistory();
+    RevisionHistory.Snapshot start = history.getSnapshot(range.afterCut);
+    RevisionHistory.Snapshot end = history.getSnapshot(range.cut);
     long idHash = row.getIdHash();
     if (!end.flagged() && Long.numberOfTrailingZeros(idHash) < query.sampleShift()) {
       return 0;
@@ -87,7 +87,7 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     }
     // The row may have been planned in this page, and its attempts may have expired before it.
     checkRowsAreKept();
-    byte[] record = row.readTrainingRecord(timeline, range.cut);
+    byte[] record = row.readTrainingRecord(history, range.cut);
     byte[] previousRecord =
         row.arrivalCut <= range.afterCut && !start.hasSameRecord(end)
             ? row.readRecord(start)

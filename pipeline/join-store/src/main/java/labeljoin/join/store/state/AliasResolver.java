@@ -10,12 +10,12 @@ import labeljoin.core.record.LabelEvent;
  */
 final class AliasResolver {
   private final StoreState state;
-  private final Annotator annotator;
+  private final PredictionUpdater updater;
   private final long cut;
 
-  AliasResolver(StoreState state, Annotator annotator, long cut) {
+  AliasResolver(StoreState state, PredictionUpdater updater, long cut) {
     this.state = state;
-    this.annotator = annotator;
+    this.updater = updater;
     this.cut = cut;
   }
 
@@ -39,7 +39,7 @@ final class AliasResolver {
           Times.NONE,
           cut,
           held -> {
-            annotator.recordForwardedEvent(aliasHash, held.event());
+            updater.recordForwardedEvent(aliasHash, held.event());
             if (erased) {
               state.erasures.schedulePurge(cut, state.directory.getTime());
             } else {
@@ -56,7 +56,7 @@ final class AliasResolver {
     String requestId = state.aliases.findRequestId(aliasHash, event.requestId());
     if (requestId == null) {
       state.held.holdEvent(aliasHash, event, cut);
-      annotator.recordHeldEvent(aliasHash, event);
+      updater.recordHeldEvent(aliasHash, event);
     } else {
       forwardEvent(aliasHash, event, requestId);
     }

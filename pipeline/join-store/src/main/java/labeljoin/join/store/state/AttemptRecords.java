@@ -10,7 +10,7 @@ import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.table.SortedTable;
 
 /**
- * The records after each prediction's first. Annotations are read and merged per prediction, so
+ * The records after each prediction's first. Deltas are read and merged per prediction, so
  * they hold only references into this table, and the heap does not limit the bytes of one id's
  * records. Keys ascend with arrival, so the runs do not overlap and a read touches one.
  */
@@ -33,12 +33,12 @@ final class AttemptRecords {
     nextKey = state.nextKey;
   }
 
-  /** Stores {@code record} for as long as {@code row}, and returns the annotation for it. */
-  Annotation.Attempt addRecord(Row row, byte[] record, long cut, boolean highest) {
+  /** Stores {@code record} for as long as {@code row}, and returns the delta for it. */
+  RowDelta.Attempt addRecord(Row row, byte[] record, long cut, boolean highest) {
     value.truncate(0);
     value.writeBytes(record);
     table.appendPart(nextKey, value, row.eventTime());
-    return new Annotation.Attempt(
+    return new RowDelta.Attempt(
         cut,
         nextKey++,
         hashRecord(record),
@@ -47,7 +47,7 @@ final class AttemptRecords {
         highest);
   }
 
-  byte[] readRecord(Annotation.Attempt attempt) {
+  byte[] readRecord(RowDelta.Attempt attempt) {
     table.readValue(attempt.recordKey(), value);
     if (value.getSize() == 0) {
       throw new IllegalStateException("the attempt record " + attempt.recordKey() + " is missing");

@@ -42,7 +42,7 @@ public final class CutApplier {
   private final int[] batchPositions = new int[BATCH_ENTRY_COUNT];
   private final long[] batchHashes = new long[BATCH_ENTRY_COUNT];
   private final StoreState state;
-  private final Annotator annotator;
+  private final PredictionUpdater updater;
   private final AliasResolver aliasResolver;
 
   private final HashRange range;
@@ -84,8 +84,8 @@ public final class CutApplier {
         summary.expiry() == null
             ? DeadlineTable.TIME_LIMIT
             : Math.max(MIN_LABEL_LEAD_MILLIS, state.options.config().dedupeWindowMillis());
-    annotator = new Annotator(state, cut, state.cuts.getFrontiers(state.getAppliedCut()));
-    aliasResolver = new AliasResolver(state, annotator, cut);
+    updater = new PredictionUpdater(state, cut, state.cuts.getFrontiers(state.getAppliedCut()));
+    aliasResolver = new AliasResolver(state, updater, cut);
     state.cuts.appendCut(summary);
     legacy = cut <= state.lastLegacyCut;
     if (legacy) {
@@ -96,7 +96,7 @@ public final class CutApplier {
     expiryTime = state.expiry.getTime(cut);
     state.directory.setTime(time);
     state.held.advanceLimits(state.expiry.getLabelLimits(cut));
-    state.journal.beginCut(cut);
+    state.changelog.beginCut(cut);
   }
 
   /** Returns the number of bytes before the first entry that waits for the bucket. */
@@ -208,8 +208,8 @@ public final class CutApplier {
 
   public void endCut() {
     sealOutbox();
-    state.annotations.writeSummaries(cut);
-    state.journal.flushChunk();
+    state.deltas.writeSummaries(cut);
+    state.changelog.flushChunk();
 
     state.finishCut(cut, time);
   }
@@ -258,12 +258,12 @@ public final class CutApplier {
         hasPrediction = true;
         state.erasures.addRow(
             new ErasedRow(row.id(), idHash, row.eventTime(), row.arrivalCut(), cut));
-        annotator.recordErasure(row);
+        updater.recordErasure(row);
       }
       state.held.removeEvents(
           idHash,
           new String(requestId, StandardCharsets.UTF_8),
-          held -> annotator.recordClaimedEvent(idHash, held.event()));
+          held -> updater.recordClaimedEvent(idHash, held.event()));
     }
     state.erasures.addTombstone(idHash, cut, hasPrediction);
     state.erasures.schedulePurge(cut, time);
@@ -321,7 +321,7 @@ public final class CutApplier {
     boolean live = row.eventTime() >= expiryTime;
     if ((live || (!legacy && RecordFields.getEventTime(record, 0) >= expiryTime))
         && rows.stream().noneMatch(other -> hasRecord(other, record))) {
-      annotator.addAttempt(
+      updater.addAttempt(
           row, record, !live || scoredTime > getArrivalTime(row) + maxAttemptDelay);
     }
   }
@@ -353,9 +353,9 @@ public final class CutApplier {
 
   private boolean hasRecord(Row row, byte[] record) {
     return Arrays.equals(record, state.finder.readFirstRecord(row))
-        || state.annotations.containsAttempt(
+        || state.deltas.containsAttempt(
             row,
-            state.annotations.loadPrediction(row, cut),
+            state.deltas.loadPrediction(row, cut),
             state.attempts.hashRecord(record),
             attempt ->
                 attempt.eventTime() == RecordFields.getEventTime(record, 0)
@@ -379,9 +379,9 @@ public final class CutApplier {
     }
     if (owner == null) {
       state.held.holdEvent(idHash, event, cut);
-      annotator.recordHeldEvent(idHash, event);
+      updater.recordHeldEvent(idHash, event);
     } else {
-      annotator.addLabel(owner, state.annotations.loadPrediction(owner, cut), event, cut, true);
+      updater.addLabel(owner, state.deltas.loadPrediction(owner, cut), event, cut, true);
     }
   }
 
@@ -402,7 +402,7 @@ public final class CutApplier {
   private void claimLabels(Row row, byte[] requestId) {
 
     String id = new String(requestId, StandardCharsets.UTF_8);
-    Prediction prediction = state.annotations.loadPrediction(row, cut);
+    Prediction prediction = state.deltas.loadPrediction(row, cut);
     Long[] minLabelTime = {null};
     state.held.claimEvents(
         row.idHash(),
@@ -416,8 +416,8 @@ public final class CutApplier {
         row.eventTime(),
         cut,
         held -> {
-          annotator.recordClaimedEvent(row.idHash(), held.event());
-          annotator.addLabel(row, prediction, held.event(), held.arrivalCut(), false);
+          updater.recordClaimedEvent(row.idHash(), held.event());
+          updater.addLabel(row, prediction, held.event(), held.arrivalCut(), false);
         });
   }
 
@@ -425,8 +425,8 @@ public final class CutApplier {
    * Gives the new prediction {@code row} the events of its id's other uses that now belong to it.
    */
   private void moveLabels(Row row, List<Row> otherUses) {
-    Prediction prediction = state.annotations.loadPrediction(row, cut);
-    otherUses.forEach(other -> annotator.moveLabels(other, row, prediction));
+    Prediction prediction = state.deltas.loadPrediction(row, cut);
+    otherUses.forEach(other -> updater.moveLabels(other, row, prediction));
   }
 
   /**
@@ -434,11 +434,11 @@ public final class CutApplier {
    * were matched to expired uses of its id.
    */
   private void takeLateLabels(Row row, long nextUseTime) {
-    Prediction prediction = state.annotations.loadPrediction(row, cut);
+    Prediction prediction = state.deltas.loadPrediction(row, cut);
     state.lateLabels.visitEvents(
         row.idHash(),
         row.eventTime(),
         nextUseTime,
-        (event, arrivalCut) -> annotator.addLabel(row, prediction, event, arrivalCut, false));
+        (event, arrivalCut) -> updater.addLabel(row, prediction, event, arrivalCut, false));
   }
 }

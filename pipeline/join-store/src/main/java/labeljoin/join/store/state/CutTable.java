@@ -82,7 +82,7 @@ public final class CutTable {
     lastCut = state.lastCut;
   }
 
-  /** Returns the oldest cut whose values are kept, and after which the journal is complete. */
+  /** Returns the oldest cut whose values are kept, and after which the changelog is complete. */
   public long getFirstCut() {
     return firstCut;
   }
@@ -198,9 +198,9 @@ public final class CutTable {
     }
   }
 
-  /** Drops runs of cuts before {@code cut}, given the last cut that the journal has dropped. */
-  void expireCuts(long cut, long droppedJournalCut) {
-    long droppedCut = Math.max(droppedJournalCut, chunks.getRuns().expireRuns(cut));
+  /** Drops runs of cuts before {@code cut}, given the last cut that the changelog has dropped. */
+  void expireCuts(long cut, long droppedChangelogCut) {
+    long droppedCut = Math.max(droppedChangelogCut, chunks.getRuns().expireRuns(cut));
     firstCut = Math.max(firstCut, numbering.getNextCut(droppedCut));
     expiryLags.headMap(Objects.requireNonNullElse(expiryLags.floorKey(firstCut), firstCut)).clear();
   }

@@ -48,15 +48,15 @@ final class ErasurePurge implements RowEraser {
         });
     state.blocks.startPurge(this);
 
-    AnnotationTable annotations = state.annotations;
-    dropValues(annotations.table, (rowId, _) -> erasures.isRowPurged(rowId));
+    RowDeltaTable deltas = state.deltas;
+    dropValues(deltas.table, (rowId, _) -> erasures.isRowPurged(rowId));
     dropValues(
-        annotations.overflow.table.entries,
+        deltas.overflow.table.entries,
         (_, entry) -> erasures.isRowPurged(Varints.readUnsigned(openValue(entry))));
     erasersByTable.put(
-        annotations.summaries.table, (_, value) -> dropParts(value, SummaryTable::readRowId));
+        deltas.summaries.table, (_, value) -> dropParts(value, SummaryTable::readRowId));
     erasersByTable.put(
-        annotations.labelIds.table, (_, value) -> dropParts(value, Varints::readUnsigned));
+        deltas.labelIds.table, (_, value) -> dropParts(value, Varints::readUnsigned));
     dropValues(
         state.attempts.table,
         (_, record) ->
@@ -83,7 +83,7 @@ final class ErasurePurge implements RowEraser {
 
   /** Starts the next rewrite, if it can. Returns false once the purge has ended. */
   boolean startNextRewrite() {
-    // The blocks say which annotations of inherited rows are erased.
+    // The blocks say which deltas of inherited rows are erased.
     if (state.blocks.purgeFile(this)) {
       return true;
     }

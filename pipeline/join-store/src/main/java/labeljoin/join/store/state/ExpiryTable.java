@@ -35,7 +35,7 @@ public final class ExpiryTable {
   final SortedTable table;
 
   /**
-   * Earlier rows had expired under a format version before 7, which did not keep the annotations of
+   * Earlier rows had expired under a format version before 7, which did not keep the deltas of
    * expired rows. It also keeps the expiry time far enough from {@link Times#NONE} for arithmetic.
    */
   long minRetainedTime;

@@ -79,7 +79,7 @@ public final class HistoryReader {
       if (row.eventTime() < state.getExpiryTime()) {
         continue;
       }
-      state.annotations.visitLabels(
+      state.deltas.visitLabels(
           row,
           label -> addLabel.accept(label.event().withName(requestId, false), label.arrivalCut()));
       for (Example example : createExamples(row, cut)) {
@@ -135,7 +135,7 @@ public final class HistoryReader {
     if (!expired) {
       visitor.accept(finder.readFirstRecord(row));
     }
-    state.annotations.visitAttempts(
+    state.deltas.visitAttempts(
         row,
         attempt -> {
           if (attempt.cut() <= cut && !(expired && attempt.eventTime() < expiryTime)) {
@@ -149,15 +149,15 @@ public final class HistoryReader {
     if (row.arrivalCut() > cut) {
       return List.of();
     }
-    Timeline timeline = state.annotations.readTimeline(row);
+    RevisionHistory history = state.deltas.readRevisionHistory(row);
     byte[] record =
         Objects.requireNonNullElseGet(
-            state.readAttemptRecord(timeline.getSnapshot(cut)), () -> finder.readFirstRecord(row));
+            state.readAttemptRecord(history.getSnapshot(cut)), () -> finder.readFirstRecord(row));
     List<Example> examples = new ArrayList<>();
     for (int window = 0; window < state.getWindows(cut).size(); window++) {
       long emissionCut = state.cuts.findEmissionCut(window, row.eventTime(), row.arrivalCut());
       if (emissionCut <= cut) {
-        examples.add(timeline.createExample(record, row.eventTime(), window, emissionCut, cut));
+        examples.add(history.createExample(record, row.eventTime(), window, emissionCut, cut));
       }
     }
     return examples;

@@ -10,7 +10,7 @@ import labeljoin.core.record.LabelEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one prediction's {@link OverflowAnnotations} by cut. A list's cuts ascend, so a range of
+ * Reads one prediction's {@link OverflowDeltas} by cut. A list's cuts ascend, so a range of
  * cuts costs a binary search and its own entries, however long the list is.
  */
 public final class OverflowLists {
@@ -37,10 +37,10 @@ public final class OverflowLists {
     List<LabelEvent> events = new ArrayList<>();
     int[] count = {0};
     table.scanList(
-        OverflowAnnotations.hashRow(rowId),
+        OverflowDeltas.hashRow(rowId),
         (_, value) -> {
           Entry entry = decodeEntry(value);
-          if (entry == null || !(entry.annotation instanceof Annotation.Label label)) {
+          if (entry == null || !(entry.delta instanceof RowDelta.Label label)) {
             return true;
           } else if (label.cut() <= cut && entry.movedCut > cut) {
             events.add(label.event());
@@ -53,11 +53,11 @@ public final class OverflowLists {
   /** Visits the labels that it got in {@code (afterCut, cut]}, moved ones included. */
   public Scan scanLabels(long afterCut, long cut, Consumer<LabelEvent> visitor) {
     return new RangeScan(
-        OverflowAnnotations.hashRow(rowId),
+        OverflowDeltas.hashRow(rowId),
         afterCut,
         cut,
-        annotation -> {
-          if (annotation instanceof Annotation.Label label) {
+        delta -> {
+          if (delta instanceof RowDelta.Label label) {
             visitor.accept(label.event());
           }
         });
@@ -66,17 +66,17 @@ public final class OverflowLists {
   /** Visits its further records of {@code (afterCut, cut]}. */
   public Scan scanAttempts(long afterCut, long cut, Consumer<byte[]> visitor) {
     return new RangeScan(
-        ~OverflowAnnotations.hashRow(rowId),
+        ~OverflowDeltas.hashRow(rowId),
         afterCut,
         cut,
-        annotation -> {
-          if (annotation instanceof Annotation.Attempt attempt) {
+        delta -> {
+          if (delta instanceof RowDelta.Attempt attempt) {
             visitor.accept(attempts.readRecord(attempt));
           }
         });
   }
 
-  private record Entry(Annotation annotation, long movedCut) {}
+  private record Entry(RowDelta delta, long movedCut) {}
 
   /** Returns null for another row's entry. */
   private @Nullable Entry decodeEntry(ByteWriter value) {
@@ -84,19 +84,19 @@ public final class OverflowLists {
     if (Varints.readUnsigned(reader) != rowId) {
       return null;
     }
-    Annotation annotation = Annotation.decode(reader, eventTime);
+    RowDelta delta = RowDelta.decode(reader, eventTime);
     return new Entry(
-        annotation,
-        reader.getRemaining() == 0 ? Long.MAX_VALUE : Annotation.decode(reader, eventTime).cut());
+        delta,
+        reader.getRemaining() == 0 ? Long.MAX_VALUE : RowDelta.decode(reader, eventTime).cut());
   }
 
   private final class RangeScan implements Scan {
     private final long cut;
-    private final Consumer<Annotation> visitor;
+    private final Consumer<RowDelta> visitor;
     private final long endKey;
     private long nextKey;
 
-    RangeScan(long listHash, long afterCut, long cut, Consumer<Annotation> visitor) {
+    RangeScan(long listHash, long afterCut, long cut, Consumer<RowDelta> visitor) {
       this.cut = cut;
       this.visitor = visitor;
       endKey = table.getEndKey(listHash);
@@ -122,7 +122,7 @@ public final class OverflowLists {
                 (_, value) -> {
                   Entry entry = decodeEntry(value);
                   if (entry != null) {
-                    nextCut[0] = entry.annotation.cut();
+                    nextCut[0] = entry.delta.cut();
                   }
                   return entry == null;
                 });
@@ -141,10 +141,10 @@ public final class OverflowLists {
     private boolean visitEntry(@Nullable Entry entry) {
       if (entry == null) {
         return true;
-      } else if (entry.annotation.cut() > cut) {
+      } else if (entry.delta.cut() > cut) {
         return false;
       }
-      visitor.accept(entry.annotation);
+      visitor.accept(entry.delta);
       return true;
     }
   }

@@ -11,38 +11,38 @@ import labeljoin.core.record.LabelValue;
 import labeljoin.join.store.LabelResolver;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one prediction after some of its annotations. It exists only while it is in use. */
+/** The state of one prediction after some of its deltas. It exists only while it is in use. */
 final class Prediction {
   final long eventTime;
 
   /** By {@link LabelEvent#getKey}, in the order of matching. Empty once it has overflowed. */
-  final Map<LabelEvent, Annotation.Label> labels = LinkedHashMap.newLinkedHashMap(2);
+  final Map<LabelEvent, RowDelta.Label> labels = LinkedHashMap.newLinkedHashMap(2);
 
   /** The records after the first. Empty once it has overflowed. */
-  final List<Annotation.Attempt> attempts = new ArrayList<>();
+  final List<RowDelta.Attempt> attempts = new ArrayList<>();
 
   private @Nullable LabelResolver resolver = new LabelResolver();
 
-  /** The number of its annotations in the {@link AnnotationTable}'s own value. */
-  int annotationCount;
+  /** The number of its deltas in the {@link RowDeltaTable}'s own value. */
+  int deltaCount;
 
-  /** Whether it has an {@link Annotation.Overflow}. */
+  /** Whether it has a {@link RowDelta.Overflow}. */
   boolean overflowed;
 
   /** Whether it has ever had a fraud label event. */
   boolean flagged;
 
   /** The record that examples carry, or null for the first one. */
-  Annotation.@Nullable Attempt highestAttempt;
+  RowDelta.@Nullable Attempt highestAttempt;
 
   Prediction(long eventTime) {
     this.eventTime = eventTime;
   }
 
-  void applyAnnotation(Annotation annotation) {
-    annotationCount += overflowed ? 0 : 1;
-    switch (annotation) {
-      case Annotation.Label label -> {
+  void applyDelta(RowDelta delta) {
+    deltaCount += overflowed ? 0 : 1;
+    switch (delta) {
+      case RowDelta.Label label -> {
         if (!overflowed) {
           labels.put(label.event().getKey(), label);
           if (resolver != null) {
@@ -51,17 +51,17 @@ final class Prediction {
         }
         flagged |= label.event().value() == LabelValue.FRAUD;
       }
-      case Annotation.MovedLabel moved -> {
+      case RowDelta.MovedLabel moved -> {
         labels.remove(moved.event().getKey());
         resolver = null;
       }
-      case Annotation.Attempt attempt -> {
+      case RowDelta.Attempt attempt -> {
         if (!overflowed) {
           attempts.add(attempt);
         }
         highestAttempt = attempt.highest() ? attempt : highestAttempt;
       }
-      case Annotation.Overflow _ -> {
+      case RowDelta.Overflow _ -> {
         resolver = getResolver();
         overflowed = true;
         labels.clear();
@@ -98,7 +98,7 @@ final class Prediction {
     return getResolver().getOutcomes(config, eventTime);
   }
 
-  Timeline.Snapshot createSnapshot(long cut, PipelineConfig config) {
-    return new Timeline.Snapshot(cut, resolveOutcomes(config), highestAttempt, flagged);
+  RevisionHistory.Snapshot createSnapshot(long cut, PipelineConfig config) {
+    return new RevisionHistory.Snapshot(cut, resolveOutcomes(config), highestAttempt, flagged);
   }
 }

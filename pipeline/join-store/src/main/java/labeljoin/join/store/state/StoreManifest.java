@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import labeljoin.core.format.Envelope;
@@ -28,11 +29,11 @@ record StoreManifest(
     BlockStore.State blocks,
     HashIndex.State ids,
     HashIndex.State movableLabels,
-    SortedTable.State annotations,
+    @JsonProperty("annotations") SortedTable.State deltas,
     AttemptRecords.State attempts,
-    long droppedAnnotationTime,
+    @JsonProperty("droppedAnnotationTime") long droppedDeltaTime,
     HeldLabels.State held,
-    SortedTable.State journal,
+    @JsonProperty("journal") SortedTable.State changelog,
     @Nullable Overflow overflow,
     @Nullable Aliases aliases,
     SortedTable.@Nullable State labeledUses,
@@ -52,9 +53,9 @@ record StoreManifest(
   }
 
   /** The tables of the ids that have more than {@link StoreOptions#getMaxInlineCount} entries. */
-  record Overflow(AnnotationTable.OverflowState predictions, OverflowTable.State heldEvents) {
+  record Overflow(RowDeltaTable.OverflowState predictions, OverflowTable.State heldEvents) {
     static final Overflow EMPTY =
-        new Overflow(AnnotationTable.OverflowState.EMPTY, OverflowTable.State.EMPTY);
+        new Overflow(RowDeltaTable.OverflowState.EMPTY, OverflowTable.State.EMPTY);
   }
 
   private static final Envelope ENVELOPE = new Envelope("LJJM", 8, 2);

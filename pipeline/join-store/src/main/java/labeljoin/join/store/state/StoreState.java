@@ -33,13 +33,13 @@ public final class StoreState {
   public final ExpiryTable expiry;
   public final BlockStore blocks;
   public final HeldLabels held;
-  public final Journal journal;
+  public final CutChangelog changelog;
   public final AliasTable aliases;
   public final Outbox outbox;
   public final ErasureTable erasures;
 
   /** Shared by all cursors, each of which uses it only within one page. */
-  public final BlockAnnotations blockAnnotations;
+  public final BlockDeltas blockDeltas;
 
   final ConfigHistory configs;
 
@@ -49,7 +49,7 @@ public final class StoreState {
   /** The ids and event times at which a new prediction would take a label from another. */
   final HashIndex movableLabels;
 
-  final AnnotationTable annotations;
+  final RowDeltaTable deltas;
   final AttemptRecords attempts;
 
   /** The reads that the next entries wait for. */
@@ -70,7 +70,7 @@ public final class StoreState {
   private long appliedTime;
   private long appliedExpiryTime;
   private long appliedHeldCount;
-  private long droppedAnnotationTime;
+  private long droppedDeltaTime;
   private long lastExpiryCut = -1;
   private long lastRetainedCut = -1;
   private int nextRunSetIndex;
@@ -110,10 +110,10 @@ public final class StoreState {
             directory, options, "movable", bufferBytes / 16, budget, manifest.movableLabels());
     StoreManifest.Overflow overflow =
         Objects.requireNonNullElse(manifest.overflow(), StoreManifest.Overflow.EMPTY);
-    annotations =
-        new AnnotationTable(directory, options, manifest.annotations(), overflow.predictions());
+    deltas =
+        new RowDeltaTable(directory, options, manifest.deltas(), overflow.predictions());
     attempts = new AttemptRecords(directory, options, manifest.attempts());
-    droppedAnnotationTime = manifest.droppedAnnotationTime();
+    droppedDeltaTime = manifest.droppedDeltaTime();
     held =
         new HeldLabels(
             directory,
@@ -127,13 +127,13 @@ public final class StoreState {
       held.recountEvents();
     }
     appliedHeldCount = held.getHeldCount();
-    journal = new Journal(directory, options, manifest.journal());
+    changelog = new CutChangelog(directory, options, manifest.changelog());
     StoreManifest.Aliases aliasState =
         Objects.requireNonNullElse(manifest.aliases(), StoreManifest.Aliases.EMPTY);
     erasures = new ErasureTable(directory, options, manifest.erasures());
     aliases = new AliasTable(directory, options, aliasState, erasures);
     outbox = new Outbox(directory, options, aliasState.outbox(), appliedCut);
-    blockAnnotations = new BlockAnnotations(annotations);
+    blockDeltas = new BlockDeltas(deltas);
     entryReads = new BlockReads(options.memoryBytes());
     finder = new RowFinder(ids, blocks, config.dedupeWindowMillis(), entryReads);
     uses = new UseFinder(ids, finder, config.dedupeWindowMillis(), options.memoryBytes());
@@ -149,11 +149,11 @@ public final class StoreState {
             options,
             Objects.requireNonNullElse(manifest.lateLabels(), OverflowTable.State.EMPTY));
 
-    runSets.addAll(List.of(ids.getRuns(), movableLabels.getRuns(), annotations.table.getRuns()));
-    runSets.addAll(List.of(blocks.getRuns(), journal.table.getRuns(), cuts.getRuns()));
+    runSets.addAll(List.of(ids.getRuns(), movableLabels.getRuns(), deltas.table.getRuns()));
+    runSets.addAll(List.of(blocks.getRuns(), changelog.table.getRuns(), cuts.getRuns()));
     runSets.addAll(held.getRunSets());
     runSets.add(attempts.table.getRuns());
-    runSets.addAll(annotations.getOverflowRunSets());
+    runSets.addAll(deltas.getOverflowRunSets());
     runSets.addAll(List.of(aliases.table.getRuns(), outbox.table.getRuns()));
     runSets.add(labeledUses.table.getRuns());
     runSets.add(aliases.excessTable.getRuns());
@@ -230,25 +230,25 @@ public final class StoreState {
         .orElseThrow();
   }
 
-  /** Returns the highest event time of a row whose record or annotations have been dropped. */
+  /** Returns the highest event time of a row whose record or deltas have been dropped. */
   public long getDroppedTime() {
-    return Math.max(blocks.getDroppedTime(), droppedAnnotationTime);
+    return Math.max(blocks.getDroppedTime(), droppedDeltaTime);
   }
 
   /** Returns the record that {@code snapshot} carries, or null if that is its row's first. */
-  public byte @Nullable [] readAttemptRecord(Timeline.Snapshot snapshot) {
-    Annotation.Attempt attempt = snapshot.attempt();
+  public byte @Nullable [] readAttemptRecord(RevisionHistory.Snapshot snapshot) {
+    RowDelta.Attempt attempt = snapshot.attempt();
     return attempt == null ? null : attempts.readRecord(attempt);
   }
 
-  /** Returns the records of {@link Timeline#listAttempts}. */
-  public List<byte[]> readAttemptRecords(Timeline timeline, long afterCut, long cut) {
-    return timeline.listAttempts(afterCut, cut).stream().map(attempts::readRecord).toList();
+  /** Returns the records of {@link RevisionHistory#listAttempts}. */
+  public List<byte[]> readAttemptRecords(RevisionHistory history, long afterCut, long cut) {
+    return history.listAttempts(afterCut, cut).stream().map(attempts::readRecord).toList();
   }
 
-  /** Call it only for a row whose timeline {@link Timeline#hasOverflowed has overflowed}. */
+  /** Call it only for a row whose history {@link RevisionHistory#hasOverflowed has overflowed}. */
   public OverflowLists openOverflowLists(long rowId, long eventTime) {
-    return new OverflowLists(annotations.overflow.table, attempts, rowId, eventTime);
+    return new OverflowLists(deltas.overflow.table, attempts, rowId, eventTime);
   }
 
   boolean isPurging() {
@@ -266,7 +266,7 @@ public final class StoreState {
     List<PagedFile> files = new ArrayList<>();
     var overflow =
         new StoreManifest.Overflow(
-            annotations.saveOverflowState(files), held.saveOverflowState(files));
+            deltas.saveOverflowState(files), held.saveOverflowState(files));
     StoreManifest manifest =
         new StoreManifest(
             options.range(),
@@ -274,11 +274,11 @@ public final class StoreState {
             blocks.saveState(files),
             ids.saveState(files),
             movableLabels.saveState(files),
-            annotations.table.saveState(files),
+            deltas.table.saveState(files),
             attempts.saveState(files),
-            droppedAnnotationTime,
+            droppedDeltaTime,
             held.saveState(files),
-            journal.table.saveState(files),
+            changelog.table.saveState(files),
             overflow,
             // Saving the first table can move entries to the excess table.
             new StoreManifest.Aliases(
@@ -370,23 +370,23 @@ public final class StoreState {
     long neededFromTime = expiryTime - options.config().dedupeWindowMillis();
     blocks.expireFiles(neededFromTime, Math.min(retainedCut, baseCut));
     blocks.eraseRecords(neededFromTime, Math.min(retainedCut, baseCut));
-    droppedAnnotationTime = Math.max(droppedAnnotationTime, annotations.expireRows(neededFromTime));
-    droppedAnnotationTime =
-        Math.max(droppedAnnotationTime, attempts.table.getRuns().expireRuns(neededFromTime));
+    droppedDeltaTime = Math.max(droppedDeltaTime, deltas.expireRows(neededFromTime));
+    droppedDeltaTime =
+        Math.max(droppedDeltaTime, attempts.table.getRuns().expireRuns(neededFromTime));
     attempts.table.eraseValues(
         neededFromTime,
         options.getRewriteDelayMillis(),
         record -> RecordFields.getEventTime(record.getArray(), 0),
-        () -> droppedAnnotationTime = Math.max(droppedAnnotationTime, expiryTime - 1));
-    droppedAnnotationTime =
-        Math.max(droppedAnnotationTime, erasures.rows.getRuns().expireRuns(neededFromTime));
+        () -> droppedDeltaTime = Math.max(droppedDeltaTime, expiryTime - 1));
+    droppedDeltaTime =
+        Math.max(droppedDeltaTime, erasures.rows.getRuns().expireRuns(neededFromTime));
     if (purge == null
         && !erasures.batches.isEmpty()
         && erasures.batches.getFirst().lastCut() <= Math.min(retainedCut, baseCut)) {
       purge = new ErasurePurge(this, erasures.batches.getFirst());
     }
     long lastExpiredCut = cuts.findFirstCutByClock(expiryTime) - 1;
-    cuts.expireCuts(lastExpiredCut, journal.table.getRuns().expireRuns(lastExpiredCut));
+    cuts.expireCuts(lastExpiredCut, changelog.table.getRuns().expireRuns(lastExpiredCut));
     expiry.table.getRuns().expireRuns(cuts.getFirstCut());
   }
 

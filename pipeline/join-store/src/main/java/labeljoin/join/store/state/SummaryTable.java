@@ -31,9 +31,9 @@ final class SummaryTable {
       long rowId,
       long cut,
       List<LabelEvent> events,
-      Annotation.@Nullable Attempt highestAttempt,
+      RowDelta.@Nullable Attempt highestAttempt,
       boolean flagged,
-      List<Timeline.Changes> changes) {}
+      List<RevisionHistory.Changes> changes) {}
 
   final SortedTable table;
 
@@ -85,6 +85,6 @@ final class SummaryTable {
 
   private static long createKey(long rowId, long cut) {
     long sequence = OverflowTable.MAX_SEQUENCE - Math.clamp(cut, 0, OverflowTable.MAX_SEQUENCE);
-    return OverflowTable.createKey(OverflowAnnotations.hashRow(rowId), sequence);
+    return OverflowTable.createKey(OverflowDeltas.hashRow(rowId), sequence);
   }
 }

@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,22 +22,22 @@ import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each row's {@link Annotation}s, by row id, and so in the order in which blocks are scanned.
+ * Each row's {@link RowDelta}s, by row id, and so in the order in which blocks are scanned.
  *
  * <p>A row's value is decoded whole, so it is limited. At {@link StoreOptions#getMaxInlineCount}
- * annotations the prediction <b>overflows</b>: its value ends with an {@link Annotation.Overflow},
- * its labels and attempts are copied to the {@link OverflowAnnotations}, which take all later ones,
+ * deltas the prediction <b>overflows</b>: its value ends with a {@link RowDelta.Overflow},
+ * its labels and attempts are copied to the {@link OverflowDeltas}, which take all later ones,
  * the {@link LabelIdTree} resolves its labels, and each cut that changes it adds to the {@link
  * SummaryTable}. No result depends on when that happens.
  */
-final class AnnotationTable {
+final class RowDeltaTable {
   /**
    * What the manifest keeps of the overflowed predictions.
    *
    * @param labelIds null before format version 8
    */
   record OverflowState(
-      OverflowTable.State annotations,
+      @JsonProperty("annotations") OverflowTable.State deltas,
       SortedTable.State summaries,
       SortedTable.@Nullable State labelIds) {
     static final OverflowState EMPTY =
@@ -46,7 +47,7 @@ final class AnnotationTable {
   private static final int MAX_OPEN_PREDICTION_COUNT = 1024;
 
   final SortedTable table;
-  final OverflowAnnotations overflow;
+  final OverflowDeltas overflow;
   final SummaryTable summaries;
   final LabelIdTree labelIds;
   private final Supplier<PipelineConfig> configSupplier;
@@ -58,14 +59,14 @@ final class AnnotationTable {
   private final ByteWriter value = new ByteWriter(256);
   private final ByteWriter scratch = new ByteWriter(256);
 
-  AnnotationTable(
+  RowDeltaTable(
       StoreDirectory directory,
       StoreOptions options,
       SortedTable.State state,
       OverflowState overflowState) {
     table =
         new SortedTable(directory, options, "annotations", 1024, SortedTable.Compactor.NONE, state);
-    overflow = new OverflowAnnotations(directory, options, overflowState.annotations);
+    overflow = new OverflowDeltas(directory, options, overflowState.deltas);
     summaries = new SummaryTable(directory, options, overflowState.summaries);
     labelIds =
         new LabelIdTree(
@@ -86,7 +87,7 @@ final class AnnotationTable {
     if (prediction.overflowed) {
       prediction.restoreSummary(Objects.requireNonNull(summaries.findSummary(row.id(), cut)));
       keepOpen(row, prediction, cut);
-    } else if (prediction.annotationCount > maxInlineCount) {
+    } else if (prediction.deltaCount > maxInlineCount) {
       moveToOverflow(row, prediction, cut);
     }
     return prediction;
@@ -100,23 +101,23 @@ final class AnnotationTable {
 
   /** Returns whether {@code matches} accepts an attempt that has {@code recordHash}. */
   boolean containsAttempt(
-      Row row, Prediction prediction, int recordHash, Predicate<Annotation.Attempt> matches) {
-    Predicate<Annotation.Attempt> filter =
+      Row row, Prediction prediction, int recordHash, Predicate<RowDelta.Attempt> matches) {
+    Predicate<RowDelta.Attempt> filter =
         attempt -> attempt.recordHash() == recordHash && matches.test(attempt);
     return prediction.overflowed
         ? overflow.containsAttempt(row, recordHash, filter)
         : prediction.attempts.stream().anyMatch(filter);
   }
 
-  void addLabel(Row row, Prediction prediction, Annotation.Label label) {
-    if (addAnnotation(row, prediction, label)) {
+  void addLabel(Row row, Prediction prediction, RowDelta.Label label) {
+    if (addDelta(row, prediction, label)) {
       overflow.addLabel(row, label);
       addToTree(row, prediction, label);
     }
   }
 
-  void addAttempt(Row row, Prediction prediction, Annotation.Attempt attempt) {
-    if (addAnnotation(row, prediction, attempt)) {
+  void addAttempt(Row row, Prediction prediction, RowDelta.Attempt attempt) {
+    if (addDelta(row, prediction, attempt)) {
       overflow.addAttempt(row, attempt);
     }
   }
@@ -126,9 +127,9 @@ final class AnnotationTable {
    * true. {@code isMoved} may add labels to another prediction. Returns whether any was removed.
    */
   boolean removeLabels(
-      Row row, Prediction prediction, long cut, Predicate<Annotation.Label> isMoved) {
+      Row row, Prediction prediction, long cut, Predicate<RowDelta.Label> isMoved) {
     boolean[] removed = {false};
-    Predicate<Annotation.Label> visitor =
+    Predicate<RowDelta.Label> visitor =
         label -> {
           boolean moved = isMoved.test(label);
           removed[0] |= moved;
@@ -141,9 +142,9 @@ final class AnnotationTable {
         keepOpen(row, prediction, cut);
       }
     } else {
-      for (Annotation.Label label : List.copyOf(prediction.labels.values())) {
+      for (RowDelta.Label label : List.copyOf(prediction.labels.values())) {
         if (visitor.test(label)) {
-          appendInline(row, prediction, new Annotation.MovedLabel(cut, label.event()));
+          appendInline(row, prediction, new RowDelta.MovedLabel(cut, label.event()));
         }
       }
     }
@@ -158,7 +159,7 @@ final class AnnotationTable {
   }
 
   /** Visits the row's current labels in the order of matching. */
-  void visitLabels(Row row, Consumer<Annotation.Label> visitor) {
+  void visitLabels(Row row, Consumer<RowDelta.Label> visitor) {
     Prediction prediction = readPrediction(row);
     if (prediction.overflowed) {
       overflow.visitLabels(row, visitor);
@@ -168,31 +169,31 @@ final class AnnotationTable {
   }
 
   /** Visits the row's attempts in log order, until {@code visitor} returns false. */
-  void visitAttempts(Row row, Predicate<Annotation.Attempt> visitor) {
+  void visitAttempts(Row row, Predicate<RowDelta.Attempt> visitor) {
     Prediction prediction = readPrediction(row);
     if (prediction.overflowed) {
       overflow.visitAttempts(row, visitor);
       return;
     }
-    for (Annotation.Attempt attempt : prediction.attempts) {
+    for (RowDelta.Attempt attempt : prediction.attempts) {
       if (!visitor.test(attempt)) {
         return;
       }
     }
   }
 
-  Timeline readTimeline(Row row) {
-    return createTimeline(row.id(), row.eventTime(), readAnnotations(row));
+  RevisionHistory readRevisionHistory(Row row) {
+    return createRevisionHistory(row.id(), row.eventTime(), readDeltas(row));
   }
 
-  Timeline createTimeline(long rowId, long eventTime, List<Annotation> annotations) {
+  RevisionHistory createRevisionHistory(long rowId, long eventTime, List<RowDelta> deltas) {
     boolean overflowed =
-        !annotations.isEmpty() && annotations.getLast() instanceof Annotation.Overflow;
-    return new Timeline(
+        !deltas.isEmpty() && deltas.getLast() instanceof RowDelta.Overflow;
+    return new RevisionHistory(
         configSupplier.get(),
         eventTime,
-        annotations,
-        overflowed ? cut -> summaries.findSummary(rowId, cut) : Timeline.NO_SUMMARIES);
+        deltas,
+        overflowed ? cut -> summaries.findSummary(rowId, cut) : RevisionHistory.NO_SUMMARIES);
   }
 
   List<RunSet<?>> getOverflowRunSets() {
@@ -202,7 +203,7 @@ final class AnnotationTable {
     return runSets;
   }
 
-  /** Returns the highest event time of a row that has lost annotations. */
+  /** Returns the highest event time of a row that has lost deltas. */
   long expireRows(long liveFromTime) {
     labelIds.table.getRuns().expireRuns(liveFromTime);
     return Math.max(
@@ -219,49 +220,49 @@ final class AnnotationTable {
         labelIds.table.saveState(files));
   }
 
-  private List<Annotation> readAnnotations(Row row) {
+  private List<RowDelta> readDeltas(Row row) {
     table.readValue(row.id(), value);
-    List<Annotation> annotations = new ArrayList<>();
+    List<RowDelta> deltas = new ArrayList<>();
     ByteReader reader = new ByteReader(value.getArray(), 0, value.getSize());
     while (reader.getRemaining() > 0) {
-      annotations.add(Annotation.decode(reader, row.eventTime()));
+      deltas.add(RowDelta.decode(reader, row.eventTime()));
     }
-    return annotations;
+    return deltas;
   }
 
   private Prediction readPrediction(Row row) {
     Prediction prediction = new Prediction(row.eventTime());
-    readAnnotations(row).forEach(prediction::applyAnnotation);
+    readDeltas(row).forEach(prediction::applyDelta);
     return prediction;
   }
 
   /**
-   * Returns true if the prediction has overflowed, so that the caller must store the annotation.
+   * Returns true if the prediction has overflowed, so that the caller must store the delta.
    */
-  private boolean addAnnotation(Row row, Prediction prediction, Annotation annotation) {
-    if (!prediction.overflowed && prediction.annotationCount >= maxInlineCount) {
-      moveToOverflow(row, prediction, annotation.cut());
+  private boolean addDelta(Row row, Prediction prediction, RowDelta delta) {
+    if (!prediction.overflowed && prediction.deltaCount >= maxInlineCount) {
+      moveToOverflow(row, prediction, delta.cut());
     }
     if (prediction.overflowed) {
-      prediction.applyAnnotation(annotation);
-      keepOpen(row, prediction, annotation.cut());
+      prediction.applyDelta(delta);
+      keepOpen(row, prediction, delta.cut());
     } else {
-      appendInline(row, prediction, annotation);
+      appendInline(row, prediction, delta);
     }
     return prediction.overflowed;
   }
 
-  private void appendInline(Row row, Prediction prediction, Annotation annotation) {
-    prediction.applyAnnotation(annotation);
+  private void appendInline(Row row, Prediction prediction, RowDelta delta) {
+    prediction.applyDelta(delta);
     value.truncate(0);
-    annotation.encode(value, row.eventTime(), scratch);
+    delta.encode(value, row.eventTime(), scratch);
     table.appendPart(row.id(), value, row.eventTime());
   }
 
   private void moveToOverflow(Row row, Prediction prediction, long cut) {
     prediction.labels.values().forEach(label -> overflow.addLabel(row, label));
     prediction.attempts.forEach(attempt -> overflow.addAttempt(row, attempt));
-    appendInline(row, prediction, new Annotation.Overflow(cut));
+    appendInline(row, prediction, new RowDelta.Overflow(cut));
     rebuildTree(row, prediction);
     keepOpen(row, prediction, cut);
   }
@@ -272,7 +273,7 @@ final class AnnotationTable {
     overflow.visitLabels(row, label -> addToTree(row, prediction, label));
   }
 
-  private void addToTree(Row row, Prediction prediction, Annotation.Label label) {
+  private void addToTree(Row row, Prediction prediction, RowDelta.Label label) {
     prediction.setResolver(labelIds.addEvent(row, prediction.getResolver(), label.event()));
   }
 
@@ -284,8 +285,8 @@ final class AnnotationTable {
   }
 
   private void writeSummary(Row row, Prediction prediction, long cut) {
-    List<Timeline.Changes> changes =
-        readTimeline(row).computeChanges(prediction.createSnapshot(cut, configSupplier.get()));
+    List<RevisionHistory.Changes> changes =
+        readRevisionHistory(row).computeChanges(prediction.createSnapshot(cut, configSupplier.get()));
     List<LabelEvent> events = new ArrayList<>(prediction.getResolver().listSharedEvents());
     events.addAll(prediction.getResolver().listDecisiveIdEvents());
     summaries.addSummary(

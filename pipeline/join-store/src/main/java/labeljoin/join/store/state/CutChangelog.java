@@ -8,8 +8,8 @@ import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.table.SortedTable;
 
-/** The {@link JournalEntry}s of each cut, in chunks keyed by cut and chunk number. */
-public final class Journal {
+/** The {@link ChangelogEntry}s of each cut, in chunks keyed by cut and chunk number. */
+public final class CutChangelog {
   private static final int CHUNK_BITS = 22;
   private static final int CHUNK_BYTES = 4096;
 
@@ -20,7 +20,7 @@ public final class Journal {
   private long cut;
   private int chunkCount;
 
-  Journal(StoreDirectory directory, StoreOptions options, SortedTable.State state) {
+  CutChangelog(StoreDirectory directory, StoreOptions options, SortedTable.State state) {
     table =
         new SortedTable(
             directory, options, "journal", 4 * CHUNK_BYTES, SortedTable.Compactor.NONE, state);
@@ -38,7 +38,7 @@ public final class Journal {
     chunkCount = 0;
   }
 
-  void addEntry(JournalEntry entry) {
+  void addEntry(ChangelogEntry entry) {
     entry.encode(chunk);
     if (chunk.getSize() >= CHUNK_BYTES) {
       flushChunk();
@@ -52,7 +52,7 @@ public final class Journal {
     }
   }
 
-  /** A position in the journal. */
+  /** A position in the changelog. */
   public final class Scan {
     private final long lastKey;
     private long nextKey;
@@ -67,14 +67,14 @@ public final class Journal {
       return nextKey > lastKey;
     }
 
-    public void readPage(Consumer<JournalEntry> consumer) {
+    public void readPage(Consumer<ChangelogEntry> consumer) {
       readBytes = 0;
       table.scanRange(
           nextKey,
           lastKey,
           (key, array, offset, length) -> {
             for (var reader = new ByteReader(array, offset, length); reader.getRemaining() > 0; ) {
-              JournalEntry entry = JournalEntry.decode(reader);
+              ChangelogEntry entry = ChangelogEntry.decode(reader);
               if (range.containsSlot(entry.slot())) {
                 consumer.accept(entry);
               }

@@ -10,7 +10,7 @@ import labeljoin.core.record.LabelEvent;
 import org.jspecify.annotations.Nullable;
 
 /** What a prediction's examples would say at each cut, from which their revisions follow. */
-public final class Timeline {
+public final class RevisionHistory {
   /**
    * The prediction from {@code cut} until the next snapshot.
    *
@@ -19,7 +19,7 @@ public final class Timeline {
    * @param flagged whether it has ever had a fraud label event
    */
   public record Snapshot(
-      long cut, Outcome[] outcomes, Annotation.@Nullable Attempt attempt, boolean flagged) {
+      long cut, Outcome[] outcomes, RowDelta.@Nullable Attempt attempt, boolean flagged) {
     public boolean hasSameRecord(Snapshot other) {
       return Objects.equals(attempt, other.attempt);
     }
@@ -43,26 +43,26 @@ public final class Timeline {
 
   private final PipelineConfig config;
   private final long eventTime;
-  private final List<Annotation> annotations;
+  private final List<RowDelta> deltas;
   private final List<Snapshot> snapshots = new ArrayList<>();
 
   /** They take precedence over the snapshots. */
   private final Summaries summaries;
 
-  Timeline(
-      PipelineConfig config, long eventTime, List<Annotation> annotations, Summaries summaries) {
+  RevisionHistory(
+      PipelineConfig config, long eventTime, List<RowDelta> deltas, Summaries summaries) {
     this.config = config;
     this.eventTime = eventTime;
-    this.annotations = annotations;
+    this.deltas = deltas;
     this.summaries = summaries;
     Prediction prediction = new Prediction(eventTime);
     long cut = Long.MIN_VALUE;
-    for (Annotation annotation : annotations) {
-      if (annotation.cut() != cut) {
+    for (RowDelta delta : deltas) {
+      if (delta.cut() != cut) {
         snapshots.add(prediction.createSnapshot(cut, config));
-        cut = annotation.cut();
+        cut = delta.cut();
       }
-      prediction.applyAnnotation(annotation);
+      prediction.applyDelta(delta);
     }
     snapshots.add(prediction.createSnapshot(cut, config));
   }
@@ -93,20 +93,20 @@ public final class Timeline {
       return summary.events();
     }
     Prediction prediction = new Prediction(eventTime);
-    annotations.stream().filter(item -> item.cut() <= cut).forEach(prediction::applyAnnotation);
-    return prediction.labels.values().stream().map(Annotation.Label::event).toList();
+    deltas.stream().filter(item -> item.cut() <= cut).forEach(prediction::applyDelta);
+    return prediction.labels.values().stream().map(RowDelta.Label::event).toList();
   }
 
   /** Returns the highest number among {@link #listAttempts} up to {@code cut}, or 0. */
   public int getMaxAttempt(long cut) {
-    return listAttempts(0, cut).stream().mapToInt(Annotation.Attempt::number).max().orElse(0);
+    return listAttempts(0, cut).stream().mapToInt(RowDelta.Attempt::number).max().orElse(0);
   }
 
   /** Returns the further records of {@code (afterCut, cut]}, but for those that have overflowed. */
-  List<Annotation.Attempt> listAttempts(long afterCut, long cut) {
-    List<Annotation.Attempt> attempts = new ArrayList<>();
-    for (Annotation annotation : annotations) {
-      if (annotation instanceof Annotation.Attempt attempt
+  List<RowDelta.Attempt> listAttempts(long afterCut, long cut) {
+    List<RowDelta.Attempt> attempts = new ArrayList<>();
+    for (RowDelta delta : deltas) {
+      if (delta instanceof RowDelta.Attempt attempt
           && attempt.cut() > afterCut
           && attempt.cut() <= cut) {
         attempts.add(attempt);

@@ -7,9 +7,9 @@ import labeljoin.core.format.Varints;
 /**
  * One thing that a cut did. The flags say which, and so which fields have a meaning.
  *
- * @param slot of the id hash, by which the halves of a split divide an inherited journal
+ * @param slot of the id hash, by which the halves of a split divide an inherited changelog
  */
-public record JournalEntry(
+public record ChangelogEntry(
     int slot,
     int flags,
     int feedIndex,
@@ -66,14 +66,14 @@ public record JournalEntry(
   public static final int ATTRIBUTED = 8192;
 
   /** The earlier row {@code rowId} got a further record, or a change that may affect its fraud. */
-  public static final int ANNOTATED = 16384;
+  public static final int UPDATED = 16384;
 
   /**
    * No entry has these flags, so in the flags' byte it says that wider flags follow as a varint.
    */
   private static final int WIDE_FLAGS_MARKER = 0;
 
-  private static final int ROW_ID_FLAGS = REVISION | ANNOTATED;
+  private static final int ROW_ID_FLAGS = REVISION | UPDATED;
   private static final int EVENT_TIME_FLAGS = EFFECT | REVISION | WINDOW_LABELS | DATED;
 
   public boolean hasFlag(int flag) {
@@ -99,7 +99,7 @@ public record JournalEntry(
     }
   }
 
-  static JournalEntry decode(ByteReader reader) {
+  static ChangelogEntry decode(ByteReader reader) {
     int slot = reader.readUnsignedShort();
     int flagByte = reader.readUnsignedByte();
     int flags = flagByte == WIDE_FLAGS_MARKER ? Varints.readUnsignedInt(reader) : flagByte;
@@ -109,6 +109,6 @@ public record JournalEntry(
     long eventTime = matched ? labelTime - Varints.readSigned(reader) : 0;
     int windowMask = matched ? Varints.readUnsignedInt(reader) : 0;
     long rowId = (flags & ROW_ID_FLAGS) != 0 ? Varints.readUnsigned(reader) : 0;
-    return new JournalEntry(slot, flags, feedIndex, labelTime, eventTime, windowMask, rowId);
+    return new ChangelogEntry(slot, flags, feedIndex, labelTime, eventTime, windowMask, rowId);
   }
 }

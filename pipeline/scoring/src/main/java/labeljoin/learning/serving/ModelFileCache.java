@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The verified model files that a scorer holds in memory. It gets them from its disk, other scorers
  * or the archive, and passes them on. Use it on its loop, where its futures complete.
  */
-final class ModelFileStore {
+final class ModelFileCache {
   /** The order in which sources are tried. */
   enum Route {
     /** The parent in the distribution tree, then the archive: few scorers have a staged file. */
@@ -51,7 +51,7 @@ final class ModelFileStore {
   private final Map<String, byte[]> files = new ConcurrentSkipListMap<>();
   private final Map<FetchKey, CompletableFuture<byte[]>> fetches = new HashMap<>();
 
-  ModelFileStore(
+  ModelFileCache(
       NodeContext context,
       EventLoop loop,
       Archive archive,

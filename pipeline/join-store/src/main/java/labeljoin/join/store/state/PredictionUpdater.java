@@ -11,14 +11,14 @@ import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.RecordFields;
 import org.jspecify.annotations.Nullable;
 
-/** Changes live predictions within one cut, and records in the journal what each change did. */
-final class Annotator {
+/** Changes live predictions within one cut, and records in the changelog what each change did. */
+final class PredictionUpdater {
   private final StoreState state;
   private final PipelineConfig config;
   private final long cut;
   private final long[] previousFrontiers;
 
-  Annotator(StoreState state, long cut, long[] previousFrontiers) {
+  PredictionUpdater(StoreState state, long cut, long[] previousFrontiers) {
     this.state = state;
     this.config = state.options.config();
     this.cut = cut;
@@ -27,17 +27,17 @@ final class Annotator {
 
   void recordHeldEvent(long idHash, LabelEvent event) {
     recordCount(
-        idHash, JournalEntry.NEW_EVENT | JournalEntry.HELD | getWithdrawalFlag(event), event, 0);
+        idHash, ChangelogEntry.NEW_EVENT | ChangelogEntry.HELD | getWithdrawalFlag(event), event, 0);
   }
 
   void recordClaimedEvent(long idHash, LabelEvent event) {
-    recordCount(idHash, JournalEntry.CLAIMED | getWithdrawalFlag(event), event, 0);
+    recordCount(idHash, ChangelogEntry.CLAIMED | getWithdrawalFlag(event), event, 0);
   }
 
   void recordForwardedEvent(long aliasHash, LabelEvent event) {
     recordCount(
         aliasHash,
-        JournalEntry.CLAIMED | JournalEntry.FORWARDED | getWithdrawalFlag(event),
+        ChangelogEntry.CLAIMED | ChangelogEntry.FORWARDED | getWithdrawalFlag(event),
         event,
         0);
   }
@@ -45,21 +45,21 @@ final class Annotator {
   /** Makes the change feed and the aggregates visit the row. */
   void recordErasure(Row row) {
     recordRevision(row, new Prediction(row.eventTime()));
-    recordAnnotation(row);
+    recordDelta(row);
   }
 
   /** Adds a further record. No example carries a {@code late} one. */
   void addAttempt(Row row, byte[] record, boolean late) {
-    Prediction prediction = state.annotations.loadPrediction(row, cut);
-    Annotation.Attempt current = prediction.highestAttempt;
+    Prediction prediction = state.deltas.loadPrediction(row, cut);
+    RowDelta.Attempt current = prediction.highestAttempt;
     int currentAttempt =
         current == null
             ? RecordFields.getAttempt(state.finder.readFirstRecord(row))
             : current.number();
     boolean highest = !late && RecordFields.getAttempt(record) > currentAttempt;
-    state.annotations.addAttempt(
+    state.deltas.addAttempt(
         row, prediction, state.attempts.addRecord(row, record, cut, highest));
-    recordAnnotation(row);
+    recordDelta(row);
     if (highest) {
       recordRevision(row, prediction);
     }
@@ -72,13 +72,13 @@ final class Annotator {
       Row row, Prediction prediction, LabelEvent labelEvent, long arrivalCut, boolean arriving) {
     LabelEvent event = labelEvent.withName(LabelCodec.NO_ID, false);
     state.labeledUses.addUse(row);
-    if (state.annotations.containsLabel(row, prediction, event)) {
+    if (state.deltas.containsLabel(row, prediction, event)) {
       return;
     }
     boolean wasFlagged = prediction.flagged;
     LabelEvent oldAttribution = prediction.getResolver().getFraudAttribution(event.sourceIndex());
     Outcome[] before = prediction.resolveOutcomes(config);
-    state.annotations.addLabel(row, prediction, new Annotation.Label(cut, arrivalCut, event));
+    state.deltas.addLabel(row, prediction, new RowDelta.Label(cut, arrivalCut, event));
     Outcome[] after = prediction.resolveOutcomes(config);
 
     int windowMask = 0;
@@ -93,15 +93,15 @@ final class Annotator {
       }
     }
     int flags =
-        (arriving ? JournalEntry.NEW_EVENT | getWithdrawalFlag(event) : 0)
-            | (windowMask != 0 ? JournalEntry.EFFECT : 0)
-            | (windowMask != 0 && event.attributed() ? JournalEntry.ATTRIBUTED : 0)
+        (arriving ? ChangelogEntry.NEW_EVENT | getWithdrawalFlag(event) : 0)
+            | (windowMask != 0 ? ChangelogEntry.EFFECT : 0)
+            | (windowMask != 0 && event.attributed() ? ChangelogEntry.ATTRIBUTED : 0)
             | (revised ? getRevisionFlags(row, prediction) : 0);
     if (flags != 0) {
-      flags |= event.value() == LabelValue.FRAUD ? JournalEntry.FRAUD_EVENT : 0;
+      flags |= event.value() == LabelValue.FRAUD ? ChangelogEntry.FRAUD_EVENT : 0;
       int slot = HashRange.getSlot(row.idHash());
-      state.journal.addEntry(
-          new JournalEntry(
+      state.changelog.addEntry(
+          new ChangelogEntry(
               slot,
               flags,
               getFeedIndex(event),
@@ -115,7 +115,7 @@ final class Annotator {
     recordWindowLabels(row, before, after);
     indexIfMovable(row, event, arrivalCut);
     if (prediction.flagged) {
-      recordAnnotation(row);
+      recordDelta(row);
     }
   }
 
@@ -123,10 +123,10 @@ final class Annotator {
    * Gives {@code target}, the state of {@code targetRow}, the labels of {@code row} that are its.
    */
   void moveLabels(Row row, Row targetRow, Prediction target) {
-    Prediction prediction = state.annotations.loadPrediction(row, cut);
+    Prediction prediction = state.deltas.loadPrediction(row, cut);
     LabelResolver before = prediction.getResolver();
     Outcome[] outcomesBefore = prediction.resolveOutcomes(config);
-    Predicate<Annotation.Label> moveIfPreferred =
+    Predicate<RowDelta.Label> moveIfPreferred =
         label -> {
           boolean preferred =
               label.event().eventTime() == null
@@ -136,7 +136,7 @@ final class Annotator {
           }
           return preferred;
         };
-    if (!state.annotations.removeLabels(row, prediction, cut, moveIfPreferred)) {
+    if (!state.deltas.removeLabels(row, prediction, cut, moveIfPreferred)) {
       return;
     }
     for (int source = 0; source < config.labelSources().size(); source++) {
@@ -147,7 +147,7 @@ final class Annotator {
     }
     recordWindowLabels(row, outcomesBefore, prediction.resolveOutcomes(config));
     recordRevision(row, prediction);
-    recordAnnotation(row);
+    recordDelta(row);
   }
 
   /** Notes the event times at which another use of the id would be the event's owner. */
@@ -171,11 +171,11 @@ final class Annotator {
   private void recordAttribution(Row row, @Nullable LabelEvent before, @Nullable LabelEvent after) {
     if (before != null && !before.equals(after)) {
       recordCount(
-          row.idHash(), JournalEntry.FRAUD_REMOVED | JournalEntry.DATED, before, row.eventTime());
+          row.idHash(), ChangelogEntry.FRAUD_REMOVED | ChangelogEntry.DATED, before, row.eventTime());
     }
     if (after != null && !after.equals(before)) {
       recordCount(
-          row.idHash(), JournalEntry.FRAUD_ADDED | JournalEntry.DATED, after, row.eventTime());
+          row.idHash(), ChangelogEntry.FRAUD_ADDED | ChangelogEntry.DATED, after, row.eventTime());
     }
   }
 
@@ -188,17 +188,17 @@ final class Annotator {
         }
       }
       if (windowMask != 0) {
-        int flags = JournalEntry.WINDOW_LABELS | (label == 1 ? JournalEntry.FRAUD_EVENT : 0);
+        int flags = ChangelogEntry.WINDOW_LABELS | (label == 1 ? ChangelogEntry.FRAUD_EVENT : 0);
         int slot = HashRange.getSlot(row.idHash());
-        state.journal.addEntry(
-            new JournalEntry(slot, flags, 0, row.eventTime(), row.eventTime(), windowMask, 0));
+        state.changelog.addEntry(
+            new ChangelogEntry(slot, flags, 0, row.eventTime(), row.eventTime(), windowMask, 0));
       }
     }
   }
 
   private void recordCount(long idHash, int flags, LabelEvent event, long eventTime) {
-    state.journal.addEntry(
-        new JournalEntry(
+    state.changelog.addEntry(
+        new ChangelogEntry(
             HashRange.getSlot(idHash),
             flags,
             getFeedIndex(event),
@@ -208,10 +208,10 @@ final class Annotator {
             0));
   }
 
-  private void recordAnnotation(Row row) {
+  private void recordDelta(Row row) {
     if (row.arrivalCut() < cut) {
       int slot = HashRange.getSlot(row.idHash());
-      state.journal.addEntry(new JournalEntry(slot, JournalEntry.ANNOTATED, 0, 0, 0, 0, row.id()));
+      state.changelog.addEntry(new ChangelogEntry(slot, ChangelogEntry.UPDATED, 0, 0, 0, 0, row.id()));
     }
   }
 
@@ -219,8 +219,8 @@ final class Annotator {
     int flags = getRevisionFlags(row, prediction);
     if (flags != 0) {
       int slot = HashRange.getSlot(row.idHash());
-      state.journal.addEntry(
-          new JournalEntry(slot, flags, 0, row.eventTime(), row.eventTime(), 0, row.id()));
+      state.changelog.addEntry(
+          new ChangelogEntry(slot, flags, 0, row.eventTime(), row.eventTime(), 0, row.id()));
     }
   }
 
@@ -234,11 +234,11 @@ final class Annotator {
       return 0;
     }
     boolean trained = prediction.flagged || BlockInfo.isSampledHash(row.idHash());
-    return JournalEntry.REVISION | (trained ? JournalEntry.TRAINING : 0);
+    return ChangelogEntry.REVISION | (trained ? ChangelogEntry.TRAINING : 0);
   }
 
   private static int getWithdrawalFlag(LabelEvent event) {
-    return event.value() == LabelValue.WITHDRAWN ? JournalEntry.WITHDRAWAL : 0;
+    return event.value() == LabelValue.WITHDRAWN ? ChangelogEntry.WITHDRAWAL : 0;
   }
 
   private int getFeedIndex(LabelEvent event) {

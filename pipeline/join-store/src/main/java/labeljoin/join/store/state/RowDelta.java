@@ -14,7 +14,7 @@ import labeljoin.core.record.LabelValue;
  * length of the rest (varint) | kind (u8) | cut (varint) | content
  * </pre>
  */
-sealed interface Annotation {
+sealed interface RowDelta {
   int LABEL = 0;
 
   /** Scans find the predictions that have had a fraud label by this kind alone. */
@@ -26,10 +26,10 @@ sealed interface Annotation {
   int OVERFLOW = 5;
 
   /** A label event that belongs to the prediction from {@code cut} on. */
-  record Label(long cut, long arrivalCut, LabelEvent event) implements Annotation {}
+  record Label(long cut, long arrivalCut, LabelEvent event) implements RowDelta {}
 
   /** A label event that now belongs to another use of the id. */
-  record MovedLabel(long cut, LabelEvent event) implements Annotation {}
+  record MovedLabel(long cut, LabelEvent event) implements RowDelta {}
 
   /**
    * Refers to a further record in {@link AttemptRecords}; if {@code highest}, the examples carry
@@ -37,10 +37,10 @@ sealed interface Annotation {
    */
   record Attempt(
       long cut, long recordKey, int recordHash, long eventTime, int number, boolean highest)
-      implements Annotation {}
+      implements RowDelta {}
 
-  /** The last annotation of a row whose later ones are elsewhere; see {@link AnnotationTable}. */
-  record Overflow(long cut) implements Annotation {}
+  /** The last delta of a row whose later ones are elsewhere; see {@link RowDeltaTable}. */
+  record Overflow(long cut) implements RowDelta {}
 
   long cut();
 
@@ -66,8 +66,8 @@ sealed interface Annotation {
     output.writeBytes(scratch.getArray(), 0, scratch.getSize());
   }
 
-  static Annotation decode(ByteReader reader, long eventTime) {
-    Varints.readUnsigned(reader); // Only scans that skip annotations need the length.
+  static RowDelta decode(ByteReader reader, long eventTime) {
+    Varints.readUnsigned(reader); // Only scans that skip deltas need the length.
     int kind = reader.readUnsignedByte();
     long cut = Varints.readUnsigned(reader);
     return switch (kind) {
@@ -84,7 +84,7 @@ sealed interface Annotation {
               Varints.readUnsignedInt(reader),
               kind == HIGHEST_ATTEMPT);
       case OVERFLOW -> new Overflow(cut);
-      default -> throw new CorruptDataException("annotation has unknown kind " + kind);
+      default -> throw new CorruptDataException("row delta has unknown kind " + kind);
     };
   }
 

@@ -9,16 +9,16 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.Varints;
 import labeljoin.join.store.block.RowIds;
 
-/** The annotations of a range of one block's rows. A row's are decoded only when asked for. */
-public final class BlockAnnotations {
+/** The deltas of a range of one block's rows. A row's are decoded only when asked for. */
+public final class BlockDeltas {
   private static final int NO_PART = -1;
 
-  private final AnnotationTable table;
+  private final RowDeltaTable table;
 
   /** Created at each load, since a window may have been added. */
-  private Timeline emptyTimeline;
+  private RevisionHistory emptyHistory;
 
-  /** Each part: the offset of the row's previous part (i32) | length (i32) | annotations. */
+  /** Each part: the offset of the row's previous part (i32) | length (i32) | deltas. */
   private final ByteWriter parts = new ByteWriter(0);
 
   private int[] lastParts = new int[0];
@@ -27,14 +27,14 @@ public final class BlockAnnotations {
 
   private long blockId;
 
-  BlockAnnotations(AnnotationTable table) {
+  BlockDeltas(RowDeltaTable table) {
     this.table = table;
-    emptyTimeline = table.createTimeline(0, 0, List.of());
+    emptyHistory = table.createRevisionHistory(0, 0, List.of());
   }
 
   /** Loads the rows in {@code [fromIndex, toIndex)}, and discards the earlier ones. */
   public void loadRows(long blockId, int fromIndex, int toIndex) {
-    emptyTimeline = table.createTimeline(0, 0, List.of());
+    emptyHistory = table.createRevisionHistory(0, 0, List.of());
     if (lastParts.length < toIndex) {
       lastParts = new int[2 * Integer.highestOneBit(toIndex)];
       lastCuts = new long[lastParts.length];
@@ -59,24 +59,24 @@ public final class BlockAnnotations {
     return flaggedRows.get(rowIndex);
   }
 
-  public boolean isAnnotatedAfter(int rowIndex, long cut) {
+  public boolean hasDeltaAfter(int rowIndex, long cut) {
     return lastParts[rowIndex] != NO_PART && lastCuts[rowIndex] > cut;
   }
 
-  public Timeline createTimeline(int rowIndex, long eventTime) {
+  public RevisionHistory createRevisionHistory(int rowIndex, long eventTime) {
     if (lastParts[rowIndex] == NO_PART) {
-      return emptyTimeline;
+      return emptyHistory;
     }
-    List<Annotation> annotations = new ArrayList<>();
+    List<RowDelta> deltas = new ArrayList<>();
     byte[] array = parts.getArray();
     for (int part = lastParts[rowIndex]; part != NO_PART; part = ByteReader.getInt(array, part)) {
       var reader =
           new ByteReader(array, part + Long.BYTES, ByteReader.getInt(array, part + Integer.BYTES));
       for (int index = 0; reader.getRemaining() > 0; index++) {
-        annotations.add(index, Annotation.decode(reader, eventTime));
+        deltas.add(index, RowDelta.decode(reader, eventTime));
       }
     }
-    return table.createTimeline(RowIds.createRowId(blockId, rowIndex), eventTime, annotations);
+    return table.createRevisionHistory(RowIds.createRowId(blockId, rowIndex), eventTime, deltas);
   }
 
   private boolean addPart(long rowId, byte[] array, int offset, int length) {
@@ -89,11 +89,11 @@ public final class BlockAnnotations {
     for (ByteReader reader = new ByteReader(array, offset, length); reader.getRemaining() > 0; ) {
       int end = Varints.readUnsignedInt(reader) + reader.getPosition();
       int kind = reader.readUnsignedByte();
-      if (kind == Annotation.FRAUD_LABEL || kind == Annotation.OVERFLOW) {
+      if (kind == RowDelta.FRAUD_LABEL || kind == RowDelta.OVERFLOW) {
         flaggedRows.set(rowIndex);
       }
       lastCuts[rowIndex] =
-          kind == Annotation.OVERFLOW ? Long.MAX_VALUE : Varints.readUnsigned(reader);
+          kind == RowDelta.OVERFLOW ? Long.MAX_VALUE : Varints.readUnsigned(reader);
       reader.skip(end - reader.getPosition());
     }
     return true;

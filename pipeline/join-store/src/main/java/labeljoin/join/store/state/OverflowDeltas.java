@@ -14,21 +14,21 @@ import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The labels and attempts of the predictions that have an {@link Annotation.Overflow}, as two lists
+ * The labels and attempts of the predictions that have a {@link RowDelta.Overflow}, as two lists
  * per row.
  *
  * <pre>
  * entry: row id (varint) | label or attempt | moved label, if another use of the id took the label
  * </pre>
  */
-final class OverflowAnnotations {
+final class OverflowDeltas {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   final OverflowTable table;
   private final ByteWriter value = new ByteWriter(64);
   private final ByteWriter scratch = new ByteWriter(64);
 
-  OverflowAnnotations(StoreDirectory directory, StoreOptions options, OverflowTable.State state) {
+  OverflowDeltas(StoreDirectory directory, StoreOptions options, OverflowTable.State state) {
     table = new OverflowTable(directory, options, "overflow", SortedTable.Compactor.NONE, state);
   }
 
@@ -37,11 +37,11 @@ final class OverflowAnnotations {
     return HASHER.hashLongToLong(rowId);
   }
 
-  void addLabel(Row row, Annotation.Label label) {
+  void addLabel(Row row, RowDelta.Label label) {
     addEntry(row, hashRow(row.id()), hashLabel(row, label.event()), label);
   }
 
-  void addAttempt(Row row, Annotation.Attempt attempt) {
+  void addAttempt(Row row, RowDelta.Attempt attempt) {
     addEntry(row, hashAttemptList(row), hashAttempt(row, attempt.recordHash()), attempt);
   }
 
@@ -51,37 +51,37 @@ final class OverflowAnnotations {
         hashRow(row.id()),
         hashLabel(row, event),
         entry ->
-            decodeEntry(row, entry) instanceof Annotation.Label label
+            decodeEntry(row, entry) instanceof RowDelta.Label label
                 && label.event().getKey().equals(key));
   }
 
-  boolean containsAttempt(Row row, int recordHash, Predicate<Annotation.Attempt> matches) {
+  boolean containsAttempt(Row row, int recordHash, Predicate<RowDelta.Attempt> matches) {
     return table.containsEntry(
         hashAttemptList(row),
         hashAttempt(row, recordHash),
         entry ->
-            decodeEntry(row, entry) instanceof Annotation.Attempt attempt && matches.test(attempt));
+            decodeEntry(row, entry) instanceof RowDelta.Attempt attempt && matches.test(attempt));
   }
 
   /** Visits the labels in the order of matching, and removes those that {@code isMoved} accepts. */
-  void removeLabels(Row row, long cut, Predicate<Annotation.Label> isMoved) {
+  void removeLabels(Row row, long cut, Predicate<RowDelta.Label> isMoved) {
     table.scanList(
         hashRow(row.id()),
         (key, entry) -> {
-          if (decodeEntry(row, entry) instanceof Annotation.Label label && isMoved.test(label)) {
+          if (decodeEntry(row, entry) instanceof RowDelta.Label label && isMoved.test(label)) {
             value.truncate(0);
-            new Annotation.MovedLabel(cut, label.event()).encode(value, row.eventTime(), scratch);
+            new RowDelta.MovedLabel(cut, label.event()).encode(value, row.eventTime(), scratch);
             table.appendToEntry(key, value, row.eventTime());
           }
           return true;
         });
   }
 
-  void visitLabels(Row row, Consumer<Annotation.Label> visitor) {
+  void visitLabels(Row row, Consumer<RowDelta.Label> visitor) {
     table.scanList(
         hashRow(row.id()),
         (_, entry) -> {
-          if (decodeEntry(row, entry) instanceof Annotation.Label label) {
+          if (decodeEntry(row, entry) instanceof RowDelta.Label label) {
             visitor.accept(label);
           }
           return true;
@@ -89,29 +89,29 @@ final class OverflowAnnotations {
   }
 
   /** Visits the attempts in log order, until {@code visitor} returns false. */
-  void visitAttempts(Row row, Predicate<Annotation.Attempt> visitor) {
+  void visitAttempts(Row row, Predicate<RowDelta.Attempt> visitor) {
     table.scanList(
         hashAttemptList(row),
         (_, entry) ->
-            !(decodeEntry(row, entry) instanceof Annotation.Attempt attempt)
+            !(decodeEntry(row, entry) instanceof RowDelta.Attempt attempt)
                 || visitor.test(attempt));
   }
 
-  private void addEntry(Row row, long listHash, long entryHash, Annotation annotation) {
+  private void addEntry(Row row, long listHash, long entryHash, RowDelta delta) {
     value.truncate(0);
     Varints.writeUnsigned(value, row.id());
-    annotation.encode(value, row.eventTime(), scratch);
+    delta.encode(value, row.eventTime(), scratch);
     table.addEntry(listHash, entryHash, value, row.eventTime());
   }
 
   /** Returns null for another row's entry, and for a label that has moved. */
-  private static @Nullable Annotation decodeEntry(Row row, ByteWriter entry) {
+  private static @Nullable RowDelta decodeEntry(Row row, ByteWriter entry) {
     ByteReader reader = new ByteReader(entry.getArray(), 0, entry.getSize());
     if (Varints.readUnsigned(reader) != row.id()) {
       return null;
     }
-    Annotation annotation = Annotation.decode(reader, row.eventTime());
-    return reader.getRemaining() == 0 ? annotation : null;
+    RowDelta delta = RowDelta.decode(reader, row.eventTime());
+    return reader.getRemaining() == 0 ? delta : null;
   }
 
   private static long hashAttemptList(Row row) {
