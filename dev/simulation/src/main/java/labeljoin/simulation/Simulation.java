@@ -1,6 +1,5 @@
 package labeljoin.simulation;
 
-import labeljoin.learning.trainer.Reproduction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.Reproduction;
 import labeljoin.node.NodeServices;
 import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.SimulatedMachine;

@@ -161,7 +161,7 @@ public final class CutClient implements Cuts {
           ErrorCode.EXPIRED,
           "cut %d was lost: the cluster was restored to cut %d, which cut %d follows"
               .formatted(
-                  cut, numbering.getCut(numbering.getIndex(cut)), numbering.getNextCut(cut)));
+                  cut, numbering.getNumber(numbering.getIndex(cut)), numbering.getNextNumber(cut)));
     }
     long cutIndex = index.getCeilingIndex(cut);
     if (cutIndex < index.firstPagedCut()) {

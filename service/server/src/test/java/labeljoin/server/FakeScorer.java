@@ -42,6 +42,7 @@ import labeljoin.server.runtime.NettyThreads;
 import labeljoin.server.runtime.PrometheusMetrics;
 import labeljoin.server.security.Authorizer;
 import labeljoin.testkit.FakeClusterState;
+import labeljoin.testkit.Polling;
 import labeljoin.testkit.Simulator;
 
 /** A real {@link ApiServer} on free loopback ports, in front of {@link FakeComponents}. */
@@ -204,11 +205,7 @@ final class FakeScorer implements AutoCloseable {
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {
-    Instant deadline = Instant.now().plusSeconds(30);
-    while (!condition.getAsBoolean()) {
-      assertThat(Instant.now()).as(description).isBefore(deadline);
-      LockSupport.parkNanos(5_000_000);
-    }
+    Polling.waitUntil(description, Duration.ofSeconds(30), condition::getAsBoolean);
   }
 
   /**

@@ -2,7 +2,6 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import labeljoin.learning.trainer.Reproduction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +22,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.Reproduction;
 import labeljoin.node.NodeServices;
 import labeljoin.simulation.SimulatedCluster;
 import labeljoin.simulation.SimulatedReader;

@@ -22,10 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import labeljoin.cli.cluster.ClusterDirectory;
 import labeljoin.cli.cluster.LocalCluster;
+import labeljoin.testkit.Polling;
 
 /**
  * Calls a cluster as docs/api.md tells a caller to: on any scorer, and again after a 503.
@@ -79,11 +79,7 @@ public final class ApiCaller {
   }
 
   public static void waitUntil(String description, BooleanSupplier condition) {
-    Instant deadline = Instant.now().plus(TIMEOUT);
-    while (!condition.getAsBoolean()) {
-      assertThat(Instant.now()).as(description).isBefore(deadline);
-      LockSupport.parkNanos(50_000_000);
-    }
+    Polling.waitUntil(description, TIMEOUT, condition::getAsBoolean);
   }
 
   public JsonNode score(String requestId, Instant time, Map<String, Object> features) {

@@ -5,6 +5,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -40,6 +40,7 @@ import labeljoin.server.runtime.LoopbackPorts;
 import labeljoin.server.runtime.ThreadLoop;
 import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.InMemoryMetrics;
+import labeljoin.testkit.Polling;
 import labeljoin.testkit.TestClusters;
 
 /**
@@ -86,13 +87,7 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
-    while (!condition.call()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new AssertionError("timed out waiting until " + description);
-      }
-      Thread.sleep(20);
-    }
+    Polling.waitUntil(description, Duration.ofMillis(TIMEOUT_MILLIS), condition::call);
   }
 
   Path getDataDirectory(int index) {

@@ -96,8 +96,8 @@ public record StoreOptions(
   }
 
   /**
-   * Returns how many deltas of one prediction, or held events of one id, are kept in one
-   * value. Further ones go to tables that are read a page at a time.
+   * Returns how many deltas of one prediction, or held events of one id, are kept in one value.
+   * Further ones go to tables that are read a page at a time.
    */
   public int getMaxInlineCount() {
     return Math.clamp(memoryBytes >> 12, 2, 64);

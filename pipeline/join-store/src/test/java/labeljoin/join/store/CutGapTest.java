@@ -51,9 +51,9 @@ class CutGapTest {
     List<String> results = new ArrayList<>();
     for (int index = 1; index <= CUT_COUNT; index++) {
       fixture.setTime(fixture.time + StoreFixture.HOUR);
-      fixture.cut = numbering.getCut(index) - 1;
+      fixture.cut = numbering.getNumber(index) - 1;
       fixture.applyCut(traffic.createEntries(10));
-      long afterCut = numbering.getCut(Math.max(0, index - QUERY_CUT_COUNT));
+      long afterCut = numbering.getNumber(Math.max(0, index - QUERY_CUT_COUNT));
       fixture.finishMaintenance(afterCut);
       if (index % 3 == 0) {
         fixture.reopenStore(0);

@@ -1,40 +1,16 @@
 package labeljoin.join.coordinator;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
-import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ColdStorage;
-import labeljoin.core.runtime.Clock;
-import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.checkpoint.JoinBackup;
 import labeljoin.join.cold.ColdStorageProtocol;
 import labeljoin.join.partition.CheckpointPointer;
-import labeljoin.join.partition.JoinMetadata;
-import labeljoin.join.partition.JoinerProtocol;
 import labeljoin.join.partition.PartitionRecord;
-import labeljoin.join.partition.PartitionTable;
-import labeljoin.join.partition.UploadOrigin;
-import labeljoin.join.store.ColdFileId;
-import labeljoin.join.store.HashRange;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the controller's endpoints of {@link ColdStorageProtocol}. Used on the term's loop. */
 final class ColdStorageHandler {
@@ -56,8 +32,7 @@ final class ColdStorageHandler {
         (_, range) ->
             CompletableFuture.completedFuture(
                 new ColdStorageProtocol.Partitions(
-                    ledger.getPartitionsIn(range)
-                        .stream()
+                    ledger.getPartitionsIn(range).stream()
                         .map(partition -> partition.record)
                         .toList(),
                     ledger.listOrigins(),
@@ -70,9 +45,7 @@ final class ColdStorageHandler {
 
   private ColdStorageProtocol.Status getStatus() {
     List<CheckpointPointer> checkpoints =
-        ledger.getPartitions().stream()
-            .map(partition -> partition.record.checkpoint())
-            .toList();
+        ledger.getPartitions().stream().map(partition -> partition.record.checkpoint()).toList();
     return new ColdStorageProtocol.Status(
         ledger.getColdStorage(),
         checkpoints.stream().mapToLong(CheckpointPointer::byteCount).sum(),
@@ -107,8 +80,6 @@ final class ColdStorageHandler {
         ledger.getPartitions().stream()
             .map(partition -> partition.record.withOwner(partition.record.ownerId()))
             .toList();
-    return ledger.writeColdStorage(settings, records)
-        .thenApply(_ -> getStatus());
+    return ledger.writeColdStorage(settings, records).thenApply(_ -> getStatus());
   }
-
 }

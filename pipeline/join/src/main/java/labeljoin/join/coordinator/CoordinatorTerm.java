@@ -2,42 +2,24 @@ package labeljoin.join.coordinator;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import labeljoin.core.ErrorCode;
-import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.ColdStorage;
 import labeljoin.core.runtime.Clock;
-import labeljoin.core.runtime.Endpoint;
-import labeljoin.join.checkpoint.JoinBackup;
-import labeljoin.join.cold.ColdStorageProtocol;
-import labeljoin.join.partition.CheckpointPointer;
-import labeljoin.join.partition.JoinMetadata;
 import labeljoin.join.partition.JoinerProtocol;
 import labeljoin.join.partition.PartitionRecord;
-import labeljoin.join.partition.PartitionTable;
-import labeljoin.join.partition.UploadOrigin;
-import labeljoin.join.store.ColdFileId;
-import labeljoin.join.store.HashRange;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The placement of the {@link JoinCoordinator} during one term: it applies the joiners' reports, and commits what the rules and the planner decide. Used on the term's loop.
+ * The placement of the {@link JoinCoordinator} during one term: it applies the joiners' reports,
+ * and commits what the rules and the planner decide. Used on the term's loop.
  */
 final class CoordinatorTerm {
   private static final long CHECK_PERIOD_MILLIS = 250;
@@ -119,7 +101,8 @@ final class CoordinatorTerm {
         term.getEpoch(),
         joiners.getSessionId(nodeId),
         assigned.stream().map(PartitionState::toAssignment).toList(),
-ledger.getColdStorage(), ledger.findCurrentOrigin());
+        ledger.getColdStorage(),
+        ledger.findCurrentOrigin());
   }
 
   private void applyOwnerReport(
@@ -154,7 +137,9 @@ ledger.getColdStorage(), ledger.findCurrentOrigin());
     List<PartitionRecord> changed = new ArrayList<>();
     for (PartitionState partition : partitions) {
       PartitionRecord next =
-          partition.writing ? partition.record : rules.decideRecord(partition, ledger.getOwnedSlotCounts());
+          partition.writing
+              ? partition.record
+              : rules.decideRecord(partition, ledger.getOwnedSlotCounts());
       if (!next.ownerId().equals(partition.record.ownerId())) {
         LOGGER.info(
             "moving {} from node {} to node {}",
@@ -183,9 +168,7 @@ ledger.getColdStorage(), ledger.findCurrentOrigin());
         ledger.getPartitions().stream().map(partition -> partition.record).toList();
     List<PartitionRecord> changed =
         PartitionPlanner.plan(
-                current,
-                joiners.listNodes(),
-                joiners.computeSpareBytes(ledger.getPartitions()))
+                current, joiners.listNodes(), joiners.computeSpareBytes(ledger.getPartitions()))
             .stream()
             .filter(record -> !record.equals(ledger.findPartition(record).record))
             .toList();

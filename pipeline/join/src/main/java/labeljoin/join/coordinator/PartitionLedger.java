@@ -1,41 +1,27 @@
 package labeljoin.join.coordinator;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
-import labeljoin.core.ErrorCode;
-import labeljoin.core.ServiceException;
+import java.util.function.Supplier;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.runtime.Clock;
-import labeljoin.core.runtime.Endpoint;
-import labeljoin.join.checkpoint.JoinBackup;
-import labeljoin.join.cold.ColdStorageProtocol;
-import labeljoin.join.partition.CheckpointPointer;
 import labeljoin.join.partition.JoinMetadata;
-import labeljoin.join.partition.JoinerProtocol;
 import labeljoin.join.partition.PartitionRecord;
 import labeljoin.join.partition.PartitionTable;
 import labeljoin.join.partition.UploadOrigin;
-import labeljoin.join.store.ColdFileId;
 import labeljoin.join.store.HashRange;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The join's committed state during one term: the partitions, the cold storage settings and the
@@ -95,11 +81,13 @@ final class PartitionLedger {
   }
 
   private CompletableFuture<List<PartitionRecord>> writeUpgrade(List<PartitionRecord> stored) {
-    List<PartitionRecord> upgraded = LegacyPartitions.convertRecords(stored, progress.getJoinedCut());
+    List<PartitionRecord> upgraded =
+        LegacyPartitions.convertRecords(stored, progress.getJoinedCut());
     Map<String, byte[]> values = JoinMetadata.encodeRecords(upgraded);
     if (coldStorage != null) {
       UploadOrigin origin =
-          LegacyPartitions.createOrigin(Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT)).number());
+          LegacyPartitions.createOrigin(
+              Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT)).number());
       origin.addTo(values);
       originsByTerm.put(origin.termId(), origin);
     }
@@ -240,5 +228,4 @@ final class PartitionLedger {
             ownedSlotCounts.merge(route.ownerId(), route.range().getSlotCount(), Integer::sum));
     term.publish(PartitionTable.STATE_KEY, new PartitionTable(routes));
   }
-
 }

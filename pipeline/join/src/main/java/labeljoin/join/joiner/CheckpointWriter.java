@@ -1,47 +1,14 @@
 package labeljoin.join.joiner;
 
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.cut.CutSummary;
-import labeljoin.core.format.CorruptDataException;
-import labeljoin.core.format.PooledBytes;
-import labeljoin.core.join.JoinProgress;
-import labeljoin.core.model.TrainingProgress;
-import labeljoin.core.record.IdHasher;
-import labeljoin.core.record.Schema;
-import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.checkpoint.CheckpointCatalog;
-import labeljoin.join.checkpoint.CheckpointPolicy;
 import labeljoin.join.checkpoint.CheckpointReplica;
-import labeljoin.join.checkpoint.JoinBackup;
 import labeljoin.join.checkpoint.PartitionSnapshot;
-import labeljoin.join.cold.ColdBucket;
 import labeljoin.join.partition.CheckpointPointer;
-import labeljoin.join.partition.JoinerProtocol;
-import labeljoin.join.partition.PartitionTable;
-import labeljoin.join.partition.Quarantine;
-import labeljoin.join.query.QueryProtocol;
-import labeljoin.join.shuffle.CutFeed;
 import labeljoin.join.store.Checkpoint;
-import labeljoin.join.store.ColdOptions;
-import labeljoin.join.store.HashRange;
-import labeljoin.join.store.ReadPendingException;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.storage.FileRef;
@@ -104,18 +71,17 @@ final class CheckpointWriter {
                         new FileRef(
                             file.source().name(), file.source().size(), file.source().checksum())))
             .toList();
-    return
-        new PartitionSnapshot(
-            options.range().startSlot(),
-            options.range().endSlot(),
-            context.getSelf().id(),
-            cut,
-            cutHash,
-            writeCatalog(catalog, cut),
-            catalog.files(),
-            coldFiles,
-            openStore.getHeldLabelCount(),
-            openStore.getPredictionCount());
+    return new PartitionSnapshot(
+        options.range().startSlot(),
+        options.range().endSlot(),
+        context.getSelf().id(),
+        cut,
+        cutHash,
+        writeCatalog(catalog, cut),
+        catalog.files(),
+        coldFiles,
+        openStore.getHeldLabelCount(),
+        openStore.getPredictionCount());
   }
 
   /** Writes the checkpoint that the next report proposes. */
@@ -136,5 +102,4 @@ final class CheckpointWriter {
             .withLastLegacyCut(newestCheckpoint.lastLegacyCut());
     checkpointCount.accept(1);
   }
-
 }

@@ -41,7 +41,8 @@ final class OutboxServer {
     for (PartitionRunner runner : partitions.listRunners()) {
       if (runner.getRange().containsSlot(OutboxPage.getSlot(request.position()))) {
         return runner
-            .getQueries().submitQuery(0, store -> readStorePage(store, request))
+            .getQueries()
+            .submitQuery(0, store -> readStorePage(store, request))
             .exceptionally(_ -> Reply.NOT_READY);
       }
     }

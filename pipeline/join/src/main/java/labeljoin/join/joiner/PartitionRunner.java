@@ -10,11 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
-import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.CutSummary;
@@ -34,22 +31,17 @@ import labeljoin.join.checkpoint.PartitionSnapshot;
 import labeljoin.join.cold.ColdBucket;
 import labeljoin.join.partition.CheckpointPointer;
 import labeljoin.join.partition.JoinerProtocol;
-import labeljoin.join.partition.PartitionTable;
 import labeljoin.join.partition.Quarantine;
-import labeljoin.join.query.QueryProtocol;
 import labeljoin.join.shuffle.CutFeed;
-import labeljoin.join.store.Checkpoint;
 import labeljoin.join.store.ColdOptions;
 import labeljoin.join.store.HashRange;
-import labeljoin.join.store.ReadPendingException;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.partition.PartitionStore;
-import labeljoin.storage.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies cuts to one {@link PartitionStore} on a store loop, from one checkpoint until it is closed or fails.
- * The methods may be called from any thread: they queue work on that loop.
+ * Applies cuts to one {@link PartitionStore} on a store loop, from one checkpoint until it is
+ * closed or fails. The methods may be called from any thread: they queue work on that loop.
  */
 final class PartitionRunner implements CutFeed.Sink {
   private static final ByteBuffer NO_ENTRIES = ByteBuffer.allocate(0);
@@ -151,7 +143,7 @@ final class PartitionRunner implements CutFeed.Sink {
         () ->
             runGuarded(
                 () -> {
-CheckpointPointer checkpoint = checkpoints.getNewestCheckpoint();
+                  CheckpointPointer checkpoint = checkpoints.getNewestCheckpoint();
                   store =
                       catalog == null
                           ? PartitionStore.createEmpty(options, checkpoint.cut())
@@ -333,7 +325,7 @@ CheckpointPointer checkpoint = checkpoints.getNewestCheckpoint();
               && (lacksSpace
                   || policy.isCheckpointDue(openStore.getAppliedCut() <= getJoinedCut()))) {
             checkpoints.writeCheckpoint(openStore, cutHash);
-policy.recordCheckpoint();
+            policy.recordCheckpoint();
             publishReport(openStore);
           }
           if (lacksSpace) {

@@ -42,14 +42,18 @@ final class QueryServer {
         QueryProtocol.RENEW_SCAN,
         loop,
         (_, request) -> {
-          partitions.listOpenStores().forEach(runner -> runner.getQueries().renewScan(request.scanId()));
+          partitions
+              .listOpenStores()
+              .forEach(runner -> runner.getQueries().renewScan(request.scanId()));
           return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
         });
     network.serve(
         QueryProtocol.CLOSE_SCAN,
         loop,
         (_, request) -> {
-          partitions.listOpenStores().forEach(runner -> runner.getQueries().closeScan(request.scanId()));
+          partitions
+              .listOpenStores()
+              .forEach(runner -> runner.getQueries().closeScan(request.scanId()));
           return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
         });
   }
@@ -70,7 +74,8 @@ final class QueryServer {
   private CompletableFuture<JoinReader.History> lookUp(QueryProtocol.LookUpRequest request) {
     BlockReads reads = new BlockReads(0);
     return getRunner(request.range())
-        .getQueries().submitQuery(
+        .getQueries()
+        .submitQuery(
             Math.max(request.cut(), getErasureCut()),
             store -> store.lookUp(request.requestId(), request.cut(), request.maxBytes(), reads));
   }
@@ -78,7 +83,8 @@ final class QueryServer {
   private CompletableFuture<JoinReader.IdUses> lookUpUses(QueryProtocol.LookUpRequest request) {
     BlockReads reads = new BlockReads(0);
     return getRunner(request.range())
-        .getQueries().submitQuery(
+        .getQueries()
+        .submitQuery(
             request.cut(), store -> store.lookUpUses(request.requestId(), request.cut(), reads));
   }
 
@@ -108,7 +114,8 @@ final class QueryServer {
         position.pageIndex() == 0 && request.query().kind().isExport() ? getErasureCut() : 0;
     return erasureCut > request.query().cut()
         ? runner
-            .getQueries().submitQuery(erasureCut, _ -> true)
+            .getQueries()
+            .submitQuery(erasureCut, _ -> true)
             .thenCompose(_ -> runner.getQueries().readPage(request, position, storeCount))
         : runner.getQueries().readPage(request, position, storeCount);
   }

@@ -204,7 +204,10 @@ final class ScanCursors {
     OpenCursor(QueryProtocol.ScanRequest request, ScanType<T> type) {
       this.request = request;
       this.type = type;
-      cursor = runner.getQueries().runQuery(request.query().cut(), store -> type.opener().apply(store, request));
+      cursor =
+          runner
+              .getQueries()
+              .runQuery(request.query().cut(), store -> type.opener().apply(store, request));
     }
 
     boolean isFinished() {
@@ -310,7 +313,8 @@ final class ScanCursors {
         } else {
           items.clear();
           nextItemIndex = 0;
-          exhausted = !runner.getQueries().runQuery(request.query().cut(), _ -> cursor.readPage(items));
+          exhausted =
+              !runner.getQueries().runQuery(request.query().cut(), _ -> cursor.readPage(items));
         }
       }
     }

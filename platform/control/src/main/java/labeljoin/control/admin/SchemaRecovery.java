@@ -5,41 +5,19 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import labeljoin.control.agent.AgentProtocol;
-import labeljoin.control.cut.CutStore;
-import labeljoin.core.ErrorCode;
-import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.config.AggregateParser;
 import labeljoin.core.config.NodeSpec;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
-import labeljoin.core.config.YamlField;
-import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Codec;
-import labeljoin.core.format.Envelope;
-import labeljoin.core.record.Aggregate;
-import labeljoin.core.record.ConfigChange;
-import labeljoin.core.record.FeatureType;
-import labeljoin.core.record.LabelSource;
-import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Schema;
-import labeljoin.core.record.Threshold;
-import labeljoin.core.record.Window;
-import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a timed change of the schema that an earlier term left unfinished stays. It does
@@ -119,7 +97,8 @@ final class SchemaRecovery {
             conclusive ->
                 conclusive
                     ? CompletableFuture.completedFuture(holderIds.isEmpty())
-                    : term.getLoop().createDelay(RETRY_DELAY_MILLIS).thenCompose(_ -> isUnannounced(term, schema)));
+                    : term.getLoop()
+                        .createDelay(RETRY_DELAY_MILLIS)
+                        .thenCompose(_ -> isUnannounced(term, schema)));
   }
-
 }

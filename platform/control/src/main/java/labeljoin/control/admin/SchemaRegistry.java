@@ -1,8 +1,6 @@
 package labeljoin.control.admin;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,21 +10,15 @@ import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.cut.CutStore;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
-import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.AggregateParser;
-import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.Role;
-import labeljoin.core.config.Times;
 import labeljoin.core.config.YamlField;
 import labeljoin.core.cut.CutSummary;
-import labeljoin.core.format.Codec;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.ConfigChange;
@@ -121,7 +113,11 @@ public final class SchemaRegistry {
                 term.publish(StateKeys.SCHEMA, schema);
                 return CompletableFuture.completedFuture(true);
               }
-return SchemaRecovery.recoverSchema(term, ENVELOPE.decode(previous, Schema.class), schema).thenCompose(recovered -> { setSchema(recovered);
+              return SchemaRecovery.recoverSchema(
+                      term, ENVELOPE.decode(previous, Schema.class), schema)
+                  .thenCompose(
+                      recovered -> {
+                        setSchema(recovered);
                         return commitSchema().thenApply(_ -> true);
                       });
             });
@@ -388,7 +384,8 @@ return SchemaRecovery.recoverSchema(term, ENVELOPE.decode(previous, Schema.class
   private CompletableFuture<Boolean> commitTimedChange(
       Schema previous, LongConsumer change, long leadMillis) {
     if (!term.isTimeKnown()) {
-      return term.getLoop().createDelay(RETRY_DELAY_MILLIS)
+      return term.getLoop()
+          .createDelay(RETRY_DELAY_MILLIS)
           .thenCompose(_ -> commitTimedChange(previous, change, leadMillis));
     }
     NodeContext context = term.getContext();
@@ -405,7 +402,8 @@ return SchemaRecovery.recoverSchema(term, ENVELOPE.decode(previous, Schema.class
                 return commitTimedChange(previous, change, LEAD_MILLIS + elapsedMillis);
               }
               term.publish(StateKeys.SCHEMA, schema);
-              return term.getLoop().createDelay(leadMillis - elapsedMillis + ClusterClock.MAX_SKEW_MILLIS)
+              return term.getLoop()
+                  .createDelay(leadMillis - elapsedMillis + ClusterClock.MAX_SKEW_MILLIS)
                   .thenCompose(_ -> commitSchema())
                   .thenApply(_ -> true);
             });

@@ -66,7 +66,7 @@ public final class CutArchiver {
   private @Nullable CompletableFuture<?> startNextStep(CutIndex index) {
     if (store.hasArchivableBlock()) {
       List<byte[]> cuts =
-          store.getEncodedCuts(index.getNumbering().getCut(index.firstStoredCut())).stream()
+          store.getEncodedCuts(index.getNumbering().getNumber(index.firstStoredCut())).stream()
               .limit(index.cutsPerBlock())
               .toList();
       return commitIndexAfter(files.writeBlock(index.firstStoredCut(), cuts), index.addBlock());

@@ -29,7 +29,7 @@ public record CutIndex(
 
   /** Returns the index of the oldest cut whose number is at least {@code cut}. */
   public long getCeilingIndex(long cut) {
-    return getNumbering().getIndex(cut - 1) + 1;
+    return getNumbering().getCeilingIndex(cut);
   }
 
   CutIndex addGap(long lastCut, long nextCut) {

@@ -88,7 +88,7 @@ public final class CutStore {
               long lastCut = store.encodedCuts.isEmpty() ? 0 : store.encodedCuts.lastKey();
               // An earlier term may have added the gap already.
               if (lastCut == 0
-                  || store.index.getNumbering().getNextCut(lastCut) > lastCut + 1
+                  || store.index.getNumbering().getNextNumber(lastCut) > lastCut + 1
                   || nextCut <= lastCut + 1) {
                 return CompletableFuture.completedFuture(true);
               }
@@ -129,7 +129,7 @@ public final class CutStore {
   }
 
   long getNextNumber() {
-    return index.getNumbering().getNextCut(newestSummary.number());
+    return index.getNumbering().getNextNumber(newestSummary.number());
   }
 
   CutIndex getIndex() {
@@ -185,7 +185,7 @@ public final class CutStore {
   /** Commits {@code next}, and deletes the cuts that it no longer locates in the store. */
   CompletableFuture<?> commitIndex(CutIndex next) {
     Map<Long, byte[]> archivedCuts =
-        encodedCuts.headMap(next.getNumbering().getCut(next.firstStoredCut()), false);
+        encodedCuts.headMap(next.getNumbering().getNumber(next.firstStoredCut()), false);
     Set<String> deletes = new TreeSet<>();
     archivedCuts.keySet().forEach(number -> deletes.add(getCutKey(number)));
     return term.write(Map.of(INDEX_KEY, INDEX_ENVELOPE.encode(next)), deletes)

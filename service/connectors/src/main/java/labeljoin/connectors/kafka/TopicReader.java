@@ -2,7 +2,6 @@ package labeljoin.connectors.kafka;
 
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -36,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class TopicReader implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(TopicReader.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration KAFKA_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration KAFKA_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * Positions are committed even without messages. A position also passes aborted transactions, and
@@ -52,6 +50,7 @@ final class TopicReader implements ConsumerRebalanceListener {
   private final @Nullable LatenessWatermarks watermarks;
   private final LongSupplier nanoClock;
   private final BooleanSupplier isStopped;
+  private final DeletionCheck deletionCheck;
   private final Map<TopicPartition, PartitionSender> senders = new HashMap<>();
 
   /** The partitions that wait until an early message is acceptable. */
@@ -85,6 +84,7 @@ final class TopicReader implements ConsumerRebalanceListener {
     this.watermarks = watermarks;
     this.nanoClock = nanoClock;
     this.isStopped = isStopped;
+    deletionCheck = new DeletionCheck(settings, topic, consumer, this::createSender, isStopped);
     nextCommitNanos = nanoClock.getAsLong();
   }
 
@@ -98,7 +98,7 @@ final class TopicReader implements ConsumerRebalanceListener {
       watermarks.start();
     }
     try {
-      checkAcceptedOffsets();
+      deletionCheck.checkAcceptedOffsets();
       while (!isStopped.getAsBoolean()
           && (watermarks == null || watermarks.getCurrentBrokers().isEmpty())) {
         resumeDuePartitions();
@@ -109,47 +109,6 @@ final class TopicReader implements ConsumerRebalanceListener {
       }
     } catch (PartitionSender.StoppedException e) {
       LOG.info("stopped before the last messages were durable; they will be read again");
-    }
-  }
-
-  /**
-   * The error that names a topic's deleted messages follows the replacement of its id in partition
-   * 0. So an offset that is accepted before that is outdated: it is the earlier topic's, or a
-   * restore has undone the import of those messages.
-   */
-  private void checkAcceptedOffsets()
-      throws InterruptedException, PartitionSender.StoppedException {
-    Map<TopicPartition, Long> acceptedOffsets = new HashMap<>();
-    settings
-        .acceptedStartOffsets()
-        .forEach(
-            (partition, offset) -> {
-              if (offset > 0 && partition >= 0 && partition < topic.getPartitionCount()) {
-                acceptedOffsets.put(new TopicPartition(settings.topic(), partition), offset);
-              }
-            });
-    if (acceptedOffsets.isEmpty()
-        || !createSender(new TopicPartition(settings.topic(), 0), Long.MAX_VALUE)
-            .isReplacementPending()) {
-      return;
-    }
-    while (!isStopped.getAsBoolean()) {
-      try {
-        if (Collections.disjoint(
-            acceptedOffsets.entrySet(),
-            consumer.beginningOffsets(acceptedOffsets.keySet(), KAFKA_TIMEOUT).entrySet())) {
-          return;
-        }
-        throw new ConnectorException(
-            "--accept-deleted-before is outdated, since the cluster has not read topic %s with id %s. Start the connector without it, and it names the deleted messages whose labels must be imported"
-                .formatted(settings.topic(), topic.getId()));
-      } catch (RetriableException e) {
-        LOG.warn(
-            "the first offsets of {} are unavailable; retrying: {}",
-            acceptedOffsets.keySet(),
-            e.getMessage());
-        Thread.sleep(KafkaConnector.RETRY_DELAY);
-      }
     }
   }
 
@@ -442,7 +401,6 @@ final class TopicReader implements ConsumerRebalanceListener {
       createSender(partition, startOffsets.getOrDefault(partition, 0L)).reportTruncation();
     }
     if (!truncated.isEmpty()) {
-
       throw new ConnectorException(
           truncated.stream()
                   .map(
@@ -452,57 +410,11 @@ final class TopicReader implements ConsumerRebalanceListener {
                   .collect(Collectors.joining(", and "))
               + ", so Kafka has lost messages, perhaps of other partitions too. Import those labels from a file, then reset the group's offsets");
     }
-    Map<Integer, Long> unacceptedOffsets = new TreeMap<>();
-    for (Map.Entry<TopicPartition, Long> entry : startOffsets.entrySet()) {
-      TopicPartition partition = entry.getKey();
-      long startOffset = entry.getValue();
-      if (!isDeletionAccepted(partition, startOffset)) {
-        unacceptedOffsets.put(partition.partition(), startOffset);
-      }
-    }
-    if (!unacceptedOffsets.isEmpty()) {
-      throw createDeletionFailure(unacceptedOffsets, /* hasOffsets= */ !positions.isEmpty());
-    }
+    deletionCheck.checkStartOffsets(startOffsets, /* hasOffsets= */ !positions.isEmpty());
     // Unlike seekToBeginning, this fails at the next poll if Kafka deletes more in the meantime.
     startOffsets.forEach(consumer::seek);
     for (TopicPartition partition : startOffsets.keySet()) {
       startSender(partition, new OffsetAndMetadata(0));
     }
-  }
-
-  /** In a topic that was created again, a higher accepted offset may be the earlier topic's. */
-  private boolean isDeletionAccepted(TopicPartition partition, long startOffset)
-      throws PartitionSender.StoppedException {
-    long acceptedOffset = settings.acceptedStartOffsets().getOrDefault(partition.partition(), 0L);
-    if (startOffset == 0) {
-      return true;
-    }
-    // A topic that has reported to partition 0 holds the watermarks of all its partitions.
-    if (createSender(new TopicPartition(settings.topic(), 0), 0)
-        .fetchStreamState()
-        .getAwaitsResend()) {
-      // The accepted offset may be from before the restore, when fewer messages were missing.
-      throw new ConnectorException(
-          "Kafka has deleted the messages of %s before offset %d, which the restored cluster may lack. Import any labels among them since the backup from a file, for every partition, run `labeljoin sources resume %s`, and start the connector again with --accept-deleted-before"
-              .formatted(partition, startOffset, settings.source()));
-    }
-    return startOffset == acceptedOffset
-        || (startOffset < acceptedOffset
-            && !createSender(partition, 0).fetchStreamState().getReplacesEarlierId());
-  }
-
-  private ConnectorException createDeletionFailure(
-      Map<Integer, Long> startOffsets, boolean hasOffsets) {
-    return new ConnectorException(
-        "Kafka has deleted messages of topic %s that group %s %s. Import any labels among them from a file, then add --accept-deleted-before %s"
-            .formatted(
-                settings.topic(),
-                settings.groupId(),
-                hasOffsets
-                    ? "has not read"
-                    : "may not have read: it is new, or its offsets have expired",
-                startOffsets.entrySet().stream()
-                    .map(entry -> entry.getKey() + "=" + entry.getValue())
-                    .collect(Collectors.joining(","))));
   }
 }

@@ -1,6 +1,5 @@
 package labeljoin.server.http;
 
-import labeljoin.learning.trainer.Reproduction;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
@@ -23,6 +22,7 @@ import labeljoin.core.request.FieldNames;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.Reproduction;
 import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.node.NodeServices;
 import labeljoin.server.api.Blocking;

@@ -51,12 +51,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A prediction's first record is a <b>row</b> of a columnar block ({@code block}, {@code
- *       column}). Its row id is fixed on arrival and survives merges, so the index, the deltas
- *       and the cursors all refer to it and none needs updating or pinning.
+ *       column}). Its row id is fixed on arrival and survives merges, so the index, the deltas and
+ *       the cursors all refer to it and none needs updating or pinning.
  *   <li>The <b>id index</b> ({@code index}) maps id hashes to row ids. Only its runs within the
  *       dedupe window have filters in memory.
- *   <li>Label events and later attempts are <b>deltas</b>, stamped with their cut and sorted
- *       by row id ({@code table}), so that a scan of a block meets them in one range.
+ *   <li>Label events and later attempts are <b>deltas</b>, stamped with their cut and sorted by row
+ *       id ({@code table}), so that a scan of a block meets them in one range.
  *   <li>Examples are not stored. An example is emitted by the first cut that has both its row and a
  *       frontier at its time, and its revisions follow from replaying the deltas ({@code
  *       state.RevisionHistory}). Closing a window therefore writes nothing but the frontier.

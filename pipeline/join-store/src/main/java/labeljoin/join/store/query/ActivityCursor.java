@@ -13,9 +13,9 @@ import labeljoin.core.record.LabelSource;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
-import labeljoin.join.store.state.ErasedRow;
-import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.ChangelogEntry;
+import labeljoin.join.store.state.CutChangelog;
+import labeljoin.join.store.state.ErasedRow;
 import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
@@ -232,7 +232,9 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
   private void countEntry(ChangelogEntry entry) {
     boolean isLabel = !entry.hasFlag(ChangelogEntry.WITHDRAWAL);
     int eventCount =
-        entry.hasFlag(ChangelogEntry.NEW_EVENT) ? 1 : entry.hasFlag(ChangelogEntry.FORWARDED) ? -1 : 0;
+        entry.hasFlag(ChangelogEntry.NEW_EVENT)
+            ? 1
+            : entry.hasFlag(ChangelogEntry.FORWARDED) ? -1 : 0;
     if (isLabel && eventCount != 0) {
       addDailyCount(DailyCount.Kind.EVENT, entry, 0, eventCount);
     }
@@ -255,7 +257,8 @@ public final class ActivityCursor implements Cursor<JoinActivity> {
         reportedFraudCounts[window] += sign * (entry.windowMask() >> window & 1L);
       }
     }
-    if (eventCount != 0 || entry.hasFlag(ChangelogEntry.FRAUD_ADDED | ChangelogEntry.FRAUD_REMOVED)) {
+    if (eventCount != 0
+        || entry.hasFlag(ChangelogEntry.FRAUD_ADDED | ChangelogEntry.FRAUD_REMOVED)) {
       long startTime =
           entry.labelTime() - Math.floorMod(entry.labelTime(), JoinActivity.BUCKET_MILLIS);
       Counts counts =

@@ -10,8 +10,8 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.record.FeatureType;
 import labeljoin.join.store.Cursor;
-import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.ChangelogEntry;
+import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.StoreState;
 
 /**

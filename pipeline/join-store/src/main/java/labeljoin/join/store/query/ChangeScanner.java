@@ -1,13 +1,13 @@
 package labeljoin.join.store.query;
 
 import labeljoin.join.store.block.BlockInfo;
-import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.ChangelogEntry;
+import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.StoreState;
 
 /**
- * Visits each row that a range of cuts may have changed, once: the changelog names the revised ones,
- * and the blocks' extents the newly emitted ones.
+ * Visits each row that a range of cuts may have changed, once: the changelog names the revised
+ * ones, and the blocks' extents the newly emitted ones.
  */
 final class ChangeScanner {
   private final StoreState state;

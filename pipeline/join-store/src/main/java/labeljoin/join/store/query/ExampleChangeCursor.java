@@ -5,8 +5,8 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.join.store.Cursor;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,8 +10,8 @@ import labeljoin.core.join.Outcome;
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.column.MiniblockRows;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
 /**

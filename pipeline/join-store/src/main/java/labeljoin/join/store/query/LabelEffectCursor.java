@@ -3,8 +3,8 @@ package labeljoin.join.store.query;
 import java.util.List;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.join.store.Cursor;
-import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.ChangelogEntry;
+import labeljoin.join.store.state.CutChangelog;
 import labeljoin.join.store.state.StoreState;
 
 /** The label events of a range of cuts that changed a label or a weight. */

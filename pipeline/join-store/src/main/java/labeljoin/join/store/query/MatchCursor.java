@@ -8,8 +8,8 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.state.OverflowLists;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 
 /** The predictions of which any record has a value of a feature. */
 public final class MatchCursor implements Cursor<PredictionKey> {

@@ -252,8 +252,7 @@ final class RowScanner {
     boolean flaggedOnly = mode == Mode.SAMPLED_OR_FLAGGED_ROWS && !row.info.isSampled();
     int miniblock = nextRowIndex / MINIBLOCK_ROW_COUNT;
     do {
-      int rowIndex =
-          flaggedOnly ? state.blockDeltas.findFlaggedRow(nextRowIndex) : nextRowIndex;
+      int rowIndex = flaggedOnly ? state.blockDeltas.findFlaggedRow(nextRowIndex) : nextRowIndex;
       if (rowIndex < 0) {
         nextRowIndex = endIndex;
         break;

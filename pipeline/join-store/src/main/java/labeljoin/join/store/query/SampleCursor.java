@@ -12,8 +12,8 @@ import labeljoin.join.store.HashRange;
 import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.Extent;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 
 /**
  * A weighted sample of a period's predictions. A first pass over the blocks' extents sets two

@@ -11,8 +11,8 @@ import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.block.RowIds;
 import labeljoin.join.store.column.ColumnWriter;
 import labeljoin.join.store.state.ErasureTable;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
 /**

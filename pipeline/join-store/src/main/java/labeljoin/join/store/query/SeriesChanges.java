@@ -22,8 +22,8 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.FraudSpan;
 import labeljoin.join.store.block.RecordFields;
 import labeljoin.join.store.state.OverflowLists;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
 /**

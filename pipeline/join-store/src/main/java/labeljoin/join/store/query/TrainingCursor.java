@@ -8,8 +8,8 @@ import labeljoin.core.join.TrainingChange;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
 import labeljoin.join.store.state.ErasedRow;
-import labeljoin.join.store.state.StoreState;
 import labeljoin.join.store.state.RevisionHistory;
+import labeljoin.join.store.state.StoreState;
 import org.jspecify.annotations.Nullable;
 
 /** The net change between two cuts of each flagged or sampled prediction. */

@@ -10,9 +10,9 @@ import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.table.SortedTable;
 
 /**
- * The records after each prediction's first. Deltas are read and merged per prediction, so
- * they hold only references into this table, and the heap does not limit the bytes of one id's
- * records. Keys ascend with arrival, so the runs do not overlap and a read touches one.
+ * The records after each prediction's first. Deltas are read and merged per prediction, so they
+ * hold only references into this table, and the heap does not limit the bytes of one id's records.
+ * Keys ascend with arrival, so the runs do not overlap and a read touches one.
  */
 final class AttemptRecords {
   /** What the manifest keeps. */

@@ -321,8 +321,7 @@ public final class CutApplier {
     boolean live = row.eventTime() >= expiryTime;
     if ((live || (!legacy && RecordFields.getEventTime(record, 0) >= expiryTime))
         && rows.stream().noneMatch(other -> hasRecord(other, record))) {
-      updater.addAttempt(
-          row, record, !live || scoredTime > getArrivalTime(row) + maxAttemptDelay);
+      updater.addAttempt(row, record, !live || scoredTime > getArrivalTime(row) + maxAttemptDelay);
     }
   }
 

@@ -88,7 +88,7 @@ public final class CutTable {
   }
 
   public long getNextCut(long cut) {
-    return numbering.getNextCut(cut);
+    return numbering.getNextNumber(cut);
   }
 
   public long getDeletionTime(long cut) {
@@ -102,7 +102,7 @@ public final class CutTable {
 
   /** Returns {@code cut}, or if a restore has skipped that number the cut before it. */
   long findAppliedCut(long cut) {
-    return numbering.getCut(getIndex(cut));
+    return numbering.getNumber(getIndex(cut));
   }
 
   private long getExpiryLag(long cut) {
@@ -201,7 +201,7 @@ public final class CutTable {
   /** Drops runs of cuts before {@code cut}, given the last cut that the changelog has dropped. */
   void expireCuts(long cut, long droppedChangelogCut) {
     long droppedCut = Math.max(droppedChangelogCut, chunks.getRuns().expireRuns(cut));
-    firstCut = Math.max(firstCut, numbering.getNextCut(droppedCut));
+    firstCut = Math.max(firstCut, numbering.getNextNumber(droppedCut));
     expiryLags.headMap(Objects.requireNonNullElse(expiryLags.floorKey(firstCut), firstCut)).clear();
   }
 
@@ -239,7 +239,7 @@ public final class CutTable {
     }
     hintIndexes[column] = high;
     hintValues[column] = value;
-    return numbering.getCut(high);
+    return numbering.getNumber(high);
   }
 
   /** Extrapolates from the last search, since every column advances with the clock on average. */
@@ -280,7 +280,7 @@ public final class CutTable {
     if (chunk == null) {
       ByteWriter value = new ByteWriter(0);
       chunks.readValue(chunkIndex, value);
-      long endCut = numbering.getCut((chunkIndex + 1) * CHUNK_CUT_COUNT - 1);
+      long endCut = numbering.getNumber((chunkIndex + 1) * CHUNK_CUT_COUNT - 1);
       chunk =
           decodeChunk(
               new ByteReader(value.getArray(), 0, value.getSize()),

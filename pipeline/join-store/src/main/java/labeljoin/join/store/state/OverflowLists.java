@@ -10,8 +10,8 @@ import labeljoin.core.record.LabelEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one prediction's {@link OverflowDeltas} by cut. A list's cuts ascend, so a range of
- * cuts costs a binary search and its own entries, however long the list is.
+ * Reads one prediction's {@link OverflowDeltas} by cut. A list's cuts ascend, so a range of cuts
+ * costs a binary search and its own entries, however long the list is.
  */
 public final class OverflowLists {
   /** The entries of a range of cuts. */

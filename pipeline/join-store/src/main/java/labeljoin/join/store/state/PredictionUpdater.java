@@ -27,7 +27,10 @@ final class PredictionUpdater {
 
   void recordHeldEvent(long idHash, LabelEvent event) {
     recordCount(
-        idHash, ChangelogEntry.NEW_EVENT | ChangelogEntry.HELD | getWithdrawalFlag(event), event, 0);
+        idHash,
+        ChangelogEntry.NEW_EVENT | ChangelogEntry.HELD | getWithdrawalFlag(event),
+        event,
+        0);
   }
 
   void recordClaimedEvent(long idHash, LabelEvent event) {
@@ -57,8 +60,7 @@ final class PredictionUpdater {
             ? RecordFields.getAttempt(state.finder.readFirstRecord(row))
             : current.number();
     boolean highest = !late && RecordFields.getAttempt(record) > currentAttempt;
-    state.deltas.addAttempt(
-        row, prediction, state.attempts.addRecord(row, record, cut, highest));
+    state.deltas.addAttempt(row, prediction, state.attempts.addRecord(row, record, cut, highest));
     recordDelta(row);
     if (highest) {
       recordRevision(row, prediction);
@@ -171,7 +173,10 @@ final class PredictionUpdater {
   private void recordAttribution(Row row, @Nullable LabelEvent before, @Nullable LabelEvent after) {
     if (before != null && !before.equals(after)) {
       recordCount(
-          row.idHash(), ChangelogEntry.FRAUD_REMOVED | ChangelogEntry.DATED, before, row.eventTime());
+          row.idHash(),
+          ChangelogEntry.FRAUD_REMOVED | ChangelogEntry.DATED,
+          before,
+          row.eventTime());
     }
     if (after != null && !after.equals(before)) {
       recordCount(
@@ -211,7 +216,8 @@ final class PredictionUpdater {
   private void recordDelta(Row row) {
     if (row.arrivalCut() < cut) {
       int slot = HashRange.getSlot(row.idHash());
-      state.changelog.addEntry(new ChangelogEntry(slot, ChangelogEntry.UPDATED, 0, 0, 0, 0, row.id()));
+      state.changelog.addEntry(
+          new ChangelogEntry(slot, ChangelogEntry.UPDATED, 0, 0, 0, 0, row.id()));
     }
   }
 

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Each row's {@link RowDelta}s, by row id, and so in the order in which blocks are scanned.
  *
  * <p>A row's value is decoded whole, so it is limited. At {@link StoreOptions#getMaxInlineCount}
- * deltas the prediction <b>overflows</b>: its value ends with a {@link RowDelta.Overflow},
- * its labels and attempts are copied to the {@link OverflowDeltas}, which take all later ones,
- * the {@link LabelIdTree} resolves its labels, and each cut that changes it adds to the {@link
+ * deltas the prediction <b>overflows</b>: its value ends with a {@link RowDelta.Overflow}, its
+ * labels and attempts are copied to the {@link OverflowDeltas}, which take all later ones, the
+ * {@link LabelIdTree} resolves its labels, and each cut that changes it adds to the {@link
  * SummaryTable}. No result depends on when that happens.
  */
 final class RowDeltaTable {
@@ -187,8 +187,7 @@ final class RowDeltaTable {
   }
 
   RevisionHistory createRevisionHistory(long rowId, long eventTime, List<RowDelta> deltas) {
-    boolean overflowed =
-        !deltas.isEmpty() && deltas.getLast() instanceof RowDelta.Overflow;
+    boolean overflowed = !deltas.isEmpty() && deltas.getLast() instanceof RowDelta.Overflow;
     return new RevisionHistory(
         configSupplier.get(),
         eventTime,
@@ -236,9 +235,7 @@ final class RowDeltaTable {
     return prediction;
   }
 
-  /**
-   * Returns true if the prediction has overflowed, so that the caller must store the delta.
-   */
+  /** Returns true if the prediction has overflowed, so that the caller must store the delta. */
   private boolean addDelta(Row row, Prediction prediction, RowDelta delta) {
     if (!prediction.overflowed && prediction.deltaCount >= maxInlineCount) {
       moveToOverflow(row, prediction, delta.cut());
@@ -286,7 +283,8 @@ final class RowDeltaTable {
 
   private void writeSummary(Row row, Prediction prediction, long cut) {
     List<RevisionHistory.Changes> changes =
-        readRevisionHistory(row).computeChanges(prediction.createSnapshot(cut, configSupplier.get()));
+        readRevisionHistory(row)
+            .computeChanges(prediction.createSnapshot(cut, configSupplier.get()));
     List<LabelEvent> events = new ArrayList<>(prediction.getResolver().listSharedEvents());
     events.addAll(prediction.getResolver().listDecisiveIdEvents());
     summaries.addSummary(

@@ -1,7 +1,7 @@
 package labeljoin.join.store.state;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import labeljoin.core.format.Envelope;
 import labeljoin.join.store.HashRange;

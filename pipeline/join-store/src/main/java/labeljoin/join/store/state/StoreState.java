@@ -110,8 +110,7 @@ public final class StoreState {
             directory, options, "movable", bufferBytes / 16, budget, manifest.movableLabels());
     StoreManifest.Overflow overflow =
         Objects.requireNonNullElse(manifest.overflow(), StoreManifest.Overflow.EMPTY);
-    deltas =
-        new RowDeltaTable(directory, options, manifest.deltas(), overflow.predictions());
+    deltas = new RowDeltaTable(directory, options, manifest.deltas(), overflow.predictions());
     attempts = new AttemptRecords(directory, options, manifest.attempts());
     droppedDeltaTime = manifest.droppedDeltaTime();
     held =
@@ -265,8 +264,7 @@ public final class StoreState {
   public Checkpoint writeCheckpoint() {
     List<PagedFile> files = new ArrayList<>();
     var overflow =
-        new StoreManifest.Overflow(
-            deltas.saveOverflowState(files), held.saveOverflowState(files));
+        new StoreManifest.Overflow(deltas.saveOverflowState(files), held.saveOverflowState(files));
     StoreManifest manifest =
         new StoreManifest(
             options.range(),

@@ -6,14 +6,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
-import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -22,8 +19,6 @@ import labeljoin.core.model.ScoreTotals;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.storage.Archive;
-import labeljoin.learning.declaration.Declarations;
-import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.ModelPeriods;
@@ -31,15 +26,11 @@ import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.serving.ServingProtocol.VersionPage;
 import labeljoin.learning.trainer.protocol.CandidateList;
-import labeljoin.learning.trainer.protocol.Statements;
 import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Assignment;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.BeginRound;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
-import labeljoin.learning.trainer.protocol.TrainingProtocol.NewestVersion;
-import labeljoin.learning.trainer.protocol.TrainingProtocol.PauseState;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Publish;
-import labeljoin.learning.trainer.protocol.TrainingProtocol.PublishChosen;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.PublishTables;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Report;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.RoundPage;
@@ -121,7 +112,9 @@ public final class TrainingCoordinator implements ControllerModule {
           new ThresholdReviser(term, versions, thresholds, publisher, this::mayPublishAgain);
       retirement = new FeatureRetirement(term, state, archive);
       report = Report.createEmpty(0, 0, 0);
-      commands = new TrainingCommands(term, assignment, versions, publisher, () -> report, this::publishState);
+      commands =
+          new TrainingCommands(
+              term, assignment, versions, publisher, () -> report, this::publishState);
     }
 
     void start() {
@@ -236,9 +229,7 @@ public final class TrainingCoordinator implements ControllerModule {
 
     /** Returns whether the newest model may get a further version without a command. */
     private boolean mayPublishAgain() {
-      return !assignment.getLatest().paused()
-          && publisher.isIdle()
-          && !commands.isCommandRunning();
+      return !assignment.getLatest().paused() && publisher.isIdle() && !commands.isCommandRunning();
     }
 
     private CompletableFuture<PublishedVersion> publishTables(PublishTables request) {

@@ -52,6 +52,6 @@ public final class TrainingRestore {
         NUMBERING_KEY,
         StoredValue.ENVELOPE.encode(
             numbering.skipPast(
-                newestVersion, Math.max(highestUsed, numbering.getNextNumber(newestVersion)))));
+                newestVersion, Math.max(highestUsed, numbering.getNextVersion(newestVersion)))));
   }
 }

@@ -120,7 +120,7 @@ final class VersionLedger {
   }
 
   int getNextNumber() {
-    return numbering.getLatest().getNextNumber(schedule.getNewestNumber());
+    return numbering.getLatest().getNextVersion(schedule.getNewestNumber());
   }
 
   ModelSchedule getSchedule() {
@@ -178,13 +178,13 @@ final class VersionLedger {
     return versions.read(
         numbering
             .getLatest()
-            .getIndex(
+            .getCeilingIndex(
                 Math.max(firstVersion, retention.getCommitted().marks().getFirst().version())),
         maxCount);
   }
 
   void archiveOldVersions() {
-    versions.archiveBefore(numbering.getLatest().getIndex(schedule.getFirstNumber()));
+    versions.archiveBefore(numbering.getLatest().getCeilingIndex(schedule.getFirstNumber()));
   }
 
   /**
@@ -209,6 +209,7 @@ final class VersionLedger {
                 CompletableFuture.allOf(
                     archive.deleteBefore(
                         ModelFiles.ARCHIVE_DIRECTORY, ModelFiles.formatSortKey(oldest.period())),
-                    versions.deletePagesBefore(numbering.getLatest().getIndex(oldest.version()))));
+                    versions.deletePagesBefore(
+                        numbering.getLatest().getCeilingIndex(oldest.version()))));
   }
 }

@@ -2,25 +2,34 @@ package labeljoin.learning.trainer.coordinator;
 
 import java.util.List;
 import java.util.stream.Stream;
+import labeljoin.core.format.GapNumbering;
 
 /**
- * Maps version numbers, which skip some after a restore, to the consecutive indexes of the history.
+ * The numbers of the model versions. Their indexes are those of the history, from 1.
  *
  * @param gaps in ascending order
  */
-record VersionNumbering(List<Gap> gaps) {
+record VersionNumbering(List<Gap> gaps) implements GapNumbering {
   static final VersionNumbering CONSECUTIVE = new VersionNumbering(List.of());
 
   /** Covers the versions that were published too shortly before the loss to be recorded. */
   private static final int MARGIN = 100;
 
   /** Version {@code nextVersion} follows {@code lastVersion}. */
-  record Gap(int lastVersion, int nextVersion) {}
+  record Gap(int lastVersion, int nextVersion) implements GapNumbering.Gap {
+    @Override
+    public long getLastNumber() {
+      return lastVersion;
+    }
 
-  int getNextNumber(int newestVersion) {
-    return !gaps.isEmpty() && gaps.getLast().lastVersion == newestVersion
-        ? gaps.getLast().nextVersion
-        : newestVersion + 1;
+    @Override
+    public long getNextNumber() {
+      return nextVersion;
+    }
+  }
+
+  int getNextVersion(int newestVersion) {
+    return Math.toIntExact(getNextNumber(newestVersion));
   }
 
   /** Returns a numbering whose next number is above {@code highestUsed}. */
@@ -33,14 +42,5 @@ record VersionNumbering(List<Gap> gaps) {
                 gaps.stream().filter(gap -> gap.lastVersion < newestVersion),
                 Stream.of(new Gap(newestVersion, highestUsed + MARGIN)))
             .toList());
-  }
-
-  /** Returns the index, from 1, of the lowest version that is not below {@code number}. */
-  int getIndex(int number) {
-    int index = number;
-    for (Gap gap : gaps) {
-      index -= Math.max(0, Math.min(number, gap.nextVersion) - gap.lastVersion - 1);
-    }
-    return index;
   }
 }
