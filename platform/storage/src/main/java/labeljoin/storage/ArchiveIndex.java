@@ -83,10 +83,6 @@ final class ArchiveIndex {
     return filesByKey.get(key);
   }
 
-  boolean contains(FileRef file) {
-    return file.equals(filesByKey.get(getKey(file)));
-  }
-
   int getFileCount() {
     return filesByKey.size();
   }

@@ -219,13 +219,6 @@ public final class LocalCluster {
     writeDescription();
   }
 
-  /** Stops and starts a node, and returns once the next one may be restarted. */
-  public void restart(String nodeId) throws IOException, InterruptedException {
-    stop(nodeId);
-    start(nodeId);
-    waitUntilRestored(nodeId);
-  }
-
   /** Waits until a node that was started is ready, and no copy is missing. */
   public void waitUntilRestored(String nodeId) throws IOException, InterruptedException {
     waitUntilReady(nodeId);

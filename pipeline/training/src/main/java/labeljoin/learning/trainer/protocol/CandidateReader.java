@@ -46,10 +46,6 @@ public final class CandidateReader {
       model = Artifacts.load(artifact, List.of());
     }
 
-    public Summary getSummary() {
-      return summarizeEntry(entry);
-    }
-
     public boolean isImported() {
       return entry.model().notes().containsKey(ImportedModel.FORMAT_NOTE);
     }
