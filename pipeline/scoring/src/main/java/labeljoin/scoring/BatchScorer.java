@@ -13,19 +13,17 @@ import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.format.ByteWriter;
-import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels.Version;
-import labeljoin.core.record.BatchEntryWriter;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.request.Failures;
 import labeljoin.core.request.RequestRules;
-import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Lease;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scores the requests of one event loop and logs their records. Not thread-safe.
+ * Scores the requests of one event loop, between its {@link Admission} and its {@link
+ * RecordAppender}. Not thread-safe.
  *
  * <p>A protocol decodes a request into {@link #resetRecord a pooled record} and calls {@link
  * #submit}. Up to 64 records are scored together, and encoded into the current append. That append
@@ -47,12 +45,6 @@ public final class BatchScorer {
   /** The {@code modelVersion} of a request that names none. */
   public static final int NO_VERSION = -1;
 
-  /** Below a chunk of the log, which would otherwise split the append by copying it. */
-  private static final int MAX_APPEND_BYTES = 80 << 10;
-
-  /** What a waiting request occupies besides its record, which may take only a few bytes. */
-  private static final int REQUEST_OVERHEAD_BYTES = 128;
-
   /** A request that joined a refresh less than this before its timeout waits for one more. */
   private static final long MIN_REFRESH_WAIT_MILLIS = 500;
 
@@ -62,48 +54,36 @@ public final class BatchScorer {
   private final ScoringService service;
   private final Executor executor;
   private final MemoryPool.Account unloggedMemory;
-  private final LoadShedder shedder;
-  private final LogWriter.Producer logProducer;
+  private final Admission admission;
+  private final RecordAppender appender;
   private final Runnable endIterationTask = this::endIteration;
-  private final ByteWriter entries = new ByteWriter(4096);
   private final ByteWriter deferredRecord = new ByteWriter(0);
-
-  private final BatchEntryWriter entryWriter;
   private final IdentityHashMap<CompletableFuture<Version>, List<Deferred>> awaitingVersion =
       new IdentityHashMap<>();
   private final @Nullable AggregateQueue awaitingAggregates;
-
-  /** That of the aggregates of the rows that are being scored. */
-  private @Nullable Lease aggregateLease;
 
   /** Not null between {@link #beginBatch} and {@link #endBatch}, if the batch is all current. */
   private @Nullable CurrentTimes batchTimes;
 
   private FeatureIndex features;
   private UnscoredRows unscored;
-  private ScoredRows scoredRows = new ScoredRows(8);
   private List<Deferred> awaitingRefresh = new ArrayList<>();
-  private long appendStartNanos;
   private boolean endScheduled;
-  private boolean hasAppended;
-
-  /** Whether the last admitted request or batch may not wait for a version to be loaded. */
-  private boolean shedsLoads;
 
   BatchScorer(ScoringService service, Executor executor) {
     this.service = service;
     this.executor = executor;
-    logProducer = service.log.createProducer();
-    entryWriter = new BatchEntryWriter(service.hasher, entries);
+    appender = new RecordAppender(service, executor);
     unloggedMemory = service.memory.unloggedRecords;
-    shedder = new LoadShedder(service.clock, LoadShedder.Policy.EVENT_LOOP, this::countRefusal);
     awaitingAggregates =
         service.aggregates == null
             ? null
             : new AggregateQueue(
                 service.aggregates, service.clock, executor, this::finishAggregates);
+    admission = new Admission(service, executor, awaitingAggregates, this::scheduleEndOfIteration);
     features = FeatureIndex.createForNode(service.state);
-    unscored = new UnscoredRows(features.getSchema(), service.drawHasher, this::log, executor);
+    unscored =
+        new UnscoredRows(features.getSchema(), service.drawHasher, appender::addRecords, executor);
   }
 
   /** Returns the current features. The records of later {@link #resetRecord} calls have them. */
@@ -112,7 +92,9 @@ public final class BatchScorer {
     if (service.state.getSchema() != features.getSchema()) {
       features = FeatureIndex.createForNode(service.state);
       unscored.scoreRecords();
-      unscored = new UnscoredRows(features.getSchema(), service.drawHasher, this::log, executor);
+      unscored =
+          new UnscoredRows(
+              features.getSchema(), service.drawHasher, appender::addRecords, executor);
     }
     return features;
   }
@@ -133,100 +115,8 @@ public final class BatchScorer {
     return record;
   }
 
-  /** Throws {@code UNAVAILABLE} on overload. Call it before decoding a request or a batch. */
-  public void checkAdmission() {
-    if (!tryAdmit()) {
-      throw createOverloadFailure();
-    }
-  }
-
-  /** Like {@link #checkAdmission}, but returns false on overload, which costs far less. */
-  public boolean tryAdmit() {
-    checkRunning();
-    if (isFull()) {
-      countRefusal();
-      return false;
-    }
-    shedsLoads = !hasBulkCapacity(0);
-    if (awaitingAggregates != null) {
-      awaitingAggregates.startCall(/* isBulk= */ false, /* isMemoryShort= */ shedsLoads);
-    }
-    scheduleEndOfIteration();
-    return shedder.tryAdmit();
-  }
-
-  /** Admits a batch of a caller that waits while {@link #isBusy}, and is therefore never shed. */
-  public void admitBulkLoad() {
-    checkRunning();
-    shedsLoads = false;
-    if (awaitingAggregates != null) {
-      awaitingAggregates.startCall(/* isBulk= */ true, /* isMemoryShort= */ false);
-    }
-  }
-
-  /** Reports the size of a batch that {@link #checkAdmission} has admitted. */
-  public void countAdmittedRows(int rowCount) {
-    shedder.countRows(rowCount);
-  }
-
-  /** Reports the size of a batch that was not admitted, and has so far counted as one request. */
-  public void countShedRows(int rowCount) {
-    service.metrics.shedCount().accept(Math.max(0, rowCount - 1));
-  }
-
-  /** Throws {@code UNAVAILABLE} once the node is stopping. */
-  private void checkRunning() {
-    if (service.isStopping()) {
-      throw ServiceException.unavailable("the scorer is stopping; retry on another scorer");
-    }
-  }
-
-  /** Returns whether so many requests wait for the log that no further one may be submitted. */
-  public boolean isFull() {
-    return unloggedMemory.isFull();
-  }
-
-  /** Returns whether a bulk load should wait, so that other callers keep half of the capacity. */
-  public boolean isBusy() {
-    return unloggedMemory.isHalfFull();
-  }
-
-  /**
-   * Returns whether a bulk load without a batch in progress may submit one of {@code byteCount}.
-   */
-  public boolean hasBulkCapacity(Object load, int byteCount) {
-    Object reservingLoad = service.reservingLoad.get();
-    return (reservingLoad == null || reservingLoad.equals(load)) && hasBulkCapacity(byteCount);
-  }
-
-  /**
-   * Makes the other bulk loads wait until {@link #releaseBulkCapacity}, unless one of them has done
-   * so. Otherwise small batches could keep a larger one waiting forever.
-   */
-  public void reserveBulkCapacity(Object load) {
-    service.reservingLoad.compareAndSet(null, load);
-  }
-
-  public void releaseBulkCapacity(Object load) {
-    service.reservingLoad.compareAndSet(load, null);
-  }
-
-  private boolean hasBulkCapacity(int byteCount) {
-    return !isBusy()
-        || unloggedMemory.getUsedBytes() + byteCount <= unloggedMemory.getMaxBytes() / 4 * 3;
-  }
-
-  private void countRefusal() {
-    service.metrics.shedCount().accept(1);
-  }
-
-  /** Returns the further admission check of one stream of batches. */
-  public StreamAdmission createStreamAdmission() {
-    return new StreamAdmission(service.clock, executor, this::countRefusal);
-  }
-
-  public static ServiceException createOverloadFailure() {
-    return ServiceException.unavailable("the scorer is overloaded; retry on any scorer");
+  public Admission getAdmission() {
+    return admission;
   }
 
   /** Admits and submits one request. The future also carries a refusal. */
@@ -250,7 +140,7 @@ public final class BatchScorer {
           }
         };
     try {
-      checkAdmission();
+      admission.checkAdmission();
       refreshFeatures();
       unscored.getNextRecord().decode(request.encode()).modelVersion = namedVersion;
       submit(listener, 0);
@@ -310,7 +200,7 @@ public final class BatchScorer {
     if (!service.models.isFresh() && !service.dryRun) {
       awaitRefresh(defer(request, listener, row));
     } else {
-      selectVersion(request, listener, row, shedsLoads);
+      selectVersion(request, listener, row, admission.shedsLoads());
     }
   }
 
@@ -377,8 +267,8 @@ public final class BatchScorer {
     if (load.state() == Future.State.SUCCESS) {
       scoreAndLog(load.resultNow(), listener, row);
     } else if (mayShed) {
-      countRefusal();
-      throw createOverloadFailure();
+      admission.countRefusal();
+      throw Admission.createOverloadFailure();
     } else {
       awaitVersion(load, defer(request, listener, row));
     }
@@ -449,13 +339,13 @@ public final class BatchScorer {
 
   /** The rest of the record is bounded by the window. */
   private static int estimateWaitingBytes(PredictionRecord record) {
-    return record.getStringArray().length + REQUEST_OVERHEAD_BYTES;
+    return record.getStringArray().length + MemoryPool.REQUEST_OVERHEAD_BYTES;
   }
 
   private void finishAggregates(
       List<AggregateQueue.Request> requests, Aggregates.Batch values, Lease lease) {
     refreshFeatures();
-    aggregateLease = lease;
+    appender.setAggregateLease(lease);
     for (AggregateQueue.Request request : requests) {
       unloggedMemory.release(estimateWaitingBytes(request.record()));
       PredictionRecord record = unscored.restoreNextRecord(request.record());
@@ -464,43 +354,8 @@ public final class BatchScorer {
       unscored.addNextRecord(request.version(), request.listener(), request.row());
     }
     unscored.scoreRecords();
-    aggregateLease = null;
+    appender.setAggregateLease(null);
     scheduleEndOfIteration();
-  }
-
-  private void log(PredictionRecord[] scored, ScoreListener[] listeners, int[] rows, int count) {
-    for (int index = 0; index < count; index++) {
-      listeners[index].onRecord(rows[index], scored[index]);
-    }
-    // The join lowers the time to that of its cut.
-    ClusterClock clock = service.clusterClock;
-    long scoredTime = clock.isConfirmed() ? clock.getEventTime() : Long.MAX_VALUE;
-    for (int index = 0; index < count; ) {
-      if (scoredRows.getCount() == 0) {
-        appendStartNanos = service.clock.getMonotonicNanos();
-      }
-      if (aggregateLease != null) {
-        scoredRows.leases.add(aggregateLease);
-      }
-      for (int end = writeEntry(scored, index, count, scoredTime); index < end; index++) {
-        scoredRows.add(listeners[index], rows[index], scored[index]);
-        listeners[index] = null;
-      }
-      if (entries.getSize() >= MAX_APPEND_BYTES) {
-        startAppend();
-      }
-    }
-  }
-
-  /** Leaves no partial entry after a failure, since the next append would log it. */
-  private int writeEntry(PredictionRecord[] scored, int start, int end, long scoredTime) {
-    int size = entries.getSize();
-    try {
-      return entryWriter.writeEntry(scored, start, end, scoredTime);
-    } catch (RuntimeException | Error failure) {
-      entries.truncate(size);
-      throw failure;
-    }
   }
 
   private void scheduleEndOfIteration() {
@@ -516,49 +371,12 @@ public final class BatchScorer {
     if (awaitingAggregates != null) {
       awaitingAggregates.sendBatches();
     }
-    shedder.endBacklog();
-    if (scoredRows.getCount() > 0) {
-      startAppend();
+    admission.endBacklog();
+    appender.flushRecords();
+    if (appender.hasAppended()
+        && (awaitingAggregates == null || awaitingAggregates.takeEndOfRound())) {
+      appender.finishTick();
     }
-    if (hasAppended && (awaitingAggregates == null || awaitingAggregates.takeEndOfRound())) {
-      hasAppended = false;
-      logProducer.finishTick();
-    }
-  }
-
-  private void startAppend() {
-    hasAppended = true;
-    ScoredRows rows = scoredRows;
-    scoredRows = new ScoredRows(8 + rows.getCount() * 5 / 4);
-    byte[] bytes = entries.toByteArray();
-    entries.truncate(0);
-    int byteCount = bytes.length + rows.getCount() * REQUEST_OVERHEAD_BYTES;
-    long startNanos = appendStartNanos;
-    unloggedMemory.charge(byteCount);
-    service
-        .log
-        .appendPredictions(bytes, rows.getCallCount())
-        .whenComplete(
-            (_, failure) ->
-                executor.execute(() -> finishAppend(rows, byteCount, startNanos, failure)));
-  }
-
-  private void finishAppend(
-      ScoredRows rows, int byteCount, long startNanos, @Nullable Throwable failure) {
-    unloggedMemory.release(byteCount);
-    if (failure != null || !rows.leases.stream().allMatch(Lease::isValid)) {
-      service.metrics.failedCount().accept(rows.getCount());
-      rows.fail(
-          failure != null
-              ? Failures.toUnconfirmed(failure)
-              : ServiceException.unavailable(
-                  "the record was logged too long after its aggregates were read; retry on any scorer"));
-      return;
-    }
-    service.loggedCount.addAndGet(rows.getCount());
-    service.metrics.batchSeconds().accept((service.clock.getMonotonicNanos() - startNanos) / 1e9);
-    service.metrics.scoredCount().accept(rows.getCount());
-    rows.complete(service.metrics.servedScores());
   }
 
   private Deferred defer(PredictionRecord request, ScoreListener listener, int row) {
@@ -567,7 +385,7 @@ public final class BatchScorer {
     deferredRecord.truncate(0);
     request.encode(deferredRecord);
     byte[] encoded = deferredRecord.toByteArray();
-    unloggedMemory.charge(encoded.length + REQUEST_OVERHEAD_BYTES);
+    unloggedMemory.charge(encoded.length + MemoryPool.REQUEST_OVERHEAD_BYTES);
     return new Deferred(
         encoded,
         listener,
@@ -577,7 +395,7 @@ public final class BatchScorer {
   }
 
   private PredictionRecord resume(Deferred request) {
-    unloggedMemory.release(request.record().length + REQUEST_OVERHEAD_BYTES);
+    unloggedMemory.release(request.record().length + MemoryPool.REQUEST_OVERHEAD_BYTES);
     refreshFeatures();
     PredictionRecord record = unscored.getNextRecord().decode(request.record());
     record.modelVersion = request.namedVersion();

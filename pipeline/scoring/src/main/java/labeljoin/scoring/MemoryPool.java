@@ -6,6 +6,9 @@ import labeljoin.core.limits.MemoryBudget;
 
 /** Bounds the memory of a scorer's requests in progress, over every protocol. Thread-safe. */
 public final class MemoryPool {
+  /** What a waiting request occupies besides its record, which may take only a few bytes. */
+  static final int REQUEST_OVERHEAD_BYTES = 128;
+
   /** One use of the pool. Each has its own limit, so that a burst of labels cannot stop scoring. */
   public static final class Account {
     private final long maxBytes;

@@ -11,6 +11,7 @@ import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
+import labeljoin.scoring.Admission;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.ScoreListener;
 import labeljoin.server.api.ScorerApi;
@@ -51,9 +52,9 @@ final class ImportScorer {
     if (reader.hasAggregates()) {
       grant.check(Authorizer.ADMIN);
     }
-    batchScorer.admitBulkLoad();
-    if (batchScorer.isBusy()) {
-      throw BatchScorer.createOverloadFailure();
+    batchScorer.getAdmission().admitBulkLoad();
+    if (batchScorer.getAdmission().isBusy()) {
+      throw Admission.createOverloadFailure();
     }
     reader.readColumns(batchScorer.refreshFeatures());
     receipt.remainingCount += reader.getRowCount();

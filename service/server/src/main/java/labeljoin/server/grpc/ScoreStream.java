@@ -12,6 +12,7 @@ import labeljoin.api.v1.ScoreBatch;
 import labeljoin.core.ServiceException;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.scoring.Admission;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.FeatureIndex;
 import labeljoin.scoring.ScoreListener;
@@ -33,7 +34,7 @@ final class ScoreStream implements GrpcCall {
   private static final long HOLD_MILLIS = 5;
   private static final long RESERVATION_DELAY_MILLIS = 250;
   private static final Refusal OVERLOAD_REFUSAL =
-      GrpcErrors.toRefusal(BatchScorer.createOverloadFailure());
+      GrpcErrors.toRefusal(Admission.createOverloadFailure());
 
   private final GrpcStream stream;
   private final Authorizer.Grant grant;
@@ -60,7 +61,7 @@ final class ScoreStream implements GrpcCall {
     this.stream = stream;
     this.grant = grant;
     batchScorer = calls.batchScorer;
-    admission = batchScorer.createStreamAdmission();
+    admission = batchScorer.getAdmission().createStreamAdmission();
   }
 
   @Override
@@ -77,7 +78,7 @@ final class ScoreStream implements GrpcCall {
   public void onMoved(ScoringCalls scoring) {
     calls = scoring;
     batchScorer = calls.batchScorer;
-    admission = batchScorer.createStreamAdmission();
+    admission = batchScorer.getAdmission().createStreamAdmission();
   }
 
   @Override
@@ -85,7 +86,7 @@ final class ScoreStream implements GrpcCall {
     return !holdsBatch
         && stream.getQueuedBytes() + pendingReplyBytes < MAX_UNREAD_REPLY_BYTES
         && !stream.isNearReplyLimit()
-        && !(waitsOnOverload && pendingBatchCount > 0 && batchScorer.isBusy());
+        && !(waitsOnOverload && pendingBatchCount > 0 && batchScorer.getAdmission().isBusy());
   }
 
   @Override
@@ -105,7 +106,7 @@ final class ScoreStream implements GrpcCall {
     try {
       reader.readHeader(array, offset, length);
       waitsOnOverload = reader.waitsOnOverload();
-      if (waitsOnOverload && !batchScorer.hasBulkCapacity(this, length)) {
+      if (waitsOnOverload && !batchScorer.getAdmission().hasBulkCapacity(this, length)) {
         holdBatch(Arrays.copyOfRange(array, offset, offset + length));
       } else if (waitsOnOverload || admission.tryAdmit(length)) {
         submitBatch(reader);
@@ -152,10 +153,10 @@ final class ScoreStream implements GrpcCall {
   }
 
   private void submitHeldBatch(byte[] message) {
-    if (stream.isOpen() && !batchScorer.hasBulkCapacity(this, message.length)) {
+    if (stream.isOpen() && !batchScorer.getAdmission().hasBulkCapacity(this, message.length)) {
       heldMillis += HOLD_MILLIS;
       if (heldMillis >= RESERVATION_DELAY_MILLIS) {
-        batchScorer.reserveBulkCapacity(this);
+        batchScorer.getAdmission().reserveBulkCapacity(this);
       }
       scheduleHeldBatch(message);
       return;
@@ -171,14 +172,14 @@ final class ScoreStream implements GrpcCall {
     } catch (RuntimeException failure) {
       stream.failInput(failure);
     } finally {
-      batchScorer.releaseBulkCapacity(this);
+      batchScorer.getAdmission().releaseBulkCapacity(this);
     }
   }
 
   /** Submits the batch scorer's next record, which is a whole batch of {@code byteCount}. */
   private void submitSingleRow(long batchId, int byteCount) {
     try {
-      if (!admission.tryAdmit(byteCount) || !batchScorer.tryAdmit()) {
+      if (!admission.tryAdmit(byteCount) || !batchScorer.getAdmission().tryAdmit()) {
         sendRefusal(batchId, OVERLOAD_REFUSAL);
         return;
       }
@@ -186,7 +187,7 @@ final class ScoreStream implements GrpcCall {
       sendRefusal(batchId, GrpcErrors.toRefusal(refusal));
       return;
     }
-    batchScorer.countAdmittedRows(1);
+    batchScorer.getAdmission().countAdmittedRows(1);
     PendingReply reply = new PendingReply(batchId, 1, null);
     try {
       batchScorer.submit(reply, 0);
@@ -200,8 +201,8 @@ final class ScoreStream implements GrpcCall {
     FeatureIndex features;
     try {
       if (waitsOnOverload) {
-        batchScorer.admitBulkLoad();
-      } else if (!batchScorer.tryAdmit()) {
+        batchScorer.getAdmission().admitBulkLoad();
+      } else if (!batchScorer.getAdmission().tryAdmit()) {
         shedBatch(reader);
         return;
       }
@@ -213,7 +214,7 @@ final class ScoreStream implements GrpcCall {
       if (reader.getRowCount() == 0) {
         calls.api.checkReady();
       } else if (!waitsOnOverload) {
-        batchScorer.countAdmittedRows(reader.getRowCount());
+        batchScorer.getAdmission().countAdmittedRows(reader.getRowCount());
       }
     } catch (ServiceException refusal) {
       if (WireReader.isMalformed(refusal)) {
@@ -253,7 +254,7 @@ final class ScoreStream implements GrpcCall {
   }
 
   private void shedBatch(PaymentBatchReader reader) {
-    batchScorer.countShedRows(reader.countRows());
+    batchScorer.getAdmission().countShedRows(reader.countRows());
     sendRefusal(reader.getBatchId(), OVERLOAD_REFUSAL);
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.scoring.Admission;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.FeatureIndex;
 import labeljoin.scoring.MemoryPool;
@@ -23,7 +24,7 @@ final class ScoringCalls {
   final ScoreReplyWriter replyWriter = new ScoreReplyWriter();
 
   private static final Status OVERLOAD_STATUS =
-      GrpcErrors.toStatus(BatchScorer.createOverloadFailure());
+      GrpcErrors.toStatus(Admission.createOverloadFailure());
 
   private final PaymentReader paymentReader = new PaymentReader();
 
@@ -89,7 +90,7 @@ final class ScoringCalls {
       BatchScorer batchScorer = calls.batchScorer;
       if (compressed) {
         calls.decompressFor(this, array, offset, length);
-      } else if (batchScorer.tryAdmit()) {
+      } else if (batchScorer.getAdmission().tryAdmit()) {
         FeatureIndex features = batchScorer.refreshFeatures();
         PredictionRecord record = batchScorer.resetRecord();
         calls.paymentReader.readPayment(array, offset, length, features, record);

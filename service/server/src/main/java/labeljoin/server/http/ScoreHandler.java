@@ -6,6 +6,7 @@ import java.util.Arrays;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.scoring.Admission;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.FeatureIndex;
 import labeljoin.scoring.ScoreListener;
@@ -21,7 +22,7 @@ final class ScoreHandler {
   static final Route ROUTE = new Route(HttpMethod.POST, "/v1/score", Authorizer.SCORE, null);
 
   private static final Reply.Complete OVERLOAD_REPLY =
-      Reply.createError(BatchScorer.createOverloadFailure());
+      Reply.createError(Admission.createOverloadFailure());
 
   private final BatchScorer batchScorer;
   private final RecordParser parser = new RecordParser();
@@ -59,7 +60,7 @@ final class ScoreHandler {
 
   private Reply.@Nullable Complete checkAdmission() {
     try {
-      return batchScorer.tryAdmit() ? null : OVERLOAD_REPLY;
+      return batchScorer.getAdmission().tryAdmit() ? null : OVERLOAD_REPLY;
     } catch (ServiceException refusal) {
       return Reply.createError(refusal);
     }
