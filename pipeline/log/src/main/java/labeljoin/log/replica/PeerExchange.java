@@ -45,7 +45,7 @@ final class PeerExchange {
   private final EventLoop loop;
   private final LocalStorage storage;
   private final StateStore stateStore;
-  private final RecoveryTracker trust;
+  private final RecoveryTracker recovery;
   private final Listener listener;
   private final RollbackDetector rollbackDetector;
   private final TreeMap<String, Peer> peers = new TreeMap<>();
@@ -67,7 +67,7 @@ final class PeerExchange {
       EventLoop loop,
       LocalStorage storage,
       StateStore stateStore,
-      RecoveryTracker trust,
+      RecoveryTracker recovery,
       RollbackDetector rollbackDetector,
       Listener listener) {
     this.context = context;
@@ -75,7 +75,7 @@ final class PeerExchange {
     this.loop = loop;
     this.storage = storage;
     this.stateStore = stateStore;
-    this.trust = trust;
+    this.recovery = recovery;
     this.listener = listener;
     this.rollbackDetector = rollbackDetector;
     this.peerPositions = new TreeMap<>(stateStore.getSaved().peerPositions());
@@ -170,7 +170,7 @@ final class PeerExchange {
   }
 
   void sendDueRequests() {
-    boolean catchingUp = !trust.listPendingGroups().isEmpty();
+    boolean catchingUp = !recovery.listPendingGroups().isEmpty();
     long nowMillis = getNowMillis();
     for (Peer peer : peers.values()) {
       boolean urgent =
@@ -202,12 +202,12 @@ final class PeerExchange {
     }
     ReplicaGroups groups = storage.catalog().getGroups();
     return new SyncReply(
-        trust.getIncarnation(),
+        recovery.getIncarnation(),
         storage.wal().isWritable(),
         storage.scrubber().isRecovered(),
         peerPositions.get(senderId),
         groups.version() > request.groupsVersion() ? groups : null,
-        trust.listTrustedGroupIds(),
+        recovery.listTrustedGroupIds(),
         storage.catalog().listInventory(request.groupIds()::contains));
   }
 
@@ -245,7 +245,7 @@ final class PeerExchange {
             .toList();
     SyncRequest request =
         new SyncRequest(
-            trust.getIncarnation(),
+            recovery.getIncarnation(),
             sendsPosition ? storage.wal().getDiskPosition(diskGeneration) : null,
             storage.catalog().getGroups().version(),
             groupIds);
@@ -280,7 +280,7 @@ final class PeerExchange {
     if (checkedPeerIds.add(peer.nodeId) && reply.rememberedPosition() != null) {
       checkPosition(peer.nodeId, reply.rememberedPosition());
     }
-    if (request.incarnation() == trust.getIncarnation()) {
+    if (request.incarnation() == recovery.getIncarnation()) {
       peer.announcedNumber = Math.min(peer.announcedNumber, ++eventNumber);
       if (reply.recovered()) {
         peer.recordInventory(new Peer.Inventory(requestNumber, request.groupIds(), reply));

@@ -19,17 +19,17 @@ final class PollResponder {
   private final LogLimits limits;
   private final LocalStorage storage;
   private final StateStore stateStore;
-  private final RecoveryTracker trust;
+  private final RecoveryTracker recovery;
 
   private long pollCount;
   private @Nullable PollRequest lastRequest;
 
   PollResponder(
-      LogLimits limits, LocalStorage storage, StateStore stateStore, RecoveryTracker trust) {
+      LogLimits limits, LocalStorage storage, StateStore stateStore, RecoveryTracker recovery) {
     this.limits = limits;
     this.storage = storage;
     this.stateStore = stateStore;
-    this.trust = trust;
+    this.recovery = recovery;
   }
 
   /** Returns whether the collector has finished a round that polled this process. */
@@ -83,7 +83,7 @@ final class PollResponder {
                         group, streamsByGroup.getOrDefault(group.groupId(), List.of())))
             .toList();
     return new PollReply(
-        trust.getIncarnation(), storage.wal().isWritable(), catalog.copyWatermarks(), reports);
+        recovery.getIncarnation(), storage.wal().isWritable(), catalog.copyWatermarks(), reports);
   }
 
   private GroupReport createGroupReport(GroupOffsets group, List<StreamIndex> streams) {
@@ -111,8 +111,8 @@ final class PollResponder {
     boolean sealed = stateStore.getSaved().groups().isSealed(group.groupId());
     return new GroupReport(
         group.groupId(),
-        trust.isUpToDate(group.groupId()),
-        trust.isUnverified(group.groupId()),
+        recovery.isUpToDate(group.groupId()),
+        recovery.isUnverified(group.groupId()),
         sealed,
         reports);
   }

@@ -170,7 +170,7 @@ final class RecoveryTracker {
   }
 
   /** Becomes up to date in each group whose catch-up is complete. */
-  void updateTrust(Function<String, Peer> getPeer, boolean hasCheckedAllPeers) {
+  void updateGroupStates(Function<String, Peer> getPeer, boolean hasCheckedAllPeers) {
     undoRepairedLosses(hasCheckedAllPeers);
     ReplicaGroups groups = catalog.getGroups();
     trustedGroupIds.removeIf(groups::isDeleted);

@@ -44,7 +44,7 @@ public final class Replica implements ReplicaView {
   private final StateStore stateStore;
 
   private final LocalStorage storage;
-  private final RecoveryTracker trust;
+  private final RecoveryTracker recovery;
   private final PeerExchange exchange;
   private final Repairer repairer;
   private final StreamReader reader;
@@ -97,7 +97,7 @@ public final class Replica implements ReplicaView {
             scrubber);
     RollbackDetector rollbackDetector = new RollbackDetector(context, loop, saved.diskGeneration());
     storage.wal().setSyncListener(rollbackDetector::recordCommit);
-    trust = new RecoveryTracker(context, catalog, stateStore, rollbackDetector);
+    recovery = new RecoveryTracker(context, catalog, stateStore, rollbackDetector);
     exchange =
         new PeerExchange(
             context,
@@ -105,13 +105,13 @@ public final class Replica implements ReplicaView {
             loop,
             storage,
             stateStore,
-            trust,
+            recovery,
             rollbackDetector,
             new ExchangeListener());
     repairer = new Repairer(context, limits, loop, storage, exchange);
     reader = new StreamReader(context, limits, loop, catalog, scrubber);
     waker = new CollectorWaker(clusterState, loop);
-    pollResponder = new PollResponder(limits, storage, stateStore, trust);
+    pollResponder = new PollResponder(limits, storage, stateStore, recovery);
     exchange.updatePeers();
   }
 
@@ -129,7 +129,7 @@ public final class Replica implements ReplicaView {
         () -> {
           serveEndpoints();
           clusterState.subscribe(StateKeys.REPLICA_GROUPS, loop, this::adoptGroups);
-          clusterState.subscribe(StateKeys.DISK_CONFIRMED, loop, _ -> trust.confirmDisk());
+          clusterState.subscribe(StateKeys.DISK_CONFIRMED, loop, _ -> recovery.confirmDisk());
           storage.wal().start();
           storage.scrubber().start(exchange::canPeersRefill, exchange::checkOwnPosition);
           listener.onViewChange();
@@ -148,9 +148,9 @@ public final class Replica implements ReplicaView {
       storage
           .directory()
           .releaseUnreferencedFiles(
-              /* keepsDamaged= */ !trust.listPendingGroups().isEmpty()
+              /* keepsDamaged= */ !recovery.listPendingGroups().isEmpty()
                   || !pollResponder.holdsCoveredData());
-      trust.updateTrust(exchange::getPeer, exchange.hasCheckedAllPeers());
+      recovery.updateGroupStates(exchange::getPeer, exchange.hasCheckedAllPeers());
       repairer.fetchNextGap();
       exchange.saveOwnPosition();
     }
@@ -250,10 +250,10 @@ public final class Replica implements ReplicaView {
         exchange.getDiskGeneration(),
         storage.directory().getListing(),
         getGroups(),
-        trust.listTrustedGroupIds(),
+        recovery.listTrustedGroupIds(),
         exchange.copyPeerPositions(),
         storage.catalog().listTruncations(),
-        trust.listKnownLosses(),
+        recovery.listKnownLosses(),
         describeContents());
   }
 
@@ -290,7 +290,7 @@ public final class Replica implements ReplicaView {
 
   private void markSuspect(
       String reason, @Nullable List<StreamInventory> heldBefore, boolean isAtStart) {
-    trust.markSuspect(reason, heldBefore, isAtStart);
+    recovery.markSuspect(reason, heldBefore, isAtStart);
     exchange.resetAnnouncements();
     listener.onNewIncarnation(context.getSelf().id());
     reportHealth();
@@ -302,7 +302,7 @@ public final class Replica implements ReplicaView {
    */
   private void reportHealth() {
     long pendingCount =
-        trust.listPendingGroups().stream()
+        recovery.listPendingGroups().stream()
             .map(Group::state)
             .filter(ReplicaGroups.State::needsBarrier)
             .count();

@@ -38,11 +38,11 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * restore, replay -> wait for a cut -> check the feeds -> commit the round -> train, gate -> offer, checkpoint
- *                         ^------------ flood ---'                                                  |
+ *                         ^------------ spike ---'                                                  |
  *                         '-------------------------------------------------------------------------'
  * </pre>
  *
- * <p>A hold stops the offer alone, so that data goes on expiring. A flood of fraud labels also
+ * <p>A hold stops the offer alone, so that data goes on expiring. A spike of fraud labels also
  * defers the round, for at most 1/32 of the retention: a round reads net changes, so the learner
  * never sees a label that was both sent and corrected within it.
  */
@@ -57,7 +57,7 @@ final class TrainerSession {
   private static final int MAX_SKIPPED_OFFER_COUNT = 2;
 
   private static final int ROUNDS_PER_RETENTION = 64;
-  private static final int FLOOD_ROUNDS_PER_RETENTION = 32;
+  private static final int SPIKE_ROUNDS_PER_RETENTION = 32;
 
   private final TrainerServices services;
   private final long maxRoundCutCount;
@@ -332,9 +332,9 @@ final class TrainerSession {
     monitor.setCalendars(getAssignment().statements().declarations().calendars());
     monitor.observe(cut, activity, getAssignment().acceptedCut());
     long retentionMillis = getConfig().retentionMillis();
-    if (monitor.hasFlood()
+    if (monitor.hasFraudSpike()
         && runner.getState().getTotals().cutTime()
-            > cut.time() - retentionMillis / FLOOD_ROUNDS_PER_RETENTION) {
+            > cut.time() - retentionMillis / SPIKE_ROUNDS_PER_RETENTION) {
       examinedCut = cut.number();
       updateHoldReason(monitor.findHoldReason());
       Optional.ofNullable(holdReason).ifPresent(metrics::recordRefusal);

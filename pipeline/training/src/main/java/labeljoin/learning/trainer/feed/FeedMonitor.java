@@ -39,11 +39,11 @@ public final class FeedMonitor {
   }
 
   private static final class Feed {
-    private SilenceDetector silence = new SilenceDetector();
-    private final FraudFloodDetector flood = new FraudFloodDetector();
+    private OutageDetector silence = new OutageDetector();
+    private final FraudSpikeDetector flood = new FraudSpikeDetector();
 
     /**
-     * The feed's share of its source's events, averaged over observations so that a flood moves it
+     * The feed's share of its source's events, averaged over observations so that a spike moves it
      * slowly.
      */
     private double share;
@@ -148,7 +148,7 @@ public final class FeedMonitor {
       Feed feed = state.feeds.get(index);
       if (feed.silence.isBroken()
           && !Objects.equals(calendars.get(source), state.calendars.get(source))) {
-        feed.silence = new SilenceDetector();
+        feed.silence = new OutageDetector();
       }
     }
     state.calendars = calendars;
@@ -160,7 +160,7 @@ public final class FeedMonitor {
       Feed feed = state.feeds.get(index);
       if (idleSourceIndexes.contains(sourceIndexes.get(index))
           && (feed.silence.isBroken() || getTrend(index).isDegraded(1))) {
-        feed.silence = new SilenceDetector();
+        feed.silence = new OutageDetector();
       }
     }
   }
@@ -183,8 +183,8 @@ public final class FeedMonitor {
   }
 
   /** Returns whether a feed marks nearly everything as fraud. */
-  public boolean hasFlood() {
-    return IntStream.range(0, state.feeds.size()).anyMatch(index -> findFlood(index) != null);
+  public boolean hasFraudSpike() {
+    return IntStream.range(0, state.feeds.size()).anyMatch(index -> findSpike(index) != null);
   }
 
   /**
@@ -237,16 +237,16 @@ public final class FeedMonitor {
     if (feed.silence.isBroken()) {
       return "feed_silent: " + feedName + " " + feed.silence.describeOutage();
     }
-    String flood = findFlood(feedIndex);
-    return flood == null ? null : "feed_all_fraud: " + feedName + " " + flood;
+    String spike = findSpike(feedIndex);
+    return spike == null ? null : "feed_all_fraud: " + feedName + " " + spike;
   }
 
-  private @Nullable String findFlood(int feedIndex) {
+  private @Nullable String findSpike(int feedIndex) {
     Feed feed = state.feeds.get(feedIndex);
     int sourceIndex = sourceIndexes.get(feedIndex);
     double share =
         Math.max(feed.share, 1.0 / config.labelSources().get(sourceIndex).partitionCount());
-    return feed.flood.findFlood(state.observedTime, burstMillis, state.traffic, sourceIndex, share);
+    return feed.flood.findSpike(state.observedTime, burstMillis, state.traffic, sourceIndex, share);
   }
 
   private void observeSource(

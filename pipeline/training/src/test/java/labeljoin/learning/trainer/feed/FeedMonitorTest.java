@@ -230,7 +230,7 @@ class FeedMonitorTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aLoadOfHistoryBlindsNeitherCheck(boolean flood) {
+  void aLoadOfHistoryBlindsNeitherCheck(boolean spike) {
     run(1, NORMAL);
     DailyCount.Sum history = new DailyCount.Sum();
     IntStream.range(-100, -1).forEach(day -> history.addPredictions(day, 5000 * BUCKETS_PER_DAY));
@@ -242,8 +242,8 @@ class FeedMonitorTest {
         0);
     assertNeverHeld(BUCKETS_PER_DAY, NORMAL);
 
-    run(16, new Rates(5000, 100, 5, flood ? 5000 : 0));
-    assertThat(monitor.findHoldReason()).startsWith(flood ? "feed_all_fraud" : "feed_silent");
+    run(16, new Rates(5000, 100, 5, spike ? 5000 : 0));
+    assertThat(monitor.findHoldReason()).startsWith(spike ? "feed_all_fraud" : "feed_silent");
   }
 
   /** The labels are joined before the first watermark, with it, or after live traffic has begun. */
@@ -356,7 +356,7 @@ class FeedMonitorTest {
         new JoinActivity(
             5000 * BUCKETS_PER_DAY, new long[1], new long[1], claimedLabels, history.toList()),
         0);
-    assertThat(monitor.hasFlood()).isFalse();
+    assertThat(monitor.hasFraudSpike()).isFalse();
   }
 
   @Test

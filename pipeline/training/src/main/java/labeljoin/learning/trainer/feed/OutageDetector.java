@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * it does. The expectation is the lower of one by time and one by predictions, so neither a surge
  * nor a lull in traffic raises it. The fields are the saved state.
  */
-final class SilenceDetector {
+final class OutageDetector {
   /** What the watermark has passed, and the events that arrived meanwhile. */
   private record Exposure(
       double eventCount, double predictionCount, double millis, int observationCount) {
@@ -79,7 +79,7 @@ final class SilenceDetector {
   /** Whether the gap tells nothing, because the feed has not begun or traffic stopped during it. */
   private boolean inactive = true;
 
-  /** The length of the silence, or 0 while the feed is healthy. */
+  /** The length of the outage, or 0 while the feed is healthy. */
   private double outageMillis;
 
   /** The events since the outage began whose label times the watermark had already passed. */
@@ -230,7 +230,7 @@ final class SilenceDetector {
     if (!affectsTraining
         || gap.eventCount() >= REPAIRED_SHARE * activeShare * getExpectedCount()
         || recoveryMillis >= RECOVERY_FACTOR * outageMillis) {
-      // Without a backfill the silence was part of the feed's pattern, such as a weekend.
+      // Without a backfill the gap was part of the feed's pattern, such as a weekend.
       double missingCount = getExpectedCount() * outageMillis / gap.millis();
       closeGap(
           recoveryMillis >= outageMillis || backfilledCount < missingCount / 2 ? outageMillis : 0);
@@ -277,7 +277,7 @@ final class SilenceDetector {
   }
 
   /**
-   * Limits what a flood adds to the baseline, after which the usual volume would look like silence.
+   * Limits what a spike adds to the baseline, after which the usual volume would look like an outage.
    */
   private double getCappedEventCount() {
     double expectedCount = Math.max(getExpectedByTime(), getExpectedByPredictions());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * original bucket, so the verdict is a function of the counts and clears by itself. The fields are
  * the saved state.
  */
-final class FraudFloodDetector {
+final class FraudSpikeDetector {
   /**
    * Counts in {@code [startTime, endTime)}; {@code paymentRate} is the feed's payments per
    * millisecond.
@@ -87,13 +87,13 @@ final class FraudFloodDetector {
   }
 
   /**
-   * Describes a flood, or returns null. One that lasted less than {@code burstMillis}, and has no
+   * Describes a spike, or returns null. One that lasted less than {@code burstMillis}, and has no
    * more fraud than that time has payments, may be a real burst; it counts only while it may be
    * going on.
    *
    * @param share the feed's share of its source's payments
    */
-  @Nullable String findFlood(
+  @Nullable String findSpike(
       long cutTime, long burstMillis, DailyTraffic traffic, int sourceIndex, double share) {
     Totals baseline = new Totals();
     Totals run = new Totals();
