@@ -25,7 +25,6 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Codec;
-import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.limits.MemoryBudget;
 import labeljoin.core.record.IdHasher;
@@ -261,7 +260,7 @@ public final class CopyHost {
     assignment.copy = copy;
     configureCopy(assignment, view.getPlacement());
     copy.start();
-    copy.followCut(getJoinedCut());
+    copy.followCut(state.getJoinedCut());
   }
 
   private void rebuildCopy(Assignment assignment, List<HashStore> shardStores, String reason) {
@@ -316,14 +315,9 @@ public final class CopyHost {
   private void followJoin() {
     for (Assignment assignment : assignmentsBySlotId.values()) {
       if (assignment.copy != null) {
-        assignment.copy.followCut(getJoinedCut());
+        assignment.copy.followCut(state.getJoinedCut());
       }
     }
-  }
-
-  private long getJoinedCut() {
-    JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
-    return progress == null ? 0 : progress.joinedCut();
   }
 
   private PlacementProtocol.Report createReport(PlacementProtocol.Poll poll) {
@@ -350,7 +344,7 @@ public final class CopyHost {
         (int) serving.stream().filter(item -> item.listSyncedPeerIds().isEmpty()).count();
     lagCutCount =
         serving.stream()
-            .mapToLong(item -> Math.max(0, getJoinedCut() - item.getAppliedCut()))
+            .mapToLong(item -> Math.max(0, state.getJoinedCut() - item.getAppliedCut()))
             .max()
             .orElse(0);
     List<SlotCopy> copies =

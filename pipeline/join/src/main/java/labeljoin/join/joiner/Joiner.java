@@ -1,12 +1,10 @@
 package labeljoin.join.joiner;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,6 @@ import java.util.stream.Collectors;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
-import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
@@ -81,6 +78,7 @@ public final class Joiner {
   private final JoinerMonitor monitor;
   private final ColdCollector collector;
   private final BucketProbe probe;
+  private final JoinerHealth health;
   private final BackupSnapshots snapshots;
   private final MemberIndex members;
   private final long incarnation;
@@ -90,8 +88,6 @@ public final class Joiner {
       new JoinerProtocol.Instructions(0, 0, List.of(), null, null);
   private @Nullable ColdBucket bucket;
   private volatile String uploadNamePrefix = "";
-  private volatile @Nullable String bucketProblem;
-  private @Nullable String postponingWindow;
   private long reportSequence;
   private long reportedCut = -1;
   private long lastReportMillis;
@@ -113,6 +109,7 @@ public final class Joiner {
     snapshots = new BackupSnapshots(state);
     collector = new ColdCollector(context, state, fileLoop, replica);
     probe = new BucketProbe(loop, () -> Objects.requireNonNull(bucket));
+    health = new JoinerHealth(context, state, partitions, probe, collector);
     members = new MemberIndex(state::getMembership);
     incarnation = context.createRandom().nextLong();
   }
@@ -133,7 +130,7 @@ public final class Joiner {
         .addGauge(
             "cold_storage_failing",
             "1 while this joiner cannot use the bucket, or finds objects missing.",
-            () -> joiner.bucketProblem == null ? 0 : 1);
+            () -> joiner.health.hasBucketProblem() ? 1 : 0);
     new QueryServer(joiner.partitions, state).start(context.getNetwork(), joiner.loop);
     new OutboxServer(context, joiner.partitions, joiner.loop).start();
     joiner.snapshots.startServing(context.getNetwork(), joiner.fileLoop);
@@ -168,8 +165,7 @@ public final class Joiner {
     }
     monitor.checkProgress(partitions.listRunners(), newest == null ? 0 : newest.number());
     updatePartitions();
-    reportBucketProblem();
-    reportPostponingWindow();
+    health.reportProblems();
 
     if (!state.getMembership().isLarge()
         || findProblem() != null
@@ -177,54 +173,6 @@ public final class Joiner {
             >= MIN_PERIODIC_REPORT_MILLIS) {
       sendReport();
     }
-  }
-
-  /** It is no reason to move the partitions, unless another joiner can use the bucket. */
-  private void reportBucketProblem() {
-    String problem =
-        partitions.listRunners().stream()
-            .sorted(Comparator.comparing(runner -> !runner.isWaiting()))
-            .map(PartitionRunner::getBucketProblem)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .or(() -> Optional.ofNullable(probe.getFailure()))
-            .orElse(collector.getProblem());
-    if (problem != null && bucketProblem == null) {
-      LOGGER.warn("cold storage: {}", problem);
-    }
-    if (!Objects.equals(problem, bucketProblem)) {
-      bucketProblem = problem;
-      state.reportHealth(
-          "cold-storage",
-          problem == null
-              ? Health.GOOD
-              : new Health(
-                  0,
-                  List.of(
-                      WaitReason.Code.COLD_STORAGE_FAILING.createReason(
-                          context.getSelf().id(), problem)),
-                  List.of()));
-    }
-  }
-
-  private void reportPostponingWindow() {
-    String window =
-        partitions.listRunners().stream()
-            .map(PartitionRunner::getPostponingWindow)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
-    if (Objects.equals(window, postponingWindow)) {
-      return;
-    }
-    postponingWindow = window;
-    Health health = Health.GOOD;
-    if (window != null) {
-      WaitReason reason = WaitReason.Code.EXPIRY_POSTPONED.createReason(window);
-      LOGGER.warn("{}", reason.formatText());
-      health = new Health(0, List.of(reason), List.of());
-    }
-    state.reportHealth("join-expiry", health);
   }
 
   private void updateBucket() {

@@ -323,7 +323,7 @@ final class PartitionRunner implements CutFeed.Sink {
           if (!isBackupCut
               && checkpoints.getNewestCheckpoint().cut() <= committedCut
               && (lacksSpace
-                  || policy.isCheckpointDue(openStore.getAppliedCut() <= getJoinedCut()))) {
+                  || policy.isCheckpointDue(openStore.getAppliedCut() <= state.getJoinedCut()))) {
             checkpoints.writeCheckpoint(openStore, cutHash);
             policy.recordCheckpoint();
             publishReport(openStore);
@@ -402,16 +402,11 @@ final class PartitionRunner implements CutFeed.Sink {
     }
   }
 
-  private long getJoinedCut() {
-    JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
-    return progress == null ? 0 : progress.joinedCut();
-  }
-
   /** Keeps the counts of the cuts that may yet become the joined cut. */
   private void recordHeldLabelCount(PartitionStore openStore) {
     heldLabelCounts.add(openStore.getHeldLabelCount());
     int maxCount =
-        Math.clamp(openStore.getAppliedCut() - getJoinedCut(), 1, MAX_HELD_COUNT_HISTORY);
+        Math.clamp(openStore.getAppliedCut() - state.getJoinedCut(), 1, MAX_HELD_COUNT_HISTORY);
     while (heldLabelCounts.size() > maxCount) {
       heldLabelCounts.removeFirst();
     }

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -71,6 +72,12 @@ public interface ClusterState {
 
   default Schema getSchema() {
     return Objects.requireNonNull(get(StateKeys.SCHEMA));
+  }
+
+  /** Returns the cut that every partition has applied, or 0 if this node knows none. */
+  default long getJoinedCut() {
+    JoinProgress progress = get(StateKeys.JOIN_PROGRESS);
+    return progress == null ? 0 : progress.joinedCut();
   }
 
   /** Returns the newest version of the configuration that this node knows. */

@@ -1,6 +1,5 @@
 package labeljoin.core.record;
 
-import java.nio.charset.StandardCharsets;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 
@@ -14,22 +13,11 @@ import labeljoin.core.format.ByteWriter;
  */
 public record Alias(String name, String requestId) {
   public void encode(ByteWriter writer) {
-    writeId(writer, name);
-    writeId(writer, requestId);
+    LabelEvent.writeId(writer, name);
+    LabelEvent.writeId(writer, requestId);
   }
 
   public static Alias decode(ByteReader reader) {
-    return new Alias(readId(reader), readId(reader));
-  }
-
-  private static void writeId(ByteWriter writer, String id) {
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    writer.writeByte(bytes.length);
-    writer.writeBytes(bytes);
-  }
-
-  private static String readId(ByteReader reader) {
-    int length = reader.readUnsignedByte();
-    return new String(reader.getArray(), reader.skip(length), length, StandardCharsets.UTF_8);
+    return new Alias(LabelEvent.readId(reader), LabelEvent.readId(reader));
   }
 }

@@ -130,12 +130,7 @@ public final class AggregatesCommand {
 
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
-      String path = PATH + "/" + OperatorClient.encodeSegment(name) + "/retire";
-      boolean isRetired =
-          client
-              .postJson(path + "?immediately=" + immediately, Map.of())
-              .path("retired")
-              .asBoolean();
+      boolean isRetired = FeaturesCommand.requestRetirement(client, PATH, name, immediately);
       output.println(
           "Aggregate "
               + name

@@ -129,20 +129,20 @@ public final class FeaturesCommand {
 
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
-      JsonNode reply =
-          client.postJson(
-              PATH
-                  + "/"
-                  + OperatorClient.encodeSegment(name)
-                  + "/retire?immediately="
-                  + immediately,
-              Map.of());
       output.println(
-          reply.path("retired").asBoolean()
+          requestRetirement(client, PATH, name, immediately)
               ? "Feature " + name + " is retired."
               : "Feature "
                   + name
                   + " is retiring. Keep sending it until `labeljoin features list` shows it as retired.");
     }
+  }
+
+  /** Retires {@code name} of the collection at {@code path}, and returns whether that is done. */
+  static boolean requestRetirement(
+      OperatorClient client, String path, String name, boolean immediately) {
+    String target =
+        path + "/" + OperatorClient.encodeSegment(name) + "/retire?immediately=" + immediately;
+    return client.postJson(target, Map.of()).path("retired").asBoolean();
   }
 }

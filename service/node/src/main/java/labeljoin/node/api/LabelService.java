@@ -146,7 +146,7 @@ public final class LabelService {
   /** Like {@link #append}; the result is the number of aliases. */
   public CompletableFuture<Integer> appendAliases(AliasBatch batch) {
     return batch.watermark() == Times.NONE
-        ? runAppend(() -> encodeAndAppend(batch))
+        ? ServiceException.captureFailure(() -> encodeAndAppend(batch))
         : checkClockAndAppend(batch.watermark(), batch.watermark(), () -> encodeAndAppend(batch));
   }
 
@@ -180,7 +180,7 @@ public final class LabelService {
   private <T> CompletableFuture<T> confirmAndAppend(
       long watermark, Supplier<CompletableFuture<T>> append) {
     if (watermark <= clock.getEventTime() + clock.toEventDuration(ClusterClock.MAX_SKEW_MILLIS)) {
-      return runAppend(append);
+      return ServiceException.captureFailure(append);
     }
     return clock
         .checkWithPeer()
@@ -195,14 +195,6 @@ public final class LabelService {
   private static ServiceException createUnconfirmedClockFailure() {
     return ServiceException.unavailable(
         "watermark cannot be checked until other nodes confirm this scorer's clock; retry on any scorer");
-  }
-
-  private static <T> CompletableFuture<T> runAppend(Supplier<CompletableFuture<T>> append) {
-    try {
-      return append.get();
-    } catch (ServiceException refusal) {
-      return CompletableFuture.failedFuture(refusal);
-    }
   }
 
   private CompletableFuture<Receipt> confirmSourcesAndAppend(Batch batch) {

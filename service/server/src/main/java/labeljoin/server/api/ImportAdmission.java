@@ -7,7 +7,6 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.CutSummary;
-import labeljoin.core.join.JoinProgress;
 import labeljoin.core.runtime.Clock;
 
 /**
@@ -50,7 +49,7 @@ public final class ImportAdmission {
       throw Blocking.createInterruptFailure();
     }
     try {
-      while (!window.isOpen(clock.getMonotonicMillis(), getJoinedCut())) {
+      while (!window.isOpen(clock.getMonotonicMillis(), state.getJoinedCut())) {
         if (clock.getMonotonicMillis() >= deadlineMillis) {
           throw createJoinBehind();
         }
@@ -65,11 +64,6 @@ public final class ImportAdmission {
       window.addBatch(byteCount, newest == null ? 0 : newest.number());
       permit.close();
     };
-  }
-
-  private long getJoinedCut() {
-    JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
-    return progress == null ? 0 : progress.joinedCut();
   }
 
   private static ServiceException createJoinBehind() {

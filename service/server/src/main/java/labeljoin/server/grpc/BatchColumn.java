@@ -3,6 +3,7 @@ package labeljoin.server.grpc;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static labeljoin.server.grpc.BatchTags.DATA;
 
 import com.google.protobuf.WireFormat;
 import java.util.Arrays;
@@ -17,7 +18,6 @@ import labeljoin.core.format.ByteReader;
  * ascending order.
  */
 final class BatchColumn {
-  private static final int DATA = StringColumn.DATA_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
 
   int valueCount;
   int missingStart;

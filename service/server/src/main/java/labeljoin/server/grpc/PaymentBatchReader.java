@@ -2,8 +2,17 @@ package labeljoin.server.grpc;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static labeljoin.server.grpc.BatchTags.BATCH_ID;
+import static labeljoin.server.grpc.BatchTags.FEATURE;
+import static labeljoin.server.grpc.BatchTags.IMPORTED_AGGREGATE;
+import static labeljoin.server.grpc.BatchTags.MERCHANT_IDS;
+import static labeljoin.server.grpc.BatchTags.MISSING;
+import static labeljoin.server.grpc.BatchTags.NAME;
+import static labeljoin.server.grpc.BatchTags.REQUEST_IDS;
+import static labeljoin.server.grpc.BatchTags.RETURN_DERIVED_FEATURES;
+import static labeljoin.server.grpc.BatchTags.STRINGS;
+import static labeljoin.server.grpc.BatchTags.WAIT_ON_OVERLOAD;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -28,25 +37,6 @@ import labeljoin.scoring.FeatureIndex;
  */
 final class PaymentBatchReader {
   static final int MAX_ROW_COUNT = 10_000;
-
-  private static final int BATCH_ID = PaymentBatch.BATCH_ID_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-  private static final int WAIT_ON_OVERLOAD =
-      PaymentBatch.WAIT_ON_OVERLOAD_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-  private static final int RETURN_DERIVED_FEATURES =
-      PaymentBatch.RETURN_DERIVED_FEATURES_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-  private static final int REQUEST_IDS =
-      PaymentBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int MERCHANT_IDS =
-      PaymentBatch.MERCHANT_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int FEATURE =
-      PaymentBatch.FEATURES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int IMPORTED_AGGREGATE =
-      PaymentBatch.IMPORTED_AGGREGATES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int NAME = FeatureColumn.NAME_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int MISSING =
-      FeatureColumn.MISSING_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int STRINGS =
-      FeatureColumn.STRING_VALUES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
 
   /** Feature columns with larger buffers, in total, are not kept for the next batch. */
   private static final int MAX_RETAINED_COLUMN_BYTES = 2 << 20;

@@ -4,6 +4,14 @@ import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static labeljoin.server.grpc.BatchTags.BATCH_ID;
+import static labeljoin.server.grpc.BatchTags.DATA;
+import static labeljoin.server.grpc.BatchTags.FEATURE;
+import static labeljoin.server.grpc.BatchTags.KIND;
+import static labeljoin.server.grpc.BatchTags.MERCHANT_IDS;
+import static labeljoin.server.grpc.BatchTags.NAME;
+import static labeljoin.server.grpc.BatchTags.REQUEST_IDS;
+import static labeljoin.server.grpc.BatchTags.STRINGS;
 
 import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.PaymentBatch;
@@ -21,18 +29,6 @@ import org.jspecify.annotations.Nullable;
  * refuses, so the API's rules and error messages stay there. Not thread-safe.
  */
 final class SingleRowReader {
-  private static final int BATCH_ID = PaymentBatch.BATCH_ID_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-  private static final int REQUEST_IDS =
-      PaymentBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int MERCHANT_IDS =
-      PaymentBatch.MERCHANT_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int FEATURE =
-      PaymentBatch.FEATURES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int NAME = FeatureColumn.NAME_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int KIND = FeatureColumn.KIND_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
-  private static final int STRINGS =
-      FeatureColumn.STRING_VALUES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-  private static final int DATA = StringColumn.DATA_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
 
   /** Each of these fields must occur once. */
   private static final int REQUIRED_FIELD_MASK =

@@ -151,11 +151,14 @@ final class AdminRoutes {
         createRoute("training/resume", request -> awaitPauseState(resumeTraining(request))),
         createRoute(
             "models/{version}/pin",
-            request -> awaitManifest(getModelAdmin(request).pin(request.getPathVersion()))),
+            request ->
+                awaitManifest(clusterWriter, getModelAdmin(request).pin(request.getPathVersion()))),
         createCommand("models/unpin", request -> getModelAdmin(request).unpin()),
         createRoute(
             "models/{version}/rollback",
-            request -> awaitManifest(getModelAdmin(request).rollback(request.getPathVersion()))),
+            request ->
+                awaitManifest(
+                    clusterWriter, getModelAdmin(request).rollback(request.getPathVersion()))),
         createRoute("models/{version}/reproduce", this::reproduce));
   }
 
@@ -285,7 +288,7 @@ final class AdminRoutes {
         });
   }
 
-  private Reply awaitManifest(CompletableFuture<Manifest> command) {
+  static Reply awaitManifest(ClusterWriter clusterWriter, CompletableFuture<Manifest> command) {
     Manifest manifest = Blocking.await(command);
     return Reply.createJson(json -> clusterWriter.writeManifest(json, manifest));
   }

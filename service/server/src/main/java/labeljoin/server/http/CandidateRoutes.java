@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Model;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.importer.ModelHeap;
@@ -73,7 +71,7 @@ final class CandidateRoutes {
       return Reply.createJson(json -> writeCandidate(json, candidate));
     }
     reviewModel(request, model::loadModel);
-    return awaitManifest(getModelAdmin(request).importModel(model));
+    return AdminRoutes.awaitManifest(clusterWriter, getModelAdmin(request).importModel(model));
   }
 
   private ModelHeap getModelHeap() {
@@ -93,7 +91,7 @@ final class CandidateRoutes {
         Blocking.await(api.modelAdmin.loadCandidate(request.getPathString("name")));
     getModelHeap().checkNodeCount(candidate.getModel().getNodeCount());
     reviewModel(request, candidate::getModel);
-    return awaitManifest(getModelAdmin(request).promote(candidate));
+    return AdminRoutes.awaitManifest(clusterWriter, getModelAdmin(request).promote(candidate));
   }
 
   private Reply deleteCandidate(Request request) {
@@ -131,11 +129,6 @@ final class CandidateRoutes {
 
   private ModelAdmin getModelAdmin(Request request) {
     return api.modelAdmin.withDeadline(request.getDeadline());
-  }
-
-  private Reply awaitManifest(CompletableFuture<Manifest> command) {
-    Manifest manifest = Blocking.await(command);
-    return Reply.createJson(json -> clusterWriter.writeManifest(json, manifest));
   }
 
   private static void writeCandidate(JsonGenerator json, Summary candidate) throws IOException {

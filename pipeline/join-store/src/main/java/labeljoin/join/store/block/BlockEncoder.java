@@ -49,16 +49,6 @@ final class BlockEncoder {
     return positions.length;
   }
 
-  /** Returns the size of a value of {@code type} in a record, or 0 if it has a length prefix. */
-  static int getValueBytes(FeatureType type) {
-    return switch (type) {
-      case FLOAT32 -> Float.BYTES;
-      case FLOAT64, INT64 -> Long.BYTES;
-      case BOOL -> 1;
-      case STRING -> 0;
-    };
-  }
-
   static boolean isPresent(byte[] array, int shapeOffset, int feature) {
     return feature < ByteReader.getUnsignedShort(array, shapeOffset)
         && (array[shapeOffset + Short.BYTES + (feature >> 3)] >> (feature & 7) & 1) != 0;
@@ -141,7 +131,7 @@ final class BlockEncoder {
   }
 
   private void encodeFeature(int feature, FeatureType type, boolean alwaysPresent) {
-    int valueBytes = getValueBytes(type);
+    int valueBytes = type.getValueBytes();
     if (!alwaysPresent) {
       for (int row = 0; row < rowCount; row++) {
         present[row] = isPresent(array, shapeOffsets[row], feature);

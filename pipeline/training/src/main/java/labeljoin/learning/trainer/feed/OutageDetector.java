@@ -277,7 +277,8 @@ final class OutageDetector {
   }
 
   /**
-   * Limits what a spike adds to the baseline, after which the usual volume would look like an outage.
+   * Limits what a spike adds to the baseline, after which the usual volume would look like an
+   * outage.
    */
   private double getCappedEventCount() {
     double expectedCount = Math.max(getExpectedByTime(), getExpectedByPredictions());
