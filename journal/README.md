@@ -102,7 +102,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 
 - [garbage-collector](decisions/garbage-collector.md), [jit-compilers](decisions/jit-compilers.md), [thread-priorities](decisions/thread-priorities.md): the JVM's options.
 - [start-up](decisions/start-up.md), [api-warm-up](decisions/api-warm-up.md): the first seconds of a node.
-- [modules](decisions/modules.md): one module for each mechanism.
+- [modules](decisions/modules.md), [packages](decisions/packages.md): one module for each mechanism, and packages without cycles.
 - [runtime-and-simulation](decisions/runtime-and-simulation.md), [test-stages](decisions/test-stages.md): the simulator, and the stages of the tests.
 - [auditor](decisions/auditor.md), [load-driver](decisions/load-driver.md), [network-workload](decisions/network-workload.md), [late-seconds](decisions/late-seconds.md): what the benchmarks send, measure and audit.
 

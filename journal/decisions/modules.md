@@ -10,7 +10,7 @@ between its own and the simulator's limits, and five branches with a planted bug
 ## Modules
 
 Java packages stayed wherever a whole package could move, because `StoredFormatsTest` pins class names and other changes were in progress. So
-`learning.serving` is in `scoring`, and `server.runtime` in `platform/runtime`. `join.cluster` is still one package.
+`learning.serving` is in `scoring`, and `server.runtime` in `platform/runtime`. `join.cluster` was split later: see [packages](packages.md).
 
 The review had no `runtime` module. ZooKeeper could not leave `server` without it, since it needs the disk's watchdog and TLS. The HTTP
 client of the operator's commands became a module of its own: in `client` it would have added Jackson to every caller, and it uses Java 21.

@@ -6,7 +6,6 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.SeriesKey;
-import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 
@@ -116,7 +115,7 @@ public interface JoinReader {
 
   /**
    * Returns the same set of changes whenever it is called, in no particular order. Later expiry has
-   * no effect on it: if a needed file was dropped (see {@link TrainingProgress#checkpointCut}), it
+   * no effect on it: if a needed file was dropped (see {@code TrainingProgress.checkpointCut}), it
    * fails with {@code EXPIRED}.
    */
   Pages<TrainingChange> readTrainingChanges(TrainingQuery query);

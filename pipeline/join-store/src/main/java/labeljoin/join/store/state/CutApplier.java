@@ -21,7 +21,6 @@ import labeljoin.join.store.CorruptFileException;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.ReadPendingException;
 import labeljoin.join.store.block.RecordFields;
-import labeljoin.join.store.partition.PartitionStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +58,7 @@ public final class CutApplier {
   /** Earlier predictions have expired. */
   private final long expiryTime;
 
-  /** See {@link PartitionStore#setLastLegacyCut}. */
+  /** See {@code PartitionStore.setLastLegacyCut}. */
   private final boolean legacy;
 
   /** Whether an entry has been applied since the last prefetch, or none was made in this cut. */
@@ -152,7 +151,7 @@ public final class CutApplier {
     return named;
   }
 
-  /** See {@link PartitionStore#prefetchEntries}. */
+  /** See {@code PartitionStore.prefetchEntries}. */
   public CompletableFuture<?> prefetchEntries(Iterator<ByteBuffer> upcoming) {
     // An entry may need several blocks, so those of a repeated attempt are kept.
     if (readsUsed) {

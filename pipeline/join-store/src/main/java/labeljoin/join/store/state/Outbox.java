@@ -10,7 +10,6 @@ import labeljoin.join.store.OutboxPage;
 import labeljoin.join.store.StoreOptions;
 import labeljoin.join.store.file.PagedFile;
 import labeljoin.join.store.file.StoreDirectory;
-import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,7 @@ public final class Outbox {
     sealedCut = appliedCut;
   }
 
-  /** See {@link PartitionStore#readOutbox}. */
+  /** See {@code PartitionStore.readOutbox}. */
   public @Nullable OutboxPage readPage(long cut, long position, long endPosition) {
     if (cut > sealedCut || cut <= droppedCut) {
       return null;

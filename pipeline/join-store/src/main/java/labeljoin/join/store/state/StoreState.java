@@ -19,7 +19,6 @@ import labeljoin.join.store.file.RunSet;
 import labeljoin.join.store.file.StoreDirectory;
 import labeljoin.join.store.index.FilterBudget;
 import labeljoin.join.store.index.HashIndex;
-import labeljoin.join.store.partition.PartitionStore;
 import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,7 @@ public final class StoreState {
   final LabeledUses labeledUses;
   final LateLabels lateLabels;
 
-  /** See {@link PartitionStore#setLastLegacyCut}. */
+  /** See {@code PartitionStore.setLastLegacyCut}. */
   public long lastLegacyCut;
 
   private final List<RunSet<?>> runSets = new ArrayList<>();
@@ -199,7 +198,7 @@ public final class StoreState {
     return appliedExpiryTime;
   }
 
-  /** See {@link PartitionStore#findOverdueTime}. */
+  /** See {@code PartitionStore.findOverdueTime}. */
   public long findOverdueTime(long clockTime) {
     if (appliedTime == Times.NONE || clockTime <= appliedTime) {
       return Times.NONE;
@@ -208,7 +207,7 @@ public final class StoreState {
     return Math.min(options.config().getRetainedTime(clockTime), completeTime);
   }
 
-  /** See {@link PartitionStore#findPostponingWindow}. */
+  /** See {@code PartitionStore.findPostponingWindow}. */
   public @Nullable String findPostponingWindow() {
     if (appliedTime == Times.NONE) {
       return null;
