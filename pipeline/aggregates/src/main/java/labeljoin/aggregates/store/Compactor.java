@@ -3,7 +3,6 @@ package labeljoin.aggregates.store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The background runs only the steps that the owner has granted, in proportion to its writes. At
  * full speed, a merge would saturate the disk, and the log's syncs would wait.
+ *
+ * <p>A long merge is suspended for merges of the runs that are flushed meanwhile. Those would
+ * otherwise reach their limit, and the owner would block until the long one ends.
  */
 final class Compactor {
   /** A read costs about as much CPU time as merging this many bytes. */
@@ -48,6 +50,9 @@ final class Compactor {
   /** {@code content} includes the first {@code flushCount} memtables. */
   record State(Content content, long flushCount) {}
 
+  /** A merge in progress. {@code runs} are consecutive, and the newest is first. */
+  private record RunMerge(Merge merge, List<Run> runs) {}
+
   private final StoreFiles files;
   private final Executor background;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
@@ -66,8 +71,10 @@ final class Compactor {
   private volatile long maxDirectoryBytes = Long.MAX_VALUE;
   private @Nullable Reducer reducer;
   private @Nullable Merge flushMerge;
-  private @Nullable Merge merge;
-  private List<Run> mergedRuns = List.of();
+
+  /** Each has newer runs than the next, and only the first advances. */
+  private final ArrayDeque<RunMerge> merges = new ArrayDeque<>();
+
   private boolean isFullMergeDue;
   private long lastFileNumber;
 
@@ -138,9 +145,10 @@ final class Compactor {
 
   /** Ends all work, and closes the runs. The state is then empty. */
   synchronized void closeRuns() {
-    Stream.of(flushMerge, merge).filter(Objects::nonNull).forEach(open -> open.writer.close());
+    Stream.concat(Stream.ofNullable(flushMerge), merges.stream().map(RunMerge::merge))
+        .forEach(open -> open.writer.close());
     flushMerge = null;
-    merge = null;
+    merges.clear();
     reducer = null;
     damage = null;
     pendingFlush = null;
@@ -224,7 +232,8 @@ final class Compactor {
     }
     isIdle = false;
     reducer = flush.reducer;
-    isFullMergeDue |= flush.mergesAllRuns && !isFull && !(merge != null && merge.isFull);
+    isFullMergeDue |=
+        flush.mergesAllRuns && !isFull && merges.stream().noneMatch(open -> open.merge.isFull);
     long fullMergeTime = isFull ? flush.reducer.getTime() : content.fullMergeTime();
     Content flushed = new Content(List.copyOf(runs), flush.metadata, fullMergeTime);
     files.writeManifest(flushed);
@@ -243,44 +252,51 @@ final class Compactor {
   }
 
   private boolean continueMerge() {
-    if (merge == null) {
-      merge = startMerge();
-    }
-    if (merge == null) {
+    startMergeIfDue();
+    RunMerge newest = merges.peekFirst();
+    if (newest == null) {
       return false;
     }
-    if (!merge.mergeEntries(getStepBytes())) {
-      finishMerge(merge);
+    if (!newest.merge.mergeEntries(getStepBytes())) {
+      finishMerge(newest.merge, newest.runs);
+      merges.removeFirst();
     }
     return true;
   }
 
-  private @Nullable Merge startMerge() {
+  private void startMergeIfDue() {
     List<Run> runs = getRuns();
-    int count = isFullMergeDue ? runs.size() : selectRunCount(runs);
-    isFullMergeDue = false;
+    int idleCount =
+        merges.isEmpty() ? runs.size() : runs.indexOf(merges.getFirst().runs.getFirst());
+    int count = isFullMergeDue && merges.isEmpty() ? runs.size() : selectRunCount(runs, idleCount);
+    isFullMergeDue &= !merges.isEmpty();
     if (count == 0 || reducer == null) {
-      return null;
+      return;
     }
-    mergedRuns = runs.subList(0, count);
+    List<Run> mergedRuns = runs.subList(0, count);
     long maxKeyCount = mergedRuns.stream().mapToLong(run -> run.summary.entryCount()).sum();
     long maxBytes = mergedRuns.stream().mapToLong(run -> run.summary.byteCount()).sum();
-    return new Merge(
-        mergedRuns.stream().map(Run::openCursor).toList(),
-        createWriter(maxKeyCount, maxBytes, runs.subList(count, runs.size())),
-        reducer,
-        count == runs.size());
+    Merge merge =
+        new Merge(
+            mergedRuns.stream().map(Run::openCursor).toList(),
+            createWriter(maxKeyCount, maxBytes, runs.subList(count, runs.size())),
+            reducer,
+            count == runs.size());
+    merges.addFirst(new RunMerge(merge, mergedRuns));
   }
 
   /**
-   * Returns how many of the newest runs are worth merging: by their sizes, or because their extra
-   * reads have cost as much as the merge will.
+   * Returns how many of the first {@code idleCount} runs are worth merging: by their number or
+   * sizes, or because their extra reads have cost as much as the merge will.
    */
-  private static int selectRunCount(List<Run> runs) {
-    int count = runs.size() > MAX_RUN_COUNT / 2 ? runs.size() / 2 : 0;
+  private static int selectRunCount(List<Run> runs, int idleCount) {
+    if (runs.size() >= MAX_RUN_COUNT - SIZE_RATIO && idleCount < runs.size()) {
+      return idleCount >= SIZE_RATIO ? idleCount : 0;
+    }
+    int count = idleCount > MAX_RUN_COUNT / 2 ? idleCount / 2 : 0;
     long newerBytes = 0;
     long extraReadCount = 0;
-    for (int index = 0; index < runs.size(); index++) {
+    for (int index = 0; index < idleCount; index++) {
       long byteCount = runs.get(index).summary.byteCount();
       extraReadCount += index == 0 ? 0 : runs.get(index).getExtraReadCount();
       if (newerBytes >= byteCount * (index == runs.size() - 1 ? 1 : SIZE_RATIO)
@@ -292,13 +308,12 @@ final class Compactor {
     return count;
   }
 
-  private void finishMerge(Merge finished) {
+  private void finishMerge(Merge finished, List<Run> mergedRuns) {
     Content content = state.content;
     List<Run> runs = new ArrayList<>(content.runs());
     int index = runs.indexOf(mergedRuns.getFirst());
     runs.removeAll(mergedRuns);
     addRun(runs, index, finished.writer);
-    merge = null;
     long fullMergeTime = finished.isFull ? finished.reducer.getTime() : content.fullMergeTime();
     Content merged = new Content(List.copyOf(runs), content.metadata(), fullMergeTime);
     files.writeManifest(merged);
@@ -311,7 +326,6 @@ final class Compactor {
         files.deleteFile(Run.formatName(run.summary.number()));
       }
     }
-    mergedRuns = List.of();
   }
 
   private static void addRun(List<Run> runs, int index, RunWriter writer) {

@@ -7,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.testkit.SimulatedMachine;
@@ -245,6 +247,32 @@ class HashStoreTest {
     }
     assertThat(store.tryAdmitBulkWrites()).isTrue();
     checkValues(store);
+  }
+
+  @Test
+  void aLongMergeLetsTheRunsThatAreFlushedMeanwhileBeMerged() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    store.setMaxMemoryBytes(256 << 20);
+    byte[] bytes = new byte[10_000];
+    long[] lows = random.longs(6000).toArray();
+    Arrays.stream(lows).forEach(low -> store.appendBytes(2, low, bytes, 0, bytes.length));
+    store.startFlush(false);
+    while (store.getDiskBytes() == 0) {
+      store.runTick();
+    }
+    store.startFlush(true);
+
+    for (int count = 0; count < 20; count++) {
+      writeValues(store, 100);
+      store.startFlush(false);
+    }
+
+    assertThat(machine.getDisk().listPaths()).contains("store/1.run").hasSizeLessThan(12);
+    checkValues(store);
+    IntStream.range(0, 200).forEach(_ -> store.runTick());
+    assertThat(machine.getDisk().listPaths()).doesNotContain("store/1.run");
+    checkValues(store);
+    assertThat(store.readValue(2, lows[0], true).getLength()).isEqualTo(bytes.length);
   }
 
   private static HashStore openStore(SimulatedProcess process, Executor background) {
