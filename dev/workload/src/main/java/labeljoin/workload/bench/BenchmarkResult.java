@@ -8,6 +8,7 @@ import java.math.MathContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -68,7 +69,9 @@ public final class BenchmarkResult {
     if (audit != null && !audit.isPassed()) {
       ObjectNode voided = JsonNodeFactory.instance.objectNode();
       HEADLINE_FIELDS.forEach(voided::putNull);
-      return voided.put("audit_passed", false).set("seed", json.get("seed")).toString();
+      ArrayNode checks = voided.put("audit_passed", false).putArray("failed_checks");
+      audit.getFailedChecks().forEach(check -> checks.add(check.name().toLowerCase(Locale.ROOT)));
+      return voided.set("seed", json.get("seed")).toString();
     }
     return json.toString();
   }
