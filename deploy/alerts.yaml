@@ -1,6 +1,6 @@
 # Prometheus alert rules for one cluster on the wall clock, scraped as job "labeljoin".
 # Each coordinator exports its own view of the cluster. One that is cut off has an old view, so the
-# rules take the minimum, which is the newest. docs/monitoring.md explains the thresholds.
+# rules take the minimum, which is the newest. docs/monitoring.md has the assumptions.
 groups:
   - name: labeljoin-scoring
     rules:

@@ -137,8 +137,10 @@ A node's copy of the features, sources and tokens may prove a request invalid on
 | | |
 |---|---|
 | Length | 1.4 s from the request, by monotonic and by wall time, so a suspend of the machine ends it |
-| Renewed by | The reply to a heartbeat, if that controller has started a commit in the last 2.5 s; or peers of another zone that all lack a controller. So two nodes that missed a command and reach only each other keep the old state |
-| Without it | Valid payments are scored. An unknown feature or token gets 503. A watermark, an added partition, an admin call, and a label batch or read with a token first fetch the state of the coordinators and of scorers in other zones, and get 503 if no other zone answers |
+| Renewed by | The reply to a heartbeat, if that controller has started a commit in the last 2.5 s |
+| Without it | Valid payments and labels are accepted. An unknown feature or token gets 503 at once, and so does an event time that no known cut has expired. An unknown source, partition or window waits up to 4 s for a controller, and then gets 503. A watermark, an admin call, and a label batch or read with a token first fetch the state of the coordinators and of scorers in other zones, and get 503 if no other zone answers. A watermark that a scorer logs without knowing of a resize counts only for its own partition |
+
+At first, peers of another zone that all lacked a controller renewed the lease too. Two nodes that had missed a command then renewed each other's, and refused valid input with 400 (lease-1).
 
 ### Clocks
 

@@ -1,6 +1,7 @@
 # The join store's layout in release 0.3.0
 
 **In release 0.4.** The encodings and the index hold. [The last section](#changes-since-release-030) has the files that were added, and the present periods of expiry.
+In the code, an annotation is now a `RowDelta`, and the journal is the `CutChangelog`. The files keep their names.
 
 [The manual](../../docs/internals/join.md#storage) explains the design. This entry records the files, encodings and constants that were chosen, for whoever changes them.
 
