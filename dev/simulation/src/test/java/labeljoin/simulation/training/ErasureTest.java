@@ -4,13 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.join.Pages;
+import labeljoin.core.join.Shard;
 import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.node.api.ReadService;
 import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.testkit.TestExamples;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
@@ -91,12 +101,7 @@ class ErasureTest {
     ErasureProtocol.Status status = startErasure();
     assertThat(status.state()).isEqualTo(ErasureProtocol.State.RUNNING);
     fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
-    for (int count = 0; count < 300 && status.state() == ErasureProtocol.State.RUNNING; count++) {
-      fixture.simulator.runForMillis(100);
-      status =
-          callController(ErasureProtocol.GET_STATUS, new ErasureProtocol.JobId(status.jobId()));
-    }
-    assertThat(status.result().matchedIds()).hasSize(20);
+    assertThat(waitForJob(status).result().matchedIds()).hasSize(20);
     assertThat(fixture.reader.getPrediction("pay0").records()).isEmpty();
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
     fixture.assertReproducible(fixture.getProgress().modelVersion());
@@ -108,6 +113,25 @@ class ErasureTest {
     assertThat(isInBucket("CardOfAnother/Xw")).isTrue();
     assertThat(fixture.reader.getPrediction("pay1").records()).hasSize(2);
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+  }
+
+  /** The isolated node is the scorer of the export, and the former owner of some partitions. */
+  @Test
+  void aNodeThatMissedAnErasureDoesNotExportItsRowsAsOfAnEarlierCut() {
+    fixture = new TrainingFixture(3, 3, CONFIG_YAML);
+    for (int index = 0; index < 40; index++) {
+      score("pay" + index, fixture.simulator.getEventTime(), MARKER, 0);
+    }
+    long cut = fixture.cluster.flush().number();
+    assertThat(exportPredictions("n3", cut)).contains("pay0");
+    fixture.simulator.getNetwork().isolate("n3");
+    fixture.simulator.runForMillis(5000);
+
+    ErasureProtocol.Status status = waitForJob(startErasure());
+
+    assertThat(status.result().matchedIds()).hasSize(40);
+    assertThat(exportPredictions("n3", cut))
+        .doesNotContainAnyElementsOf(status.result().matchedIds());
   }
 
   @Test
@@ -136,6 +160,41 @@ class ErasureTest {
                 new IdHasher(fixture.simulator.getCluster().idHashKey()),
                 "card",
                 MARKER)));
+  }
+
+  private ErasureProtocol.Status waitForJob(ErasureProtocol.Status started) {
+    ErasureProtocol.Status status = started;
+    for (int count = 0; count < 300 && status.state() == ErasureProtocol.State.RUNNING; count++) {
+      fixture.simulator.runForMillis(100);
+      status =
+          callController(ErasureProtocol.GET_STATUS, new ErasureProtocol.JobId(status.jobId()));
+    }
+    return status;
+  }
+
+  /** Returns the request ids that the export has sent before its end, or before a 503. */
+  private List<String> exportPredictions(String nodeId, long cut) {
+    var filter =
+        new ReadService.ExampleFilter(null, cut, Long.MIN_VALUE, Long.MAX_VALUE, Shard.ALL);
+    List<String> requestIds = new ArrayList<>();
+    Pages<ExampleColumns> pages =
+        fixture
+            .simulator
+            .await(fixture.cluster.getScorer(nodeId).reads().readExamples(filter, true), 60_000)
+            .pages();
+    try {
+      for (List<ExampleColumns> page = fixture.simulator.await(pages.readNext(), 60_000);
+          !page.isEmpty();
+          page = fixture.simulator.await(pages.readNext(), 60_000)) {
+        page.stream()
+            .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
+            .forEach(
+                example -> requestIds.add(LabelEvent.readId(new ByteReader(example.record()))));
+      }
+    } catch (ServiceException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+    return requestIds;
   }
 
   private <Q, R> R callController(Endpoint<Q, R> endpoint, Q request) {

@@ -1,7 +1,6 @@
 package labeljoin.join.joiner;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
@@ -76,7 +75,8 @@ final class QueryServer {
     return getRunner(request.range())
         .getQueries()
         .submitQuery(
-            Math.max(request.cut(), getErasureCut()),
+            Math.max(
+                request.cut(), QueryProtocol.checkErasureCut(state.get(StateKeys.ERASURE_CUT))),
             store -> store.lookUp(request.requestId(), request.cut(), request.maxBytes(), reads));
   }
 
@@ -110,24 +110,13 @@ final class QueryServer {
       QueryProtocol.ScanRequest request,
       QueryProtocol.PagePosition position,
       int storeCount) {
-    long erasureCut =
-        position.pageIndex() == 0 && request.query().kind().isExport() ? getErasureCut() : 0;
-    return erasureCut > request.query().cut()
+    // A store that replays the log, or a former owner's, has erased rows as of an earlier cut.
+    return position.pageIndex() == 0 && request.erasureCut() > request.query().cut()
         ? runner
             .getQueries()
-            .submitQuery(erasureCut, _ -> true)
+            .submitQuery(request.erasureCut(), _ -> true)
             .thenCompose(_ -> runner.getQueries().readPage(request, position, storeCount))
         : runner.getQueries().readPage(request, position, storeCount);
-  }
-
-  /** A store that replays the log would otherwise show erased rows as of an earlier cut. */
-  private long getErasureCut() {
-    long cut = Objects.requireNonNullElse(state.get(StateKeys.ERASURE_CUT), 0L);
-    if (cut == Long.MAX_VALUE) {
-      throw ServiceException.unavailable(
-          "the ids of `labeljoin restore --erasures` are being erased");
-    }
-    return cut;
   }
 
   private PartitionRunner getScanRunner(QueryProtocol.PagePosition position) {

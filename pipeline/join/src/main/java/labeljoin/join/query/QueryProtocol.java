@@ -6,6 +6,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.PackedMessage;
 import labeljoin.core.join.ChangeFilter;
@@ -46,7 +48,7 @@ public final class QueryProtocol {
           Endpoint.TrafficClass.BULK);
   public static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>(
-          "join.scan", 5, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
+          "join.scan", 6, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
 
   /** Keeps the scan's cursors open, those that wait for a slow reader included. */
   public static final Endpoint<ScanId, Endpoint.Empty> RENEW_SCAN =
@@ -56,6 +58,18 @@ public final class QueryProtocol {
   public static final Endpoint<ScanId, Endpoint.Empty> CLOSE_SCAN =
       new Endpoint<>(
           "join.close-scan", 1, ScanId.class, Endpoint.Empty.class, Endpoint.TrafficClass.BULK);
+
+  /**
+   * The controller answers with a cut that holds every finished erasure, or with 0. An export asks
+   * it first, since both its reader and a former owner may have missed an erasure.
+   */
+  public static final Endpoint<Endpoint.Empty, Long> READ_ERASURE_CUT =
+      new Endpoint<>(
+          "join.read-erasure-cut",
+          1,
+          Endpoint.Empty.class,
+          Long.class,
+          Endpoint.TrafficClass.CONTROL);
 
   /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
   public static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
@@ -148,8 +162,13 @@ public final class QueryProtocol {
    */
   public record PagePosition(HashRange range, int pageIndex, long storeId, long cursorId) {}
 
+  /**
+   * Asks for one page at each position.
+   *
+   * @param erasureCut a store opens no cursor before it has applied this cut
+   */
   public record ScanRequest(
-      long scanId, ScanQuery query, int pageBytes, List<PagePosition> positions) {}
+      long scanId, ScanQuery query, long erasureCut, int pageBytes, List<PagePosition> positions) {}
 
   /**
    * Items in the encoding of their {@link ScanType}, possibly none.
@@ -212,6 +231,15 @@ public final class QueryProtocol {
   public record ScanId(long scanId) {}
 
   private QueryProtocol() {}
+
+  /** Returns the cut that a value of {@link StateKeys#ERASURE_CUT} demands, or refuses the read. */
+  public static long checkErasureCut(@Nullable Long erasureCut) {
+    if (erasureCut != null && erasureCut == Long.MAX_VALUE) {
+      throw ServiceException.unavailable(
+          "the ids of `labeljoin restore --erasures` are being erased");
+    }
+    return erasureCut == null ? 0 : erasureCut;
+  }
 
   public static <R> Endpoint<RelayRequest, R> createRelayEndpoint(Endpoint<?, R> endpoint) {
     return new Endpoint<>(

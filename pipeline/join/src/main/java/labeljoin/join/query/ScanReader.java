@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -91,6 +92,10 @@ final class ScanReader<T> implements Pages<T> {
   private @Nullable CompletableFuture<List<T>> pendingRead;
   private @Nullable ServiceException failure;
   private long renewalMillis;
+
+  /** Null until the controller has named it. It is 0 for a scan that is no export. */
+  private @Nullable Long erasureCut;
+
   private EventLoop.@Nullable Timer renewalTimer;
 
   /**
@@ -114,6 +119,7 @@ final class ScanReader<T> implements Pages<T> {
     this.type = type;
     this.query = query;
     this.sortKey = sortKey;
+    erasureCut = query.kind().isExport() ? null : 0L;
     readers.add(new RangeReader(HashRange.ALL));
     renewalMillis = context.getClock().getMonotonicMillis();
   }
@@ -207,7 +213,29 @@ final class ScanReader<T> implements Pages<T> {
     return items;
   }
 
+  private void requestErasureCut() {
+    RangeReader reader = readers.getFirst();
+    if (reader.busy) {
+      return;
+    }
+    reader.busy = true;
+    loop.onComplete(
+        state.callController(
+            QueryProtocol.READ_ERASURE_CUT, Endpoint.Empty.INSTANCE, CALL_TIMEOUT_MILLIS, loop),
+        cut -> {
+          erasureCut = cut;
+          reader.busy = false;
+          reader.failingSinceMillis = Long.MAX_VALUE;
+          advance();
+        },
+        cause -> retryLater(List.of(reader), cause));
+  }
+
   private void sendRequests() {
+    if (erasureCut == null) {
+      requestErasureCut();
+      return;
+    }
     PartitionTable table = state.get(PartitionTable.STATE_KEY);
     if (table == null) {
       retryLater(
@@ -277,6 +305,7 @@ final class ScanReader<T> implements Pages<T> {
         new QueryProtocol.ScanRequest(
             scanId,
             query,
+            Objects.requireNonNull(erasureCut),
             pageBytes,
             batch.stream()
                 .map(

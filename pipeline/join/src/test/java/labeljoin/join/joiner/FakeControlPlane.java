@@ -25,6 +25,7 @@ import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.coordinator.JoinCoordinator;
+import labeljoin.join.query.QueryProtocol;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 
@@ -215,6 +216,7 @@ final class FakeControlPlane {
                       "controller-" + epoch, "a", List.of(Role.COORDINATOR), "127.0.0.1", 0))
               .start();
       loop = process.createLoop("controller");
+      serve(QueryProtocol.READ_ERASURE_CUT, (_, _) -> CompletableFuture.completedFuture(0L));
     }
 
     @Override

@@ -419,6 +419,7 @@ class JoinClusterTest {
         new QueryProtocol.ScanRequest(
             1,
             QueryProtocol.ScanQuery.ofCuts(QueryProtocol.ScanKind.ACTIVITY, 0, 0),
+            0,
             1024,
             List.of(new QueryProtocol.PagePosition(HashRange.ALL, 0, 0, 0)));
     assertThatThrownBy(

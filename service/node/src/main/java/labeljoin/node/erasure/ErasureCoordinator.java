@@ -22,6 +22,7 @@ import labeljoin.core.join.JoinReader;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.RetryPolicy;
+import labeljoin.join.query.QueryProtocol;
 import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.node.erasure.ErasureProtocol.Result;
 import labeljoin.node.erasure.ErasureProtocol.Selection;
@@ -142,6 +143,11 @@ public final class ErasureCoordinator {
     term.serve(
         ErasureProtocol.GET_STATUS,
         (_, request) -> term.confirmLeadership().thenApply(_ -> getStatus(request.jobId())));
+    term.serve(
+        QueryProtocol.READ_ERASURE_CUT,
+        (_, _) ->
+            term.confirmLeadership()
+                .thenApply(_ -> QueryProtocol.checkErasureCut(term.get(StateKeys.ERASURE_CUT))));
     runNextJob();
   }
 
