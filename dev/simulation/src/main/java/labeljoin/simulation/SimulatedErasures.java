@@ -1,6 +1,7 @@
 package labeljoin.simulation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.Example;
@@ -21,6 +23,7 @@ import labeljoin.core.record.Alias;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
@@ -65,6 +68,13 @@ final class SimulatedErasures {
   /** The examples that a read had shown before their erasure, as request id and window. */
   private final Set<String> shownKeys = new HashSet<>();
 
+  private final Map<String, Long> firstEventTimes = new HashMap<>();
+
+  /**
+   * The ids that a job did not match, and that may have expired before it. They get no tombstone.
+   */
+  private final Set<String> expiredIds = new HashSet<>();
+
   private int unfinishedCount = CARDHOLDER_COUNT;
 
   SimulatedErasures(SimulatedCluster cluster) {
@@ -81,6 +91,11 @@ final class SimulatedErasures {
       cardholders.add(cardholder);
       simulator.scheduleMillis(random.nextInt(MAX_START_MILLIS), () -> runCardholder(cardholder));
     }
+  }
+
+  /** Returns whether {@code requestId} is one of this client's. */
+  static boolean ownsRequestId(String requestId) {
+    return requestId.contains(PREFIX);
   }
 
   boolean isDone() {
@@ -125,7 +140,7 @@ final class SimulatedErasures {
         check(
             cardholder.selector == Selector.NONE
                 ? expires || (!prediction.records().isEmpty() && !prediction.labels().isEmpty())
-                : prediction.equals(Prediction.NOT_FOUND),
+                : expiredIds.contains(requestId) || prediction.equals(Prediction.NOT_FOUND),
             requestId + " of " + cardholder + " is " + prediction);
       }
       for (ServedRecord probe : reader.getPrediction(cardholder.getProbeId()).records()) {
@@ -144,7 +159,7 @@ final class SimulatedErasures {
                     .readHeldLabels(null)
                     .thenCompose(snapshot -> SimulatedCluster.readAll(snapshot.pages())));
     check(
-        heldEvents.stream().noneMatch(event -> event.requestId().contains(PREFIX)),
+        heldEvents.stream().noneMatch(event -> ownsRequestId(event.requestId())),
         "labels are held: " + heldEvents);
   }
 
@@ -184,10 +199,7 @@ final class SimulatedErasures {
                     .thenCompose(this::awaitJob)
                     .thenCompose(
                         status -> {
-                          check(
-                              Set.copyOf(cardholder.requestIds)
-                                  .containsAll(status.result().matchedIds()),
-                              "the job matched " + status.result().matchedIds());
+                          checkMatchedIds(cardholder, status.result().matchedIds());
                           return CompletableFuture.allOf(
                               sendPayment(
                                   cardholder,
@@ -208,11 +220,30 @@ final class SimulatedErasures {
         .thenCompose(_ -> writePayments(cardholder));
   }
 
+  private void checkMatchedIds(Cardholder cardholder, List<String> matchedIds) {
+    check(cardholder.requestIds.containsAll(matchedIds), "the job matched " + matchedIds);
+    PipelineConfig config = simulator.getCluster().config();
+    long expiryTime =
+        simulator.getEventTime()
+            - config.retentionMillis()
+            + (long) (ClusterClock.MAX_SKEW_MILLIS * config.clockSpeed());
+    firstEventTimes.forEach(
+        (requestId, eventTime) -> {
+          if (cardholder.selector == Selector.FEATURE
+              && cardholder.requestIds.contains(requestId)
+              && !matchedIds.contains(requestId)
+              && eventTime <= expiryTime) {
+            expiredIds.add(requestId);
+          }
+        });
+  }
+
   /** The feature's value may be only in a record that no example carries. */
   private CompletableFuture<?> writePayments(Cardholder cardholder) {
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (String requestId : cardholder.requestIds) {
       long eventTime = simulator.getEventTime() - random.nextLong(2 * 3_600_000);
+      firstEventTimes.putIfAbsent(requestId, eventTime);
       calls.add(
           sendPayment(cardholder, requestId, eventTime, 0, Map.of("country", cardholder.name)));
       if (random.nextBoolean()) {

@@ -6,9 +6,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Shard;
 import labeljoin.node.api.ReadService;
@@ -28,8 +30,15 @@ import labeljoin.workload.api.SourcedLabel;
 public final class SimulatedReader implements ClusterReader {
   private final SimulatedCluster cluster;
   private final ApiTypes types;
+  private final Predicate<String> isVisible;
 
   public SimulatedReader(SimulatedCluster cluster) {
+    this(cluster, _ -> true);
+  }
+
+  /** Its scans omit the request ids that {@code isVisible} rejects. */
+  SimulatedReader(SimulatedCluster cluster, Predicate<String> isVisible) {
+    this.isVisible = isVisible;
     this.cluster = cluster;
     types = cluster.getTypes();
   }
@@ -67,23 +76,23 @@ public final class SimulatedReader implements ClusterReader {
             Objects.requireNonNullElse(query.fromTime(), Long.MIN_VALUE),
             Objects.requireNonNullElse(query.toTime(), Long.MAX_VALUE),
             Shard.ALL);
-    readAll(reads -> reads.readExamples(filter, false))
-        .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
-        .map(types::toExample)
-        .forEach(consumer);
+    decodeExamples(readAll(reads -> reads.readExamples(filter, false))).forEach(consumer);
   }
 
   @Override
   public void readExampleChanges(long afterCut, long cut, Consumer<Example> consumer) {
-    readAll(reads -> reads.readExampleChanges(afterCut, cut, null, Shard.ALL, false, false))
-        .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
-        .map(types::toExample)
+    decodeExamples(
+            readAll(
+                reads -> reads.readExampleChanges(afterCut, cut, null, Shard.ALL, false, false)))
         .forEach(consumer);
   }
 
   @Override
   public void readUnmatchedLabels(Consumer<SourcedLabel> consumer) {
-    readAll(ReadService::readUnmatchedLabels).map(types::toLabel).forEach(consumer);
+    readAll(ReadService::readUnmatchedLabels)
+        .filter(event -> isVisible.test(event.requestId()))
+        .map(types::toLabel)
+        .forEach(consumer);
   }
 
   @Override
@@ -119,6 +128,13 @@ public final class SimulatedReader implements ClusterReader {
   @Override
   public long getHeldLabelCount() {
     return cluster.readStatus().join().heldLabelCount();
+  }
+
+  private Stream<Example> decodeExamples(Stream<ExampleColumns> batches) {
+    return batches
+        .flatMap(batch -> TestExamples.decodeExamples(batch).stream())
+        .map(types::toExample)
+        .filter(example -> isVisible.test(example.record().request().requestId()));
   }
 
   private <T> Stream<T> readAll(

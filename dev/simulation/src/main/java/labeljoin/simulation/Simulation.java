@@ -222,7 +222,11 @@ public final class Simulation {
     checkProgress(cluster, clients);
     clients.stop();
     trace.accept("auditing");
-    audit(cluster, clients, permanentFault);
+    if (erasures != null) {
+      // This audit checks the second client's changes too, but it skips the aggregates.
+      audit(cluster, clients, permanentFault, /* readsOtherClients= */ true);
+    }
+    audit(cluster, clients, permanentFault, /* readsOtherClients= */ false);
     clients.checkAliasConflicts();
     if (erasures != null) {
       erasures.checkFinalState(expires);
@@ -339,7 +343,10 @@ public final class Simulation {
   }
 
   private void audit(
-      SimulatedCluster cluster, SimulatedClients clients, @Nullable PermanentFault permanentFault) {
+      SimulatedCluster cluster,
+      SimulatedClients clients,
+      @Nullable PermanentFault permanentFault,
+      boolean readsOtherClients) {
     boolean hasClockFault =
         (permanentFault != null && permanentFault.kind() == PermanentFault.Kind.CLOCK_ERROR)
             || faults.contains(Fault.CLOCK_STEP)
@@ -350,13 +357,15 @@ public final class Simulation {
             simulator.getCluster().config().clockSpeed(),
             toleranceMillis,
             /* allowsStaleVersions= */ hasPermanentFault || !faults.isEmpty(),
-            /* allowsOtherClients= */ seed >= FIRST_ERASURE_SEED,
+            /* allowsOtherClients= */ readsOtherClients,
             /* checksCompleteness= */ false);
     AuditReport report =
         Auditor.audit(
             cluster.getTypes().toPipeline(),
             clients.getHistory(),
-            new SimulatedReader(cluster),
+            new SimulatedReader(
+                cluster,
+                requestId -> readsOtherClients || !SimulatedErasures.ownsRequestId(requestId)),
             options);
     trace.accept(report.toString());
     if (!report.isPassed()) {
