@@ -450,6 +450,12 @@ Design: [identity-and-access](../decisions/identity-and-access.md).
 - [upgrade-1: nodes of 0.3.0 and 0.3.1 accepted each other](0.3.1/upgrade-1-releases-accept-each-other.md)
 - [upgrade-2: an upgrade changed cuts that 0.3.0 had served](0.3.1/upgrade-2-replay-changes-joined-cuts.md)
 
+## Aggregates
+
+Design: [aggregates-copies](../decisions/aggregates-copies.md), [aggregates-calls](../decisions/aggregates-calls.md).
+
+- [network-1: an overloaded copy gave a large key's values too old](0.4.0/network-1-large-key-lags-under-overload.md)
+
 ## Status and alerts
 
 - [review-1: half of the payments were shed, and the alert did not fire](0.3.1/review-1-shed-batches-do-not-alert.md)

@@ -107,6 +107,25 @@ All copies' threads were pinned to one core, where they held about 30,000 paymen
 That is more than the excess of a third, because a shed payment is still stored three times, from the join. The copies lagged by up to 47 cuts, and stayed in sync.
 A scorer that is itself short of CPU sheds too: 11% lacked values in the first 10 s of 30,000 a second on a cold cluster.
 
+### Congestion collapse
+
+At full size, copies that were a little too slow made [99% of the values missing](aggregates-storage.md#at-full-size). Two rules multiplied the load just then. The windows of all threads let a call wait for over 100 ms,
+after which each is hedged. And after one timeout, every batch went to three readers with a deadline of 10 ms, so the window no longer limited anything.
+
+The network workload ran at 8,000/s on five busy cores, while all `aggregates` threads shared a sixth with 14 busy processes for 20 s. That leaves them about 45% of what they need. One run each:
+
+| Rule | Replies with values |
+|---|---|
+| As before | 1% |
+| In an outage, one probe at a time | 5%, with seven hedges for each answered call |
+| **That, and a window that is halved after a call of 100 ms** | 28% |
+
+The rest of the 45% stores the shed payments from the join. With 7 busy processes, 11% lacked values. No value was missing a second after the overload, under any of the three rules.
+
+- The first version failed the batches behind a probe at once. A simulated test then lacked values 5 s after healing, since an idle slot stays in its outage. They now wait for the probe.
+- The deadline in an outage is the hedge delay, and at least 10 ms. A fixed 10 ms was the mean latency of a call on nine machines.
+- A lower threshold for the window was not tried. It would shed requests wherever a slow machine, and no queue, makes calls take that long.
+
 ## Faults
 
 `bench --workload network --rate 4000 --fault kill`, and `pause`, once each: the audit passed, and no value was missing. Four cores were late before the fault too, so they say nothing about 25 ms.
@@ -127,9 +146,9 @@ A scorer that is itself short of CPU sheds too: 11% lacked values in the first 1
 | Standby | In the third | Nothing |
 
 The scorer checks that assumption against the reader's reply, merges the rows by id, and computes the values. If the check fails, or a copy fails or is late by a few milliseconds, the others read every key,
-and any two such answers suffice. The late copy is then the standby for at least a second. A value is missing if two copies have not answered within 200 ms. After that, the slot's deadline is 10 ms until two answer again.
+and any two such answers suffice. The late copy is then the standby for at least a second. A value is missing if two copies have not answered within 200 ms. After that, one batch at a time probes the slot, and each waits for at most the hedge delay or 10 ms.
 
-A scorer sends one call for each slot and tick, for all of its threads. A copy divides its keys among *shards*, each with an index, a store and a thread: 2 from 8 cores on, and 4 from 32.
+A scorer sends one call for each slot and tick, for all of its threads. A copy divides its keys among *shards*, each with an index, a store and a thread: 2 for each 5 cores, and at most 8.
 
-Each thread of a scorer has at most 512 requests in progress. If more have waited for 200 ms without a break, or for 1 s if their caller set `wait_on_overload`, the excess gets no values and reaches the copies through the join.
+Each thread of a scorer has at most 512 requests in progress, and down to 16 while calls are slow. If more have waited for 200 ms without a break, or for 1 s if their caller set `wait_on_overload`, the excess gets no values and reaches the copies through the join.
 A copy refuses batches while one has waited for 200 ms, so an overloaded copy delays no append of the log.

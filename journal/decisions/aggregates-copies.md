@@ -27,6 +27,8 @@ Two lists of rows merge by id. Two sums do not: one copy may lack a request that
 | Version vectors by scorer; use the copy that dominates | When a zone with two scorers dies, each survivor can lack one scorer's last batch. Values are then missing after a single fault |
 | **Each copy fetches what one peer has** | By the quorum, a copy and any one peer together have everything. So a copy knows by itself how far behind it can be |
 
+That knowledge was first used only for the second that a failure allows. The 100 ms without one [must be enforced too](../bugs/0.4.0/network-1-large-key-lags-under-overload.md).
+
 ## A copy that has restarted
 
 It has forgotten rows that it acknowledged. The wrong guess was that a flush after the restart finds them all. A request can have its two answers and still wait for the log, so it is in no cut.

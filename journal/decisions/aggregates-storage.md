@@ -103,6 +103,37 @@ Of 29 µs, answers are 9, other requests 3, the join's rows 3, compaction and th
 - **Compaction** is a fifth to a third. Each row is written twice, since the join repeats it, and then merged about twice more.
 - **Disk:** a list takes about 23 B a row and 20 B a key. The 24 B need keys with many rows, or shorter hashes of keys.
 
+## At full size
+
+With 20 million cards at 80,000/s on 32 cores, 99.5% of the replies lacked values at f3bd67ba, and the copies needed 220 s after the import. A model examined that run with a profiler, and read the stores' manifests.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Each new run took half of the memory that was left for directories. Old runs had spent it, so the newest had no useful filter, and every look-up read them all | Up to 92 keys a bucket in the newest runs, and 3 in the oldest. Reading and prefetching runs took half of a shard | A run's share grows with the square root of its share of the keys. A flush then keeps 4 keys a bucket, and the largest run has 6 to 8 |
+| Each imported row of a large key looked for another attempt of its id | 52% of a shard during the import | No look-up for a row that is older than every request of the store |
+| The join's rows outran compaction, and the shard then merged by itself | 33 runs; 12% of a shard, in stalls | They wait, and leave the last quarter of the memtable to requests |
+| There was one merge at a time, so new runs reached their limit during a long one | See below | A long merge is suspended for those of newer runs |
+| Shards waited for each other after each page of the join | One at 97%, the other at 55 to 69% | Four pages are in progress |
+| Two shards on ten cores are too few | 59 µs a payment is 79% of six threads | Two for each five cores |
+
+The first guess, that the threads were only a third busy and so not the limit, was wrong: they were 67 to 97% busy. The pacing of compactions was a cause only in that it left more runs.
+The changes were measured together, except for the merges.
+
+A flood of 180,000 payments a second with new keys ran for 45 s, on three nodes with four cores and heaps of 512 MiB. Then 2,000 a second followed for 45 s. One run each:
+
+| Version | Replies with values in the flood | After it |
+|---|---|---|
+| f3bd67ba | None after 10 s | None |
+| All changes but that of the merges | About 7,000 a second for 25 s, and then none | None: every copy had a gap |
+| **All** | 7,000 to 11,000 a second throughout | All, although the copies were over 300 cuts behind |
+| All, with only 2,000 merchants, which are then large | 100 to 2,000 a second | 72 to 100% |
+
+The new rule for directories is a trade-off. In a store with up to 600,000 keys and 2 MiB, 1,000 absent keys took up to 1,600 reads under the old rule, and up to 460 under the new. But just after a large merge the old rule took 60, and the new one 240.
+
+A trace of the shards' tasks at 30,000/s found 20 with over 4 ms of CPU time in 40 s on three nodes, and none over 11 ms. All built a large key's distinct count. Merging sketches by a table takes 5.5 µs instead of 25, which would save about 1.4 ms of that, so it was left.
+
+**What remains:** a large key's positions are kept for `dedupe_window`, and each takes a key of the store. At 80,000/s they outnumber the cards within ten minutes, so buckets keep growing. No run was that long.
+
 ## The store in release 0.4
 
 Each shard of a copy has a `HashStore` in `aggregates/` of the data directory: a log-structured map whose sorted runs are ordered by the keys' hashes. It holds keyed hashes of keys, ids and counted values, and the numbers that are summed.
