@@ -15,6 +15,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class ChannelFactory {
   private static final int MAX_REPLY_BYTES = 64 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+  private static final long TERMINATION_POLL_MILLIS = 20;
 
   private final @Nullable SslContext tls;
   private final Metadata headers = new Metadata();
+  private final Map<ManagedChannel, EventLoopGroup> threadsByChannel = new ConcurrentHashMap<>();
 
   ChannelFactory(boolean tlsEnabled, @Nullable Path trustedCertificates, @Nullable String token) {
     try {
@@ -65,6 +71,29 @@ final class ChannelFactory {
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(30, TimeUnit.SECONDS)
             .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
-    return (tls == null ? builder.usePlaintext() : builder.sslContext(tls)).build();
+    ManagedChannel channel =
+        (tls == null ? builder.usePlaintext() : builder.sslContext(tls)).build();
+    threadsByChannel.keySet().removeIf(ManagedChannel::isTerminated);
+    threadsByChannel.put(channel, thread);
+    return channel;
+  }
+
+  /**
+   * Shuts down the channels of {@code thread}, and then the thread. A channel terminates
+   * asynchronously, and submits tasks to its thread until then. Does not block.
+   */
+  void stopThread(EventLoopGroup thread) {
+    List<ManagedChannel> openChannels =
+        threadsByChannel.entrySet().stream()
+            .filter(entry -> entry.getValue().equals(thread) && !entry.getKey().isTerminated())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (openChannels.isEmpty()) {
+      thread.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
+      return;
+    }
+    openChannels.forEach(ManagedChannel::shutdownNow);
+    CompletableFuture.delayedExecutor(TERMINATION_POLL_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(() -> stopThread(thread));
   }
 }

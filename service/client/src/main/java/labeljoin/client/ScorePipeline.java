@@ -122,8 +122,8 @@ final class ScorePipeline {
           if (warmUp != null) {
             warmUp.close();
           }
+          channels.stopThread(thread);
         });
-    thread.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
   }
 
   private void sendQueuedRows() {

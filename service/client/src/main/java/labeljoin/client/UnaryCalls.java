@@ -12,7 +12,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import labeljoin.api.v1.LabeljoinGrpc;
@@ -120,13 +119,9 @@ final class UnaryCalls {
     synchronized (this) {
       closed = true;
       interrupted = List.copyOf(openCalls.keySet());
-      targets.values().stream()
-          .map(target -> target.channel)
-          .filter(Objects::nonNull)
-          .forEach(ManagedChannel::shutdownNow);
     }
     interrupted.forEach(call -> call.completeExceptionally(LabeljoinException.createClosed()));
-    thread.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
+    channels.stopThread(thread);
   }
 
   private synchronized <R> void startAttempt(
