@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class CutFollower {
   private static final Envelope ENVELOPE = new Envelope("LJAG", 1);
 
-  /** Up to this lag, cuts are read one by one, which the join computes once for all copies. */
-  private static final int MAX_SINGLE_CUT_LAG = 4;
+  /** The length of a range is a power of this. */
+  private static final int RANGE_LENGTH_BASE = 16;
 
   /** With several, a shard waits neither for the next page nor for the other shards. */
   private static final int MAX_PENDING_PAGE_COUNT = 4;
@@ -154,10 +154,7 @@ final class CutFollower {
             .mapToLong(Progress::appliedCut)
             .filter(cut -> cut > appliedCut)
             .min()
-            .orElse(
-                joinedCut - appliedCut > MAX_SINGLE_CUT_LAG
-                    ? joinedCut
-                    : Math.min(joinedCut, appliedCut + 1));
+            .orElse(chooseTargetCut(appliedCut, joinedCut));
     if (targetCut <= appliedCut) {
       isBusy = false;
       return;
@@ -165,7 +162,29 @@ final class CutFollower {
     loop.onComplete(
         cuts.readSummary(targetCut),
         cut -> startRange(oldest, cut),
-        _ -> scheduleRetry(this::continueRanges));
+        failure -> {
+          if (failure.getCode() == ErrorCode.EXPIRED && appliedCut > 0) {
+            onObsolete.run();
+          } else {
+            scheduleRetry(this::continueRanges);
+          }
+        });
+  }
+
+  /**
+   * Returns the end of the longest range that starts at a multiple of its length. Copies with
+   * different lags then read the same ranges, each of which a partition computes once for all.
+   */
+  static long chooseTargetCut(long appliedCut, long joinedCut) {
+    if (appliedCut == 0 || joinedCut <= appliedCut) {
+      return joinedCut;
+    }
+    long length = 1;
+    while (appliedCut % (length * RANGE_LENGTH_BASE) == 0
+        && appliedCut + length * RANGE_LENGTH_BASE <= joinedCut) {
+      length *= RANGE_LENGTH_BASE;
+    }
+    return appliedCut + length;
   }
 
   private void startRange(Progress progress, CutSummary cut) {
@@ -188,7 +207,8 @@ final class CutFollower {
                 range.targetCut,
                 slot.fromPosition(),
                 slot.toPosition(),
-                range.minRequestTime));
+                range.minRequestTime,
+                slot.nodeIds().size()));
     readPage(range, openScan);
   }
 

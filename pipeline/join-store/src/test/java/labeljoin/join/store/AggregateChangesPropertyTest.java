@@ -68,7 +68,8 @@ class AggregateChangesPropertyTest {
                 cut,
                 fromPosition,
                 SeriesKey.POSITION_COUNT - fromPosition,
-                StoreFixture.ORIGIN);
+                StoreFixture.ORIGIN,
+                3);
         readers.add(
             new Reader(
                 query,

@@ -36,6 +36,7 @@ import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Disk;
 import labeljoin.join.store.block.BlockReads;
 import labeljoin.join.store.partition.PartitionStore;
+import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -301,6 +302,10 @@ final class StoreFixture {
   void losePower() {
     machine.losePower();
     disk = machine.start().getDisk();
+  }
+
+  SimulatedDisk getSimulatedDisk() {
+    return machine.getDisk();
   }
 
   long getReadCount() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.limits.MemoryBudget;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The open scans of one store. Each keeps its last page, so a repeated request gets the same page
- * and skips nothing. A page is filled in short tasks, between which cuts are applied. Used on the
- * store loop.
+ * and skips nothing. A page is filled in short tasks. Those of all scans share one queue, so the
+ * cuts keep their share of the loop however many scans are open. Used on the store loop.
  */
 final class ScanCursors {
   /** Each pool has a limit of its own, so long scans cannot delay those of another pool. */
@@ -34,12 +35,14 @@ final class ScanCursors {
     EXPORTS,
     /** Scans from cut 0 for new copies of the aggregates, of which a move starts three a slot. */
     AGGREGATE_BUILDS,
-    /** The scans that follow the cuts, for training and for the aggregates. */
+    /** The scans of the copies that follow the cuts. */
+    AGGREGATE_CHANGES,
+    /** The cluster's other scans, as for training. */
     INTERNAL;
 
     static Pool of(QueryProtocol.ScanQuery query) {
-      if (query.kind() == QueryProtocol.ScanKind.AGGREGATE_CHANGES && query.afterCut() == 0) {
-        return AGGREGATE_BUILDS;
+      if (query.kind() == QueryProtocol.ScanKind.AGGREGATE_CHANGES) {
+        return query.afterCut() == 0 ? AGGREGATE_BUILDS : AGGREGATE_CHANGES;
       }
       return query.kind().isExport() ? EXPORTS : INTERNAL;
     }
@@ -47,6 +50,12 @@ final class ScanCursors {
 
   /** What the pools of the cluster's own scans have beyond the limit for exports. */
   private static final int RESERVED_CURSOR_COUNT = 16;
+
+  /** The cursor of a small slot has smaller pages, and counts as at least this part of one. */
+  private static final double MIN_CURSOR_WEIGHT = 1.0 / 32;
+
+  /** A slot with more than this part of the keys counts as a whole cursor. */
+  private static final double FULL_WEIGHT_KEY_SHARE = 1.0 / 4;
 
   private static final long FINISHED_IDLE_TIMEOUT_MILLIS = 5000;
   private static final long FULL_IDLE_TIMEOUT_MILLIS = 30_000;
@@ -75,6 +84,7 @@ final class ScanCursors {
   private final long nodeBudgetBytes;
   private final RandomGenerator random;
   private final PartitionRunner runner;
+  private final TimeSlicedQueue<Runnable> fillTasks;
   private final LinkedHashMap<Long, OpenCursor<?>> cursorsByScan = new LinkedHashMap<>();
 
   /** That of the last page, whose buffer the next one reuses. */
@@ -85,6 +95,14 @@ final class ScanCursors {
     nodeBudgetBytes = MemoryBudget.SCAN_CURSORS.getBytes(context.getMemoryBytes());
     this.random = random;
     this.runner = runner;
+    fillTasks =
+        new TimeSlicedQueue<>(
+            clock,
+            runner.getLoop(),
+            task -> {
+              task.run();
+              return true;
+            });
   }
 
   /**
@@ -148,7 +166,7 @@ final class ScanCursors {
     long limit =
         Math.min(Math.ceilDiv(budgetBytes, cursorBytes), largeCursorCount)
             + (pool == Pool.EXPORTS ? 0 : RESERVED_CURSOR_COUNT);
-    if (countCursors(pool) >= limit) {
+    if (sumWeights(pool) >= limit) {
       long nowMillis = clock.getMonotonicMillis();
       cursorsByScan
           .values()
@@ -160,7 +178,7 @@ final class ScanCursors {
                               ? FINISHED_IDLE_TIMEOUT_MILLIS
                               : FULL_IDLE_TIMEOUT_MILLIS));
     }
-    if (countCursors(pool) >= limit) {
+    if (sumWeights(pool) >= limit) {
       throw ServiceException.unavailable(
           "join partition "
               + PartitionTable.formatRange(runner.getRange())
@@ -170,10 +188,20 @@ final class ScanCursors {
     }
   }
 
-  private long countCursors(Pool pool) {
+  private double sumWeights(Pool pool) {
     return cursorsByScan.values().stream()
         .filter(cursor -> Pool.of(cursor.request.query()) == pool)
-        .count();
+        .mapToDouble(cursor -> getWeight(cursor.request.query()))
+        .sum();
+  }
+
+  /** Every copy scans every partition at once, so a limit on their number would exclude some. */
+  private static double getWeight(QueryProtocol.ScanQuery query) {
+    if (query.aggregates() == null) {
+      return 1;
+    }
+    double keyShare = (double) query.aggregates().getPositionCount() / SeriesKey.POSITION_COUNT;
+    return Math.clamp(keyShare / FULL_WEIGHT_KEY_SHARE, MIN_CURSOR_WEIGHT, 1);
   }
 
   void removeIdleCursors() {
@@ -188,6 +216,7 @@ final class ScanCursors {
     private final QueryProtocol.ScanRequest request;
     private final ScanType<T> type;
     private final Cursor<T> cursor;
+    private final int pageBytes;
     private final long id = random.nextLong();
     private final List<T> items = new ArrayList<>();
     private int nextItemIndex;
@@ -204,6 +233,11 @@ final class ScanCursors {
     OpenCursor(QueryProtocol.ScanRequest request, ScanType<T> type) {
       this.request = request;
       this.type = type;
+      double weight = getWeight(request.query());
+      pageBytes =
+          weight == 1
+              ? request.pageBytes()
+              : (int) Math.min(request.pageBytes(), weight * CURSOR_BYTES / 2);
       cursor =
           runner
               .getQueries()
@@ -228,9 +262,13 @@ final class ScanCursors {
         page = new CompletableFuture<>();
         PageWriter writer = idleWriter == null ? new PageWriter() : idleWriter;
         idleWriter = null;
-        fillPage(writer, lastUseMillis + MAX_PAGE_MILLIS);
+        scheduleFill(writer, lastUseMillis + MAX_PAGE_MILLIS);
       }
       return page;
+    }
+
+    private void scheduleFill(PageWriter writer, long deadlineMillis) {
+      fillTasks.addTask(() -> fillPage(writer, deadlineMillis));
     }
 
     private void fillPage(PageWriter writer, long deadlineMillis) {
@@ -246,10 +284,8 @@ final class ScanCursors {
         }
       }
       boolean last = isFinished();
-      if (!last
-          && writer.getSize() < request.pageBytes()
-          && clock.getMonotonicMillis() < deadlineMillis) {
-        runner.getLoop().execute(() -> fillPage(writer, deadlineMillis));
+      if (!last && writer.getSize() < pageBytes && clock.getMonotonicMillis() < deadlineMillis) {
+        scheduleFill(writer, deadlineMillis);
         return;
       }
       if (last && pageIndex == 0) {
@@ -290,7 +326,7 @@ final class ScanCursors {
               // The cursor stays, so that a repeated request gets this cause too.
               page.completeExceptionally(PartitionQueries.createBucketFailure(bucketFailure));
             } else {
-              fillPage(writer, deadlineMillis);
+              scheduleFill(writer, deadlineMillis);
             }
           },
           this::failScan);
@@ -303,7 +339,7 @@ final class ScanCursors {
 
     private void writeItems(PageWriter writer) {
       long endMillis = clock.getMonotonicMillis() + MAX_TASK_MILLIS;
-      for (int readCount = 0; writer.getSize() < request.pageBytes(); ) {
+      for (int readCount = 0; writer.getSize() < pageBytes; ) {
         if (nextItemIndex < items.size()) {
           type.encoding().writeItem(items.get(nextItemIndex++), writer);
         } else if (exhausted

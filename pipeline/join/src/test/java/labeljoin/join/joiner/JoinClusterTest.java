@@ -334,7 +334,7 @@ class JoinClusterTest {
             Aggregate.MERCHANT_ID, Aggregate.Function.COUNT, Aggregate.NO_INPUT, "1h", 3_600_000);
     return cluster.client.readAggregateChanges(
         new JoinReader.AggregateQuery(
-            List.of(new Declaration(0, count)), afterCut, cut, 0, SeriesKey.POSITION_COUNT, 0));
+            List.of(new Declaration(0, count)), afterCut, cut, 0, SeriesKey.POSITION_COUNT, 0, 3));
   }
 
   @Test

@@ -24,6 +24,8 @@ public interface JoinReader {
   /**
    * Selects the keys in a range of {@link SeriesKey#getPosition positions}, and the rows that
    * requests from {@code minRequestTime} on may read.
+   *
+   * @param copyCount the copies of each key, which tells a partition when all have read a range
    */
   record AggregateQuery(
       List<Declaration> declarations,
@@ -31,7 +33,17 @@ public interface JoinReader {
       long cut,
       long fromPosition,
       long toPosition,
-      long minRequestTime) {
+      long minRequestTime,
+      int copyCount) {
+    public long getPositionCount() {
+      return toPosition - fromPosition;
+    }
+
+    public AggregateQuery withAllPositions() {
+      return new AggregateQuery(
+          declarations, afterCut, cut, 0, SeriesKey.POSITION_COUNT, minRequestTime, copyCount);
+    }
+
     public boolean containsPosition(long position) {
       return position >= fromPosition && position < toPosition;
     }

@@ -154,6 +154,7 @@ final class DiskPartitionStore implements PartitionStore {
   public void endCut() {
     getApplier().endCut();
     state.blocks.releaseLargeBuffers();
+    aggregateScans.limitSpillFiles();
     applier = null;
   }
 
@@ -165,12 +166,16 @@ final class DiskPartitionStore implements PartitionStore {
 
   @Override
   public boolean runMaintenance(long retainedCut) {
-    return state.runMaintenance(retainedCut);
+    boolean hasWork = state.runMaintenance(retainedCut);
+    aggregateScans.evictScans();
+    return hasWork;
   }
 
   @Override
   public Set<String> getFilesInUse() {
-    return state.directory.getFileNames();
+    Set<String> names = state.directory.getFileNames();
+    names.addAll(aggregateScans.listFileNames());
+    return names;
   }
 
   @Override

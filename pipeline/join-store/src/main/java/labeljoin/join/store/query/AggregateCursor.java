@@ -39,22 +39,26 @@ final class AggregateCursor implements Cursor<byte[]> {
     }
   }
 
-  /** Throws {@code EXPIRED} if the changes after {@code afterCut} are no longer complete. */
-  static void checkChangesAreKept(StoreState state, long afterCut) {
-    CutRange.checkCutIsKept(state, afterCut);
-    if (afterCut < state.erasures.getPurgeCut()) {
-      throw new ServiceException(
-          ErrorCode.EXPIRED, "records that were erased after cut " + afterCut + " are deleted");
+  /**
+   * Throws {@code EXPIRED} if the changes after the query's {@code afterCut} are no longer
+   * complete, and {@code UNAVAILABLE} if a scan from cut 0 has to start again.
+   */
+  static void checkScanIsValid(StoreState state, AggregateQuery query, long startPurgeCut) {
+    long afterCut = query.afterCut();
+    if (afterCut > 0) {
+      CutRange.checkCutIsKept(state, afterCut);
+      if (afterCut < state.erasures.getPurgeCut()) {
+        throw new ServiceException(
+            ErrorCode.EXPIRED, "records that were erased after cut " + afterCut + " are deleted");
+      }
+    } else if (startPurgeCut != state.erasures.getPurgeCut()) {
+      throw ServiceException.unavailable("erased records were deleted during the scan");
     }
   }
 
   @Override
   public boolean readPage(List<byte[]> output) {
-    if (query.afterCut() > 0) {
-      checkChangesAreKept(state, query.afterCut());
-    } else if (purgeCut != state.erasures.getPurgeCut()) {
-      throw ServiceException.unavailable("erased records were deleted during the scan");
-    }
+    checkScanIsValid(state, query, purgeCut);
     if (!passes.isEmpty() && !passes.getFirst().readPage(page)) {
       passes.removeFirst();
     }
