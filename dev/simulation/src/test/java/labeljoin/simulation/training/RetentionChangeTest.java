@@ -2,10 +2,13 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Map;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.testkit.SimulatedDisk;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
@@ -77,6 +80,45 @@ class RetentionChangeTest {
     runUntil(fixture.simulator.getEventTime() + 2 * DAY);
 
     assertThat(listArchivedFiles(artifactHash)).isEmpty();
+  }
+
+  @Test
+  void aShorterRetentionFreesDisksOnWhichTheLogHasStopped() {
+    assertShorterRetentionFreesDisks(0.75);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "disk-1: expired files are deleted only after a checkpoint, which needs space",
+      withExceptions = AssertionError.class)
+  void aShorterRetentionFreesDisksWithoutSpaceForACheckpoint() {
+    assertShorterRetentionFreesDisks(0.05);
+  }
+
+  /** {@code freeReserveShare} is the part of the space that the log leaves which is still free. */
+  private void assertShorterRetentionFreesDisks(double freeReserveShare) {
+    startCluster("3650d");
+    sendPayments("old", fixture.simulator.getEventTime() - 20 * DAY, MARKER);
+    fixture.traffic.stopPayments();
+    runUntil(fixture.simulator.getEventTime() + DAY / 2);
+    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
+      long reserveBytes = machine.getProcess().getLimits().join().minUsableBytes();
+      SimulatedDisk disk = machine.getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + (long) (freeReserveShare * reserveBytes));
+    }
+    runUntil(fixture.simulator.getEventTime() + DAY / 4);
+    Preconditions.checkState(!listJoinFilesWithMarker().isEmpty(), "the join has the records");
+
+    setRetention(16 * DAY);
+    runUntil(fixture.simulator.getEventTime() + 16 * DAY / 8);
+
+    assertThat(listJoinFilesWithMarker()).isEmpty();
+  }
+
+  private List<String> listJoinFilesWithMarker() {
+    return fixture.listFilesContaining(MARKER).stream()
+        .filter(path -> path.contains("/join/"))
+        .toList();
   }
 
   private void startCluster(String retention) {
