@@ -40,7 +40,6 @@ public final class Admission {
 
   /** Returns false on overload. Call it before decoding a request or a batch. */
   public boolean tryAdmit() {
-    checkRunning();
     if (isFull()) {
       countRefusal();
       return false;
@@ -55,7 +54,6 @@ public final class Admission {
 
   /** Admits a batch of a caller that waits while {@link #isBusy}, and is therefore never shed. */
   public void admitBulkLoad() {
-    checkRunning();
     shedsLoads = false;
     if (awaitingAggregates != null) {
       awaitingAggregates.startCall(/* isBulk= */ true, /* isMemoryShort= */ false);
@@ -70,13 +68,6 @@ public final class Admission {
   /** Reports the size of a batch that was not admitted, and has so far counted as one request. */
   public void countShedRows(int rowCount) {
     service.metrics.shedCount().accept(Math.max(0, rowCount - 1));
-  }
-
-  /** Throws {@code UNAVAILABLE} once the node is stopping. */
-  private void checkRunning() {
-    if (service.isStopping()) {
-      throw ServiceException.unavailable("the scorer is stopping; retry on another scorer");
-    }
   }
 
   /** Returns whether so many requests wait for the log that no further one may be submitted. */

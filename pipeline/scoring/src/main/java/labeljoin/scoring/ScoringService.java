@@ -43,7 +43,6 @@ public final class ScoringService {
   final AtomicReference<@Nullable Object> reservingLoad = new AtomicReference<>();
 
   private final NodeContext context;
-  private volatile boolean stopping;
 
   public ScoringService(
       NodeContext context,
@@ -99,18 +98,6 @@ public final class ScoringService {
     return aggregates == null || state.getSchema().listAggregates().isEmpty()
         ? CompletableFuture.completedFuture(0L)
         : aggregates.readAppliedCut();
-  }
-
-  /**
-   * Makes every batch scorer refuse new requests, so that the node can stop once the others are
-   * answered.
-   */
-  public void stopAdmitting() {
-    stopping = true;
-  }
-
-  public boolean isStopping() {
-    return stopping;
   }
 
   /** Returns the number of requests that were scored and logged. */

@@ -20,7 +20,6 @@ import java.util.function.BooleanSupplier;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.node.NodeServices;
-import labeljoin.scoring.ScoringService;
 import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.OutOfMemoryGuard;
 import labeljoin.server.api.ScorerApi;
@@ -89,7 +88,7 @@ public final class ApiServer implements AutoCloseable {
     if (!warmsUp) {
       api.markWarm();
     }
-    server.closeActions.push(() -> server.drainConnections(api.scoring));
+    server.closeActions.push(server::drainConnections);
     server.bindHttp(
         HttpApi.createForScorer(api, batchScorers, resources, requestTimeout, server.workers));
     server.closeActions.push(resources.balancer()::close);
@@ -174,11 +173,10 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Each request that was stored gets its reply before its connection ends. */
-  private void drainConnections(ScoringService scoring) {
+  private void drainConnections() {
     GrpcApi grpc = getGrpcApi();
     grpc.beginShutdown();
     waitUntil(grpc::hasReadAllRequests, SHUTDOWN_TIMEOUT);
-    scoring.stopAdmitting();
     waitUntil(resources.balancer()::drainConnections, DRAIN_TIMEOUT);
   }
 

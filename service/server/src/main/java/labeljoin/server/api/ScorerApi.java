@@ -227,9 +227,6 @@ public final class ScorerApi {
 
   /** Throws {@code UNAVAILABLE} unless this scorer can answer within its latency bound. */
   public void checkReady() {
-    if (scoring.isStopping()) {
-      throw ServiceException.unavailable("the scorer is stopping");
-    }
     if (!warm) {
       throw ServiceException.unavailable("the scoring path is warming up");
     }

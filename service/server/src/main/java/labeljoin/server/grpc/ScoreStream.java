@@ -178,13 +178,8 @@ final class ScoreStream implements GrpcCall {
 
   /** Submits the batch scorer's next record, which is a whole batch of {@code byteCount}. */
   private void submitSingleRow(long batchId, int byteCount) {
-    try {
-      if (!admission.tryAdmit(byteCount) || !batchScorer.getAdmission().tryAdmit()) {
-        sendRefusal(batchId, OVERLOAD_REFUSAL);
-        return;
-      }
-    } catch (ServiceException refusal) {
-      sendRefusal(batchId, GrpcErrors.toRefusal(refusal));
+    if (!admission.tryAdmit(byteCount) || !batchScorer.getAdmission().tryAdmit()) {
+      sendRefusal(batchId, OVERLOAD_REFUSAL);
       return;
     }
     batchScorer.getAdmission().countAdmittedRows(1);

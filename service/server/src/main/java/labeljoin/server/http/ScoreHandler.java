@@ -59,11 +59,7 @@ final class ScoreHandler {
   }
 
   private Reply.@Nullable Complete checkAdmission() {
-    try {
-      return batchScorer.getAdmission().tryAdmit() ? null : OVERLOAD_REPLY;
-    } catch (ServiceException refusal) {
-      return Reply.createError(refusal);
-    }
+    return batchScorer.getAdmission().tryAdmit() ? null : OVERLOAD_REPLY;
   }
 
   private Reply.@Nullable Complete submitBody(
