@@ -21,6 +21,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 - [client-threads](decisions/client-threads.md): connections move between as few threads as the load needs.
 - [overload](decisions/overload.md), [request-limits](decisions/request-limits.md), [label-throttle](decisions/label-throttle.md): shedding, memory limits and back-pressure.
 - [api-client-hedging](decisions/api-client-hedging.md), [hedge-delay](decisions/hedge-delay.md), [client-batch-interval](decisions/client-batch-interval.md): how clients batch, and avoid a slow scorer.
+- [state-lease](decisions/state-lease.md): when a scorer may refuse an unknown name.
 - [outside-systems](decisions/outside-systems.md): behaving as proxies, probes and other libraries expect.
 
 ### Aggregates

@@ -61,3 +61,22 @@ That backlog was within the reserve, so the run shows no regression, and does no
 
 A joiner reports its free space. It gives up copies below a tenth of their size, and takes one only if a fifth remains; the gap keeps copies from moving back. Weighting every joiner's load by its disk was rejected, since load is CPU too.
 A joiner without space is left out of the balance, or the planner would split partitions without end for a move that it cannot make. This was tested on the planner alone, with 300 random sets of disks.
+
+## When the stored data fills the disk
+
+The known issue disk-1 blamed the archive for using the space that the log leaves to the join. Two fixes were tried in the simulator, on three nodes with every role, and neither was kept.
+Traffic filled 2.5 MiB of free space, where the joiner's minimum is 1 MiB. Then `retention set` shortened the retention to a day.
+
+| Build | Seeds of 15 in which scoring resumed |
+|---|---|
+| **Unchanged** | 15. In an earlier run, 5 of 6 |
+| The archive refuses a trainer's checkpoint that leaves under a quarter of the minimum | 13 |
+| The same, under the whole minimum | 2 |
+
+Only a new checkpoint lets the trainer delete its larger ones, and the join what the trainer has read. So the reserve is for them too, and only the log, which admits new data, may stop early.
+
+The other guess was that the minimum itself stops the join, since a joiner below it reports a full disk. With a quarter of it as the threshold, the same tests passed and failed:
+a joiner keeps its partitions while no other is available, and works until a write fails.
+
+So a disk on which the log has stopped has an exit, a shorter retention, as long as one checkpoint fits. `RetentionChangeTest` has both cases. Without that space, only more helps:
+the join deletes a file only after a checkpoint, and reaches the shorter retention only through its backlog.

@@ -17,3 +17,23 @@ A tester, which was a model, read public bug reports of similar products and rep
 
 Not tested: Grafana itself, for which no package was available. CI evaluates each query of the dashboard in Prometheus, against a running cluster. A broker's policy against
 `max.message.bytes`, and a proxy with a public certificate, have code but no test.
+
+## Stopping under streams and pipelines
+
+After SIGTERM, a client that kept sending got resets, also for stored requests (stop-1). The stop waited only for the log's queue, and then closed sockets with unread input. HTTP connections were left to the exit.
+
+Each connection now starts no further request, answers those in progress, ends its output, and waits for the client's close, for at most 3 s. The last HTTP reply has `connection: close`.
+With that, the scorer's own refusal of requests only gave 503 to those that arrived in between (12 in one of three stops), and was removed.
+A grace period for idle HTTP connections was not built: the client's next connection is refused anyway, so it must try another scorer in either case.
+
+| Three stops each, with a pipelining client and a grpcio stream; 3 loaded cores | Connections that ended in a reset or without a status | HTTP 503s | Time to the exit |
+|---|---|---|---|
+| Before | 6 of 6 | 396 to 2,528 | 0.7 to 2.1 s |
+| After | 0 of 6 | 0 | 0.6 to 2.1 s |
+
+At this light load, neither build left a stored request without its reply. `ShutdownTest` holds the log's commit to force that case.
+
+## Iceberg files without their table
+
+The known issue import-2 said that nothing marks such a file. Iceberg's Java library writes `iceberg.schema` into each footer, so a directory with such a part is now refused. A single file is still read.
+Other writers need only write field ids, which an ordinary export may have too.

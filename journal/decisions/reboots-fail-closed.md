@@ -30,6 +30,8 @@ The wrong step was "the same bytes". A restart of a process keeps the machine's 
 - **A confirmation overrides no evidence.** A position that exposes the disk still blocks it.
 - **A server that is known to be current needs no gate.** That removes its wait of 3 to 10 s beside an absent coordinator, and closes [log-112](../bugs/0.3.1/log-112-one-way-coordinator-blocks-the-gate.md) for restarts of a process.
   At first a first start counted as current too. By reading, three copied first-start markers would then have formed an empty quorum beside scorers with newer data, so it keeps the gate.
+- **A replica without a commit has no position,** so it stored no verified groups, and a restart in its first moments looked like a reboot (log-start-1, seed 6000812). It has acknowledged nothing,
+  so any disk is current, and a first start now stores the groups without a position.
 - **A failed write to tmpfs deletes the value,** so scoring never depends on it. An identity directory that cannot be written no longer stops the log or ZooKeeper.
 - **The directory is named by the identity's path,** and cleared for another cluster id. Copies of one cluster on one machine then share nothing, and a start can delete what belongs to no identity.
 

@@ -27,7 +27,7 @@ retention exactly. With the command's time instead, a scorer would have acknowle
 The retained time is `max(time - retention, what the earlier version had reached)`, so it never decreases. Held labels are stored with an expiry that includes the retention. They keep using
 the initial one, and the threshold that it is compared with is translated, so a longer retention loses no label. Label and index files that were merged under a longer retention keep their span until they expire. Files with records are rewritten by the new one.
 
-A scorer that has missed a change must not answer 400. It confirms its state with another zone before it refuses an expired time, an unknown source or an unknown window.
+A scorer that has missed a change must not answer 400. It needs [a controller's lease](state-lease.md) before it refuses an expired time, an unknown source or an unknown window.
 
 config-2 stays open after a second reading. Erasing by elapsed time instead of the expiry time is not enough: while that time stands still, a row within one `dedupe_window` before it must keep its id, or a retry would become a new prediction.
 So it needs a rewrite that drops only such a row's features, with a second mark in each file, and the same for attempts, cold objects and the trainer's checkpoints.
