@@ -16,6 +16,32 @@ The first run took 17 minutes, while other work kept 20 to 50 threads busy: 7:33
 
 The system tests now run on the packaged jars, as a release does. That broke one test, whose Java agent had relied on the test class path.
 
+## Three builds at once
+
+With 0.4's tests the unit stage took 7:54 on 32 cores, which were mostly idle. Each module was linted, compiled and tested before its dependents began, so the simulator (2:56) started after about 4.5 minutes.
+On that path, lint and compilation took about 130 s, `PartitionStorePropertyTest` 95 s on one thread, and the server's tests 125 s in one JVM.
+
+| Option | Result |
+|---|---|
+| Lint and build everything, then test | Not built. The 130 s of lint would precede the longest module's 190 s |
+| One Maven run for each module, after one build | Not built. Maven 3.8 still has to run the dependencies' `compile` phase, in directories that the other runs read |
+| A Maven extension that starts dependents after `package` | Not tried. It cannot lower the priority of the long tests, and every build would load it |
+| JUnit's console launcher on the built jars | Not built. It repeats Surefire's configuration, and loses `-Dtest` |
+| **Three Maven builds in separate directories: `lint`, `short` and `long`** | Below. It costs two more compilations without lint, about 170 s of CPU time |
+
+`long` has the simulator and the evaluation, with 16 threads each. They use no wall time, so they run under `nice`, and the tests with timeouts keep their cores. Their live heap was at most 515 MB on two threads, in 8 samples of each.
+
+| Further change | Gain by itself on 32 cores, computed |
+|---|---|
+| `PartitionStorePropertyTest` is 145 JUnit tests, since jqwik runs its tries on one thread. The counts are the same, and the seeds are new | 95 s to about 16 s. It takes 95 s on two threads of a busy machine |
+| The server's tests have three forks. They mostly wait for the product's timeouts, which stay as they are | 125 s to about 45 s |
+
+The whole stage needs 4,560 s of CPU time, which is 143 s on 32 cores. From the times of single classes, `short` then bounds it with about 190 s, or 230 s if busy neighbours slow it by a fifth.
+`long` needs about 190 s at worst: 25 s to compile, 80 s for its 2,700 s of CPU time, and 85 s if its longest calendar starts last. **These are estimates.**
+
+On 2 cores of a machine with a load of 60 to 1,100, one run of the unit stage passed all 2,980 tests in 48:41: 7:35 for `lint`, 16:56 for `short`, and 24:00 for `long`.
+`short` then had one test thread. Since that run, a machine of up to 6 cores gives each module all of them.
+
 ## Failures by chance
 
 | Test | Cause | How it was shown | Fix |
