@@ -55,7 +55,7 @@ class CompatibilityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 9, 0", "0.2.0, 10, 1", "0.3.0, 12, 3", "0.3.1, 12, 4"})
+  @CsvSource({"0.1.0, 9, 0", "0.2.0, 10, 1", "0.3.0, 12, 3", "0.3.1, 12, 4", "0.4.0, 15, 5"})
   void opensAStoredClusterAndGoesOn(
       String release, int answerCount, int learnerVersion, @TempDir Path directory)
       throws Exception {
@@ -118,7 +118,7 @@ class CompatibilityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.3.0, 12", "0.3.1, 12"})
+  @CsvSource({"0.3.0, 12", "0.3.1, 12", "0.4.0, 15"})
   void restoresAStoredBackup(String release, int answerCount, @TempDir Path directory)
       throws Exception {
     extractFixture(release, directory);
@@ -169,7 +169,8 @@ class CompatibilityTest {
   /** The stored aggregates, policy, erasure, source and window apply to new calls. */
   private static void assertStoredChangesApply(ApiCaller api) {
     Instant time = StoredCluster.readClock(api);
-    api.score("erased", time, Map.of("card", "k"));
+    // A discarded write counts for its card until the aggregates have applied its cut.
+    api.score("erased", time, Map.of("card", "other"));
     api.sendLabels("disputes", List.of(ApiCaller.createLabel("erased", time, "fraud", 0)));
     api.flush();
     assertThat(api.send("/v1/predictions/erased", null).statusCode()).isEqualTo(404);
