@@ -1,9 +1,11 @@
 package labeljoin.cli.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static labeljoin.cli.api.ApiCaller.waitUntil;
 import static labeljoin.cli.deployment.Deployment.NODE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +31,11 @@ class RollbackTest extends RollbackFixture {
     restoreCopies(NODE_IDS, "data");
     startNodes(NODE_IDS);
     ApiCaller revoked = deployment.createCaller(deployment.readToken("read"), List.of("n1"));
-    assertThat(revoked.send("/v1/status?allow_stale=true", null).statusCode()).isEqualTo(401);
+    admin.get("/v1/status?allow_stale=true");
+    // These disks elect no controller, and without one an unknown token may be a new one.
+    HttpResponse<byte[]> refusal = revoked.sendOnce("/v1/status?allow_stale=true", null);
+    assertThat(refusal.statusCode()).isEqualTo(503);
+    assertThat(refusal.body()).asString(UTF_8).contains("Authorization header is unknown");
     stopNodes(NODE_IDS);
 
     restoreCopies(NODE_IDS, "data");
