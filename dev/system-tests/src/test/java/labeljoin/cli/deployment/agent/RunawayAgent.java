@@ -72,7 +72,8 @@ public final class RunawayAgent implements ClassFileTransformer {
       byte[] content) {
     return switch (String.valueOf(className)) {
       case "labeljoin/learning/learner/Learner" -> insertCall(content, "finishRound", "trainer");
-      case "labeljoin/join/store/DiskPartitionStore" -> insertCall(content, "endCut", "joiner");
+      case "labeljoin/join/store/partition/DiskPartitionStore" ->
+          insertCall(content, "endCut", "joiner");
       default -> null;
     };
   }
