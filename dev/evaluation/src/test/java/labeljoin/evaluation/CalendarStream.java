@@ -3,6 +3,7 @@ package labeljoin.evaluation;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.DayOfWeek;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -118,6 +119,8 @@ final class CalendarStream implements PaymentStream {
   static final int PILOT_END_DAY = 21;
   static final int HOLIDAY_START_DAY = 17;
   static final int HOLIDAY_END_DAY = 22;
+  static final int POLICY_DAY = 14;
+  static final double POLICY_THRESHOLD = 0.15;
   static final String LARGE_MERCHANT_ID = "large";
 
   private static final int HISTORY_DAY_COUNT = 90;
@@ -130,16 +133,7 @@ final class CalendarStream implements PaymentStream {
   private static final int CHARGEBACK = 3;
   private static final double[] CUMULATIVE_COUNTRY_SHARES = {0.4, 0.7, 0.88, 0.98, 1};
   private static final double[] COUNTRY_RISKS = {0.5, 0.8, 1, 2, 9};
-  private static final PipelineConfig CONFIG =
-      ConfigParser.parse(
-          """
-          clock: {origin: 1970-01-01T00:00:00Z, speed: 7200}
-          features: [{name: amount, type: float32}, {name: country, type: string}, {name: device, type: string}]
-          label_sources: [{name: decision}, {name: customer}, {name: issuer}, {name: chargeback, min_delay: 3d}]
-          windows: [1h, 1d, 7d, 30d, 60d]
-          retention: 180d
-          training: {interval: 15m, completeness_threshold: 0.98}
-          """);
+  private static final PipelineConfig CONFIG = ConfigParser.parse(formatConfig(Instant.EPOCH));
 
   private final Set<Effect> effects;
   private final long seed;
@@ -173,6 +167,19 @@ final class CalendarStream implements PaymentStream {
         walkFactors, day -> day == 0 ? 0 : walkFactors[day - 1] + 0.04 * random.nextGaussian());
     double startValue = walkFactors[HISTORY_DAY_COUNT];
     Arrays.setAll(walkFactors, day -> StrictMath.exp(walkFactors[day] - startValue));
+  }
+
+  /** Returns the YAML of the configuration, with a clock that starts at {@code origin}. */
+  static String formatConfig(Instant origin) {
+    return """
+          clock: {origin: %s, speed: 7200}
+          features: [{name: amount, type: float32}, {name: country, type: string}, {name: device, type: string}]
+          label_sources: [{name: decision}, {name: customer}, {name: issuer}, {name: chargeback, min_delay: 3d}]
+          windows: [1h, 1d, 7d, 30d, 60d]
+          retention: 180d
+          training: {interval: 15m, completeness_threshold: 0.98}
+          """
+        .formatted(origin);
   }
 
   static long toTime(int day) {
@@ -313,22 +320,25 @@ final class CalendarStream implements PaymentStream {
 
   @Override
   public Truth getTruth(int sequence, float score) {
+    return isDeclined(sequence, score) ? getDeclinedTruth(sequence) : getTruth(sequence);
+  }
+
+  /** Returns the truth of a payment whose only label is {@code declined}. */
+  Truth getDeclinedTruth(int sequence) {
     Truth truth = getTruth(sequence);
-    return isDeclined(sequence, score)
-        ? new Truth(
-            truth.probability(),
-            truth.fraud(),
-            truth.groups(),
-            List.of(createDelivery(DECISION, eventTimes[sequence], LabelValue.DECLINED)))
-        : truth;
+    return new Truth(
+        truth.probability(),
+        truth.fraud(),
+        truth.groups(),
+        List.of(createDelivery(DECISION, eventTimes[sequence], LabelValue.DECLINED)));
   }
 
   /** Returns the decision to log with the payment, packed by {@link Decisions}. */
   float decidePayment(int sequence, float score) {
-    if (!hasEffect(Effect.POLICY) || eventTimes[sequence] < toTime(14)) {
+    if (!hasEffect(Effect.POLICY) || eventTimes[sequence] < toTime(POLICY_DAY)) {
       return Decisions.NONE;
     }
-    float probability = score < 0.15 ? 1 : Policy.DEFAULT_EXPLORE_SHARE;
+    float probability = score < POLICY_THRESHOLD ? 1 : Policy.DEFAULT_EXPLORE_SHARE;
     return Decisions.pack(drawUniform(sequence, 8) < probability, probability);
   }
 
