@@ -21,6 +21,7 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.evaluation.PaymentStream.Delivery;
 import labeljoin.learning.trainer.TrainerDriver;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fourth source is added on day 110, to a trainer that has learned from three. */
 class AddedSourceTest {
@@ -62,6 +63,15 @@ class AddedSourceTest {
     addSource(Reports.NEW_FRAUD);
     assertRound(114, 0.75, "source_added");
     assertRound(IMPORT_DAY + 2, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "config-3: until its labels are mature, a new source may only report the same fraud",
+      withExceptions = AssertionError.class)
+  void theLevelIncludesNewFraudWithoutAnImport() {
+    addSource(Reports.NEW_FRAUD);
+    assertRound(114, 1, "source_added");
   }
 
   private void addSource(Reports newReports) {

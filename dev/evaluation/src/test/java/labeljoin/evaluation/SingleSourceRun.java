@@ -18,9 +18,9 @@ import labeljoin.learning.trainer.TrainerDriver;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a {@link SingleSourceStream} through the learner and the gate, in memory, with one round a
- * day. Each argument of {@code main} is a run, such as {@code 1h,1d,7d/2h/3000/10/0.5/1/24}: the
- * stream's components and the number of days.
+ * Plays a stream with one source through the learner and the gate, in memory, with one round a day.
+ * Each argument of {@code main} is a {@link SingleSourceStream}, such as {@code
+ * 1h,1d,7d/2h/3000/10/0.5/1/24}: the stream's components and the number of days.
  */
 final class SingleSourceRun {
   /**
@@ -40,7 +40,7 @@ final class SingleSourceRun {
         .forEach(argument -> System.out.println(describeRun(argument)));
   }
 
-  static List<Day> playDays(SingleSourceStream stream, int dayCount) {
+  static List<Day> playDays(PaymentStream stream, int dayCount) {
     PipelineConfig config = stream.getConfig();
     OfflineJoin join = new OfflineJoin(stream, config);
     TrainerDriver trainer = new TrainerDriver(config);

@@ -62,6 +62,43 @@ class GateLimitsTest {
     assertThat(driver.getServedLevel()).isBetween(0.75, 1.25);
   }
 
+  /**
+   * The false labels triple the quickest source, and the learner sees them a day before the gate.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "learning-4: a model that learned false labels before their finding keeps serving",
+      withExceptions = AssertionError.class)
+  void aFindingUndoesTheFlattenedRankingThatPassedBeforeIt() {
+    GateDriver driver = new GateDriver(1, 7500);
+    driver.segmentPeriod = 5;
+    driver.attackRate = 0.05;
+    driver.playRound(CHANGE_DAY, 1, 5);
+    driver.playDays(8, 1, 5);
+    driver.playRound(1, 1.5, 2.5);
+    int faultDay = driver.day;
+    driver.labelFactor = (source, _, labelDay) -> source == 0 && labelDay >= faultDay ? 3 : 1;
+
+    Verdict verdict = driver.playDays(5, 1.5, 2.5).getLast();
+
+    if (verdict.holdReason() == null) {
+      throw new IllegalStateException("expected a hold, but the verdict is " + verdict);
+    }
+    assertThat(driver.getServedLevel()).isBetween(0.8, 1.25);
+  }
+
+  /** An erased payment stays in the counts of its event day, and its later labels are discarded. */
+  @Test
+  @ExpectedToFail(
+      value = "erasure-6: the labels that erased payments no longer get look like a fault",
+      withExceptions = AssertionError.class)
+  void erasingHalfOfTheRecentPaymentsNamesNoSource() {
+    GateDriver driver = createWithThreeSources();
+    driver.labelFactor = (_, eventDay, _) -> eventDay < CHANGE_DAY ? 0.5 : 1;
+    assertThat(driver.playDays(10, 1, 1)).flatExtracting(Verdict::warnings).isEmpty();
+    assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
+  }
+
   @Test
   void acceptingSlowerLabelsOfTheOnlySourceKeepsTheLevel() {
     GateDriver driver = createWithOneSource(1);
