@@ -55,3 +55,37 @@ The matrix now also has one source, a policy, a null feature and a signal that o
 - Where a policy declines overfitted scores, the learner's ratio stays near 1.3 (seed 39). The gate measures approved payments only.
 - The gate has about 4,850 lines and 86 constants, against 3,667 and 71 in release 0.3.1.
 - The learner's fits are 80% of a run's CPU time, so neither the matrix nor `CalendarTrafficTest` became cheaper.
+
+## A contradicted candidate is corrected toward the estimate
+
+One model did this work. Seeds 2001 to 2100 became tuning seeds. With true declarations, 400 of their 4,800 judged days were off by over 1.25. Variants replayed the recorded candidates, so their declines did not feed back into the learner.
+
+| Cause | Runs | Days off before | After the three changes below |
+|---|---:|---:|---:|
+| A cold pilot, and the weeks after it | 7 | 126 | 129 |
+| Another cold start, mostly with a weekly file | 13 | 82 | 55 |
+| A random walk of the fraud rate | 18 | 42 | 36 |
+| A fault on a cluster without history | 5 | 41 | 28 |
+| A pilot after an import | 4 | 29 | 31 |
+| A real change that only one source shows | 3 | 27 | 6 |
+| A fault after an import | 6 | 26 | 28 |
+| The first day of a risky merchant, before any of its labels | 20 | 20 | 20 |
+| Others | 7 | 7 | 5 |
+
+The last column is of a variant that lacked the second scale of the delay prior, which was restored; see [learner-corrections.md](learner-corrections.md).
+
+| Change | Why | Gain |
+|---|---|---|
+| `models resume --real` adds the variance of a large jump to the week before it | The statement only settled a suspect that already existed. When a weekly file showed the fall a week later, it was a new and ambiguous fault | Seed 2025 went from 22 days off to 2. Measured together with the next, whose gain is on other seeds |
+| Beyond the tolerance, the remaining error is the tolerance's square over the candidate's error | A factor that stopped at the bound kept the whole tolerance as a bias: 0.7 on a cold cluster whose nowcast was at 1.0 | 42 days on the other 99 seeds |
+| A changed source keeps its former exposure by delay | One mean made a pilot's few labels count as fully observed once a fault was declared. Seed 2098's nowcast went to 2.6, and now to 1.8 | No day, but the mean log error fell from 0.091 to 0.089 |
+
+| Not adopted | Days off, against 338 | Why not |
+|---|---:|---|
+| Always the geometric mean of the candidate and the nowcast | 332 to 338 | It moves a calibrated model by the nowcast's noise, and failed 5 cases of the gate's tests |
+| No correction within the tolerance, and a step to nearly the estimate beyond it | 335 | The nowcast lags a real change, so the same 5 cases failed |
+| An ambiguous suspect keeps the last level, and not the one before its onset | 325 | It keeps the part of a fault that was followed before its finding: 0.79 with one source. It did not fix K11 either |
+
+**Wrong guess.** I expected the gain from averaging two estimates, as an offline mix of their errors suggested. Nearly all of it came from the candidates outside the tolerance.
+
+**A cold pilot cannot meet the target.** By day 14 it has about 12 fraud labels, whose sampling error alone is 29%. About one run in 19 draws one. A risky merchant's first day is 0.69 by arithmetic, with one round a day, and any further error takes it beyond 1.6.

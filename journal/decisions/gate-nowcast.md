@@ -89,13 +89,13 @@ The gate fits this *nowcast* to the complete days of the longest window and nine
 | Part | How it is estimated |
 |---|---|
 | Exposure | The day's approved payments, weighted by the scores of a recent model. Only steps of the mean score over 10% count, not its drift. Each merchant with 3% of the payments has its own factor for each source. So declines, and merchants that join or leave, are no change of the level |
-| Level | A random walk with jumps, and a factor for each weekday. It is less certain on a day on which the exposure moved |
-| Report days | A day without labels, or with few that the next day makes up for, counts as closed. Silence counts as a loss after 14 days |
+| Level | A random walk with jumps, and a factor for each weekday. It is less certain on a day on which the exposure moved, and in the week before a `models resume --real` |
+| Report days | A day without labels, or a weekday that usually has few, counts as closed. Silence counts as a loss after 14 days |
 | Delays that no payment has reached | `training.delay_prior` |
 | Faults | Each source may have had one since any of the last 21 days. The level moves only as far as every plausible explanation does. A source whose fault has been certain for a week gets a new curve, and then shows real changes again |
 | Frauds per label | Retractions, overrides and repeated reports are subtracted |
 
-If the candidate's mean score on recent payments is more than 7% from the nowcast, or more than its sampling error, its odds are multiplied until it is not. A factor under 5% is not applied. The manifest's note `calibration_factor` records it.
+If the candidate's mean score on recent payments is more than 7% from the nowcast, or more than its sampling error, its odds are multiplied until it is not. The further off it was, the nearer to the nowcast it ends. A factor under 5% is not applied. The manifest's note `calibration_factor` records it.
 For a week after the payments' own scores have moved by a fifth, as declines or a changed unit move them, the bounds span both mixes.
 The nowcast is a day late at best, so an attack on a segment passes at once if the recent frauds are concentrated there, also during a warning. A shortfall on the highest scores alone does not raise the others.
 

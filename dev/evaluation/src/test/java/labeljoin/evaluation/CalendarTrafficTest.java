@@ -115,6 +115,19 @@ class CalendarTrafficTest {
   }
 
   @Test
+  void followsAFallThatWasDeclaredRealBeforeTheOnlySourceShowedIt() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.75, 1.25),
+        new Case(
+            "HISTORY WEEKLY_CYCLE WORKING_DAYS WEEKLY_FILE PILOT DROP ONE_SOURCE",
+            2025,
+            36,
+            38,
+            38,
+            true));
+  }
+
+  @Test
   void isCalibratedAfterTheMixHasChangedDuringAPilot() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.75, 1.25),

@@ -23,7 +23,7 @@ import labeljoin.evaluation.CalendarStream.Effect;
  *
  * <p>An argument is a range of seeds, such as {@code 1-50}, which draw their effects; or a seed
  * with its effects, such as {@code 7:HISTORY,SURGE}. With {@code --declare} the operator makes the
- * true declarations. {@code --days} prints every day. Seeds from 1001 on are for reports: tune
+ * true declarations. {@code --days} prints every day. Seeds from 3001 on are for reports: tune
  * nothing on them.
  */
 final class ScenarioMatrix {

@@ -34,14 +34,14 @@ final class DelayCurve {
    *
    * @param formerRates those before the last change, up to the longest delay that was observed.
    *     They fill in for the delays that have not been observed since
-   * @param formerExposure the mean exposure on which they were fitted
+   * @param formerExposures by delay: the exposure on which they were fitted
    * @param declared whether the operator has declared the change a fault
    */
   record State(
       List<Period> periods,
       double[] rates,
       double[] formerRates,
-      double formerExposure,
+      double[] formerExposures,
       boolean declared) {}
 
   /** Neighbouring delays share a prior rate. */
@@ -61,7 +61,7 @@ final class DelayCurve {
   private final List<Period> periods;
   private final double[] rates;
   private double[] formerRates;
-  private double formerExposure;
+  private double[] formerExposures;
   private boolean declared;
 
   /** By delay: the exposure on which the last fit observed it, at the level of its days. */
@@ -73,7 +73,7 @@ final class DelayCurve {
     periods = new ArrayList<>(state == null ? List.of() : state.periods());
     rates = state == null ? new double[maxDelay + 1] : state.rates();
     formerRates = state == null ? new double[0] : state.formerRates();
-    formerExposure = state == null ? 0 : state.formerExposure();
+    formerExposures = state == null ? new double[0] : state.formerExposures();
     declared = state != null && state.declared();
     exposures = new double[rates.length];
     if (state == null) {
@@ -82,7 +82,7 @@ final class DelayCurve {
   }
 
   State getState() {
-    return new State(List.copyOf(periods), rates, formerRates, formerExposure, declared);
+    return new State(List.copyOf(periods), rates, formerRates, formerExposures, declared);
   }
 
   /** Returns the onset of the change that has been neither accepted nor undone, or null. */
@@ -114,8 +114,12 @@ final class DelayCurve {
         Arrays.stream(sums, 1, sums.length).filter(sum -> 2 * sum < sums[rates.length]).count();
   }
 
+  /** Returns the exposure on which the usual rate of {@code delay} was fitted. */
   double getExposure(int delay) {
-    return Math.max(exposures[delay], delay < formerRates.length ? formerExposure : 0);
+    double formerExposure = delay < formerExposures.length ? formerExposures[delay] : 0;
+    return getChange() != null && formerExposure > 0
+        ? formerExposure
+        : Math.max(exposures[delay], formerExposure);
   }
 
   double getDispersion() {
@@ -127,7 +131,7 @@ final class DelayCurve {
     if (getChange() == null) {
       int delayCount = countObservedDelays();
       formerRates = Arrays.copyOf(rates, delayCount);
-      formerExposure = Arrays.stream(exposures, 0, delayCount).average().orElse(0);
+      formerExposures = Arrays.copyOf(exposures, delayCount);
     }
     replaceUse(Use.CHANGED, Use.EXCLUDED);
     periods.add(new Period(onset, Use.CHANGED));

@@ -38,6 +38,17 @@ record Discrepancy(double[] counts, double[] expectedCounts) {
     return result;
   }
 
+  /** Compares the cells of the delays that {@code curve} usually has, whatever their weights. */
+  static Discrepancy compareWithCurve(
+      List<Cell> cells, DelayCurve curve, double[] rates, IntToDoubleFunction getLevel) {
+    double[] usualRates = curve.getUsualRates();
+    return compute(
+        cells,
+        rates,
+        getLevel,
+        cell -> usualRates[cell.getLastDelay()] > 0 ? 1 / curve.getDispersion() : 0);
+  }
+
   double getExpectedCount() {
     return Arrays.stream(expectedCounts).sum();
   }

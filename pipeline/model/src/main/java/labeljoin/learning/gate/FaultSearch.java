@@ -86,7 +86,7 @@ final class FaultSearch {
         new Hypothesis(null, LevelFilter.filterDays(totals[0], totals[1], stepVariances), 0));
     List<Integer> reportingIndexes =
         IntStream.range(0, triangles.size())
-            .filter(index -> triangles.get(index).cells.stream().anyMatch(cell -> cell.count > 0))
+            .filter(index -> triangles.get(index).hasLabels())
             .boxed()
             .toList();
     for (int index : reportingIndexes) {

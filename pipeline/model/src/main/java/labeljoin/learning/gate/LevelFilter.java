@@ -20,6 +20,9 @@ final class LevelFilter {
   /** The daily steps that are weighed against each other. */
   private static final double[] DRIFT_SIGMAS = {0.007, 0.015, 0.03, 0.05};
 
+  /** The standard deviation of the logarithm of a large jump. */
+  static final double LARGE_JUMP_SIGMA = 0.8;
+
   private static final double JUMP_PROBABILITY = 1.0 / 40;
   private static final double GRID_STEP = 0.06;
   private static final int GRID_SIZE = 101;
@@ -46,7 +49,8 @@ final class LevelFilter {
       IntStream.range(0, GRID_SIZE)
           .mapToDouble(
               distance ->
-                  0.8 * computeNormalShare(distance, 0.2) + 0.2 * computeNormalShare(distance, 0.8))
+                  0.8 * computeNormalShare(distance, 0.2)
+                      + 0.2 * computeNormalShare(distance, LARGE_JUMP_SIGMA))
           .toArray();
 
   private double[] probabilities = new double[GRID_SIZE];

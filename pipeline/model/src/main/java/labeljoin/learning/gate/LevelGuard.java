@@ -36,9 +36,11 @@ final class LevelGuard {
   /**
    * The mean scores of {@link Samples#measured} that the labels support.
    *
+   * @param minRate with {@code maxRate}: under the recent days' mixes of payments
+   * @param logError the standard error of their logarithms
    * @param exposureModel the model with which the counts' exposures are measured
    */
-  record Support(double minRate, double maxRate, Anchor exposureModel) {}
+  record Support(double minRate, double maxRate, double logError, Anchor exposureModel) {}
 
   /**
    * The result of a review.
@@ -96,9 +98,9 @@ final class LevelGuard {
             candidate,
             samples.measured(),
             samples.schema());
-    double tolerance = StrictMath.exp(recentLevel.computeLogError());
-    double minRate = support.minRate() / tolerance;
-    double maxRate = support.maxRate() * tolerance;
+    double logError = support.logError() + recentLevel.computeLogError();
+    double minRate = support.minRate();
+    double maxRate = support.maxRate();
     // The counts show an attack, and its end, days after the learner does. So they may be about
     // all payments, or only about those that have not moved apart since either reference.
     double minFactor =
@@ -118,7 +120,10 @@ final class LevelGuard {
             level.findMeanFactor(maxRate),
             Math.max(level.findEvenFactor(maxRate), recentLevel.findEvenFactor(maxRate)));
     // During a finding the changed labels mislead the learner, about as far as in the last round.
-    double evenFactor = Math.clamp(findings.isEmpty() ? 1 : lastFactor, minFactor, maxFactor);
+    double ownFactor = findings.isEmpty() ? 1 : lastFactor;
+    double evenFactor =
+        combineFactors(ownFactor, Math.clamp(ownFactor, minFactor, maxFactor), logError);
+    double maxMove = FREE_MOVE_FACTOR * StrictMath.exp(logError);
     if (Math.max(evenFactor, 1 / evenFactor) < MIN_CORRECTION_FACTOR) {
       evenFactor = 1;
     }
@@ -126,7 +131,7 @@ final class LevelGuard {
         samples.payments().equals(samples.measured())
             ? level
             : new LevelMove(anchor, candidate, samples.payments(), samples.schema());
-    double factor = Math.min(evenFactor, level.findUnfallenFactor(maxRate * FREE_MOVE_FACTOR));
+    double factor = Math.min(evenFactor, level.findUnfallenFactor(maxRate * maxMove));
     if (factor < evenFactor
         && listOrders(selectFrauds(samples.frauds(), findings, SourceFinding::isDeclared, false))
             .anyMatch(move::confirmsRisenSegments)) {
@@ -147,7 +152,7 @@ final class LevelGuard {
       reason =
           "the candidate raises the scores of over a third of the payments, which no second source confirms";
     } else if (anchor != null) {
-      boolean fallsShort = level.computeMeanScore(factor) < minRate / FREE_MOVE_FACTOR;
+      boolean fallsShort = level.computeMeanScore(factor) < minRate / maxMove;
       reason = checkSegments(anchor, factor, fallsShort, move, findings, samples);
       List<RecordSample.Row> reported =
           selectFrauds(samples.sourceFrauds(), findings, SourceFinding::losesLabels, true);
@@ -159,6 +164,19 @@ final class LevelGuard {
       }
     }
     return new Correction(factor, reason == null ? null : "unsupported_move: " + reason, null);
+  }
+
+  /**
+   * Returns {@code ownFactor} while it is within {@code logError} of {@code countsFactor}. Beyond
+   * that, the result approaches {@code countsFactor}: a candidate that the counts contradict is no
+   * evidence on the level, and a correction to the nearest bound would keep the whole {@code
+   * logError} as a bias.
+   */
+  private static double combineFactors(double ownFactor, double countsFactor, double logError) {
+    double difference = StrictMath.log(ownFactor / countsFactor);
+    return Math.abs(difference) <= logError
+        ? ownFactor
+        : countsFactor * StrictMath.exp(logError * logError / difference);
   }
 
   /** Makes {@code passed} an anchor if one is due. */

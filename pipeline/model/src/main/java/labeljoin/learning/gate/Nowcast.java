@@ -8,12 +8,9 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.Times;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.gate.FaultSearch.Fault;
@@ -24,15 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Estimates today's fraud labels per unit of exposure from the counts alone, and tells a change of
  * fraud from one of reporting.
  *
- * <p>A change of fraud scales every source's labels on the same payments. Each round weighs that
- * against a fault in each source, and the <i>supported</i> level moves only as far as every
- * plausible hypothesis does. So where two causes give the same labels it stays, and the finding
- * asks the operator.
- *
- * <pre>
- * none -- plausible and significant --> suspect -- certain for a week --> changed, see DelayCurve
- *                                          '-- the other sources confirm it, or it is declared real --> none
- * </pre>
+ * <p>A change of fraud scales every source's labels on the same payments. The {@link
+ * ChangeResolver} weighs that against a fault in each source, and the <i>supported</i> level moves
+ * only as far as every plausible hypothesis does. So where two causes give the same labels it
+ * stays, and the finding asks the operator.
  */
 final class Nowcast {
   /**
@@ -40,22 +32,14 @@ final class Nowcast {
    *
    * @param levels by event day
    * @param supportedRatio the supported level over the last of {@code levels}
-   * @param suspectDay since when the sources of {@code suspect} have been suspect
-   * @param resolvedDay the day of {@code resolution}, which covers the changes up to then
-   * @param realDay no fault begins on this day or earlier
    */
   record State(
       List<DelayCurve.State> curves,
       TreeMap<Integer, Double> levels,
       double supportedRatio,
-      @Nullable Fault suspect,
-      int suspectDay,
-      @Nullable Resolution resolution,
-      int resolvedDay,
-      int realDay) {
+      ChangeResolver.State changes) {
     static State createInitial(@Nullable Fault suspect) {
-      return new State(
-          List.of(), new TreeMap<>(), 1, suspect, 0, null, Integer.MIN_VALUE, Integer.MIN_VALUE);
+      return new State(List.of(), new TreeMap<>(), 1, ChangeResolver.State.createInitial(suspect));
     }
   }
 
@@ -73,9 +57,6 @@ final class Nowcast {
   /** The longest delay is observed on this many event days. */
   private static final int MATURE_DAY_COUNT = 63;
 
-  private static final int MAX_ONSET_AGE = 21;
-  private static final double MIN_CERTAIN_PROBABILITY = 0.99;
-
   private final PipelineConfig config;
   private final LabelHistory history;
   private final TrafficMix mix;
@@ -83,11 +64,8 @@ final class Nowcast {
   private final List<SourceFinding> findings = new ArrayList<>();
   private NavigableMap<Integer, Double> levels;
   private double supportedRatio;
-  private @Nullable Fault suspect;
-  private @Nullable Resolution resolution;
-  private int suspectDay;
-  private int resolvedDay;
-  private int realDay;
+  private ChangeResolver.State changes;
+  private List<Integer> expectedIndexes = List.of();
   private List<Triangle> triangles = List.of();
 
   Nowcast(PipelineConfig config, LabelHistory history, TrafficMix mix, State state) {
@@ -104,11 +82,7 @@ final class Nowcast {
             .toList();
     levels = state.levels();
     supportedRatio = state.supportedRatio();
-    suspect = state.suspect();
-    suspectDay = state.suspectDay();
-    resolution = state.resolution();
-    resolvedDay = state.resolvedDay();
-    realDay = state.realDay();
+    changes = state.changes();
   }
 
   State getState() {
@@ -116,11 +90,7 @@ final class Nowcast {
         curves.stream().map(DelayCurve::getState).toList(),
         new TreeMap<>(levels),
         supportedRatio,
-        suspect,
-        suspectDay,
-        resolution,
-        resolvedDay,
-        realDay);
+        changes);
   }
 
   /** Returns the first event day that the estimate of {@code today} reads. */
@@ -135,7 +105,7 @@ final class Nowcast {
 
   /** Returns whether a change of the labels has neither ended nor been settled. */
   boolean hasSuspect() {
-    return suspect != null;
+    return changes.suspect() != null;
   }
 
   /** Returns the triangles of the last estimate, by source. */
@@ -177,30 +147,34 @@ final class Nowcast {
       return null;
     }
     curves.forEach(curve -> curve.dropPeriods(firstDay));
+    changes =
+        resolutions.isEmpty() ? changes : changes.withResolution(resolutions.getLast(), today);
     TriangleFit fit =
-        new TriangleFit(triangles, curves, levels, firstDay, today, mix::computeStepVariance);
+        new TriangleFit(
+            triangles,
+            curves,
+            levels,
+            firstDay,
+            today,
+            day -> mix.computeStepVariance(day) + changes.getStatedVariance(day));
     double supportedLevel =
         levels.isEmpty() ? Double.NaN : supportedRatio * levels.lastEntry().getValue();
-    resolutions.forEach(statement -> applyResolution(statement, fit, today));
-    IntStream.range(0, curves.size()).forEach(source -> acceptAdditionIfMature(source, today));
-    fit.fitWithout(suspect);
-    IntStream.range(0, curves.size()).forEach(source -> closeChangeIfUndone(source, fit, today));
-    FaultSearch search = searchFaults(fit, today);
-    if (suspect != null && settleSuspect(suspect, search, today)) {
-      suspect = null;
-      fit.fitWithout(null);
-      search = searchFaults(fit, today);
-    }
+    ChangeResolver resolver = new ChangeResolver(config, mix, fit, history.getMaxDelay(), changes);
+    FaultSearch search = resolver.resolveChanges(resolutions);
+    changes = resolver.getState();
+    Fault suspect = changes.suspect();
     double lowLevel = search.computeLevelQuantile(FaultSearch.MIN_PLAUSIBLE_PROBABILITY);
     double highLevel = search.computeLevelQuantile(1 - FaultSearch.MIN_PLAUSIBLE_PROBABILITY);
+    boolean ambiguous =
+        suspect != null
+            && search.computeProbability(suspect) < ChangeResolver.MIN_CERTAIN_PROBABILITY;
     supportedLevel =
         suspect != null || Double.isNaN(supportedLevel)
             ? fit.getLevel(today)
             : Math.clamp(supportedLevel, lowLevel, highLevel);
-    boolean ambiguous =
-        suspect != null && search.computeProbability(suspect) < MIN_CERTAIN_PROBABILITY;
-    IntStream.range(0, curves.size()).forEach(source -> addFinding(source, fit, ambiguous));
-    List<Integer> expectedIndexes = listExpectedSources();
+    IntStream.range(0, curves.size())
+        .forEach(source -> addFinding(source, fit, resolver, ambiguous));
+    expectedIndexes = resolver.listExpectedSources();
     double provenLevel =
         ambiguous && expectedIndexes.size() == 1
             ? computeProvenLevel(expectedIndexes.getFirst(), today)
@@ -217,237 +191,11 @@ final class Nowcast {
 
   /** {@code fraudShares} are by source: the share of its labels that add a fraud. */
   Development computeDevelopment(double[] fraudShares) {
-    return Development.compute(config, curves, listExpectedSources(), fraudShares);
+    return Development.compute(config, curves, expectedIndexes, fraudShares);
   }
 
-  private List<Integer> listExpectedSources() {
-    return IntStream.range(0, curves.size())
-        .filter(
-            source ->
-                triangles.get(source).awaitsFirstReport
-                    || hasLabels(source)
-                    || curves.get(source).getChange() != null)
-        .boxed()
-        .toList();
-  }
-
-  private void applyResolution(Resolution newResolution, TriangleFit fit, int today) {
-    resolution = newResolution;
-    resolvedDay = today;
-    List<Integer> sourceIndexes =
-        IntStream.range(0, curves.size())
-            .filter(source -> newResolution.concernsSource(getName(source)))
-            .boxed()
-            .toList();
-    Integer sinceDay = newResolution.sinceDay();
-    if (sinceDay != null) {
-      fit.fitWithout(new Fault(sourceIndexes, new Onset(true, sinceDay)));
-      sourceIndexes.stream()
-          .filter(this::hasLabels)
-          .forEach(source -> curves.get(source).openFault(sinceDay));
-      suspect = null;
-    }
-    sourceIndexes.stream()
-        .map(curves::get)
-        .filter(curve -> curve.getChange() != null)
-        .forEach(curve -> resolveChange(curve, newResolution));
-  }
-
-  private static void resolveChange(DelayCurve curve, Resolution resolution) {
-    if (resolution.cause() == Resolution.Cause.FAULT) {
-      curve.declareFault();
-    } else if (resolution.source() != null || !curve.isDeclaredFaulty()) {
-      curve.acceptChange();
-    }
-  }
-
-  /** Sets {@code suspect}, and leaves the fit without its cells. */
-  private FaultSearch searchFaults(TriangleFit fit, int today) {
-    int firstOnsetDay =
-        Math.min(today - MAX_ONSET_AGE, suspect == null ? today : suspect.onset().day());
-    firstOnsetDay = Math.max(firstOnsetDay, Math.max(realDay + 1, getFirstDay(today)));
-    FaultSearch search = new FaultSearch(triangles, fit, firstOnsetDay, today);
-    Fault fault = search.findPlausibleFault();
-    Fault previous = suspect;
-    if (fault != null && previous != null && hasEnded(previous, fault, fit)) {
-      for (int source : previous.sourceIndexes()) {
-        curves.get(source).excludeCells(previous.onset(), fault.onset());
-      }
-      suspect = null;
-      fit.fitWithout(null);
-      return searchFaults(fit, today);
-    }
-    if (fault != null && !fault.equals(previous)) {
-      fit.fitWithout(fault);
-    }
-    suspect =
-        fault != null
-                && isSignificant(fault.sourceIndexes(), fault.onset()::containsCell, fit)
-                && !fault.sourceIndexes().stream()
-                    .allMatch(source -> ignoresExposureStep(source, fault.onset(), fit, today))
-            ? fault
-            : null;
-    if (suspect != null
-        && (previous == null || !previous.sourceIndexes().equals(suspect.sourceIndexes()))) {
-      suspectDay = today;
-    }
-    if (suspect == null && (fault != null || previous != null)) {
-      fit.fitWithout(null);
-    }
-    return Objects.equals(suspect, previous)
-        ? search
-        : new FaultSearch(triangles, fit, firstOnsetDay, today);
-  }
-
-  /**
-   * Returns whether {@code later} is only the return of the labels that {@code earlier} changed.
-   */
-  private boolean hasEnded(Fault earlier, Fault later, TriangleFit fit) {
-    return later.sourceIndexes().equals(earlier.sourceIndexes())
-        && earlier.sourceIndexes().stream()
-            .allMatch(source -> curves.get(source).getChange() == null)
-        && later.onset().day() > earlier.onset().day()
-        && !isSignificant(later.sourceIndexes(), later.onset()::containsCell, fit)
-        && isSignificant(
-            earlier.sourceIndexes(),
-            cell -> earlier.onset().containsCell(cell) && !later.onset().containsCell(cell),
-            fit);
-  }
-
-  /** Returns whether {@code fault} has become a change of its sources' curves, or one of fraud. */
-  private boolean settleSuspect(Fault fault, FaultSearch search, int today) {
-    boolean certain = search.computeProbability(fault) >= MIN_CERTAIN_PROBABILITY;
-    Resolution applicable =
-        resolution != null
-                && fault.onset().day() <= resolvedDay
-                && fault.sourceIndexes().stream()
-                    .map(this::getName)
-                    .anyMatch(resolution::concernsSource)
-            ? resolution
-            : null;
-    int age = today - fault.onset().day();
-    if (applicable != null
-        && applicable.cause() == Resolution.Cause.UNSTATED
-        && listExpectedSources().size() == 1
-        && age <= 2 * curves.get(fault.sourceIndexes().getFirst()).findMedianDelay()) {
-      // Slower labels still look like fewer ones, and neither a source nor the operator says which.
-      return false;
-    }
-    if (applicable != null
-        && !fault.onset().byReportDay()
-        && (applicable.cause() == Resolution.Cause.REAL
-            || (applicable.cause() == Resolution.Cause.UNSTATED && !certain))) {
-      realDay = resolvedDay;
-      return true;
-    }
-    // The next files of a weekly source may still make up for one that was short.
-    long reportDayCount =
-        fault.sourceIndexes().stream()
-            .flatMap(source -> selectCells(source, fault.onset()::containsCell).stream())
-            .map(cell -> cell.reportDay)
-            .distinct()
-            .count();
-    boolean lasting =
-        certain && today - suspectDay >= DelayCurve.RECENT_DAY_COUNT - 1 && reportDayCount > 2;
-    // After the longest delay no label can decide it, and the days before it are about to go.
-    if (applicable == null && !lasting && age < Math.max(MAX_ONSET_AGE, history.getMaxDelay())) {
-      return false;
-    }
-    for (int source : fault.sourceIndexes()) {
-      curves.get(source).openChange(fault.onset());
-      if (applicable != null) {
-        resolveChange(curves.get(source), applicable);
-      }
-    }
-    return true;
-  }
-
-  /** Returns whether the change at {@code onset} is only the start of a source that was added. */
-  private boolean isAddition(int source, Onset onset) {
-    return config.labelSources().get(source).startTime() != Times.NONE
-        && !curves.get(source).isDeclaredFaulty()
-        && selectCells(source, cell -> !onset.containsCell(cell)).stream()
-                .mapToDouble(cell -> cell.count)
-                .sum()
-            < MIN_FRAUD_COUNT;
-  }
-
-  /**
-   * The operator has declared this change by adding the source. Whether the source reports further
-   * fraud, or the same fraud sooner, shows only once its payments have all of their labels.
-   */
-  private void acceptAdditionIfMature(int source, int today) {
-    Onset onset = curves.get(source).getChange();
-    if (onset != null
-        && today - onset.day() >= history.getMaxDelay() + DelayCurve.RECENT_DAY_COUNT
-        && isAddition(source, onset)) {
-      curves.get(source).acceptChange();
-    }
-  }
-
-  /**
-   * Closes a change if the labels from some later onset on, or from its own, are the usual ones.
-   */
-  private void closeChangeIfUndone(int source, TriangleFit fit, int today) {
-    DelayCurve curve = curves.get(source);
-    Onset change = curve.getChange();
-    if (change == null) {
-      return;
-    }
-    List<Cell> cells = selectCells(source, change::containsCell);
-    List<Integer> others =
-        listExpectedSources().stream()
-            .filter(other -> curves.get(other).getChange() == null)
-            .toList();
-    Onset end = null;
-    double highestLogRatio = Discrepancy.MIN_LOG_RATIO;
-    for (int day = Math.max(change.day() + 1, today - MAX_ONSET_AGE); day < today; day++) {
-      // Without an unchanged source, the fit takes returning labels for a change of the level.
-      int lastDay = others.isEmpty() ? day - 1 : today;
-      IntToDoubleFunction getLevel = eventDay -> fit.getDailyLevel(Math.min(eventDay, lastDay));
-      for (Onset onset : List.of(new Onset(true, day), new Onset(false, day))) {
-        List<Cell> later = cells.stream().filter(onset::containsCell).toList();
-        Discrepancy usual = compareCells(later, curve, curve.getUsualRates(), getLevel);
-        double logRatio =
-            compareCells(later, curve, curve.getRates(), getLevel).computeLogRatio()
-                - usual.computeLogRatio();
-        if (logRatio > highestLogRatio && !usual.isMaterial() && isLevelShown(others, later)) {
-          highestLogRatio = logRatio;
-          end = onset;
-        }
-      }
-    }
-    Discrepancy whole = compareCells(cells, curve, curve.getUsualRates(), fit::getDailyLevel);
-    end =
-        !whole.isMaterial()
-                && whole.getExpectedCount() >= MIN_FRAUD_COUNT
-                && !curve.isDeclaredFaulty()
-            ? change
-            : end;
-    if (end != null) {
-      curve.closeChange(end);
-      fit.fitWithout(suspect);
-    }
-  }
-
-  /** A source whose labels return looks like a broken one during a surge, until another reports. */
-  private boolean isLevelShown(List<Integer> others, List<Cell> cells) {
-    int[] days =
-        cells.stream()
-            .filter(cell -> cell.count > 0)
-            .mapToInt(cell -> cell.eventDay)
-            .sorted()
-            .toArray();
-    int firstDay = days.length == 0 ? 0 : days[days.length / 2];
-    return others.isEmpty()
-        || others.stream()
-                .flatMap(other -> selectCells(other, cell -> cell.eventDay >= firstDay).stream())
-                .mapToDouble(cell -> cell.count)
-                .sum()
-            >= MIN_FRAUD_COUNT;
-  }
-
-  private void addFinding(int source, TriangleFit fit, boolean ambiguous) {
+  private void addFinding(int source, TriangleFit fit, ChangeResolver resolver, boolean ambiguous) {
+    Fault suspect = changes.suspect();
     DelayCurve curve = curves.get(source);
     Onset onset = curve.getChange();
     SourceFinding.Kind kind =
@@ -460,13 +208,13 @@ final class Nowcast {
       return;
     }
     double ratio =
-        compareCells(
-                selectCells(source, onset::containsCell),
+        Discrepancy.compareWithCurve(
+                triangles.get(source).selectCells(onset::containsCell),
                 curve,
                 curve.getUsualRates(),
                 fit::getDailyLevel)
             .getRatio();
-    if (isAddition(source, onset)) {
+    if (resolver.isAddition(source, onset)) {
       findings.add(
           new SourceFinding(
               source,
@@ -516,7 +264,7 @@ final class Nowcast {
     var cellsByDay =
         triangles.get(source).cells.stream().collect(Collectors.groupingBy(cell -> cell.eventDay));
     double level = 0;
-    int onsetDay = Objects.requireNonNull(suspect).onset().day();
+    int onsetDay = Objects.requireNonNull(changes.suspect()).onset().day();
     for (int firstDay = onsetDay; firstDay <= Math.max(onsetDay, today - 7); firstDay++) {
       List<List<Cell>> days =
           IntStream.range(firstDay, firstDay + 7)
@@ -528,56 +276,6 @@ final class Nowcast {
       level = Math.max(level, (count - 2 * Math.sqrt(count)) / (1 + exposure * totalRate));
     }
     return level;
-  }
-
-  private boolean isSignificant(
-      List<Integer> sourceIndexes, Predicate<Cell> isIncluded, TriangleFit fit) {
-    return sourceIndexes.stream()
-        .anyMatch(
-            source ->
-                Discrepancy.compute(
-                        selectCells(source, isIncluded),
-                        curves.get(source).getRates(),
-                        fit::getDailyLevel,
-                        cell -> cell.weight)
-                    .isSignificant());
-  }
-
-  /**
-   * Returns whether only the exposure has changed since the onset, and not the source's labels per
-   * payment, as when a segment is declined that it never reported.
-   */
-  private boolean ignoresExposureStep(int source, Onset onset, TriangleFit fit, int today) {
-    int day = onset.day() - DelayCurve.RECENT_DAY_COUNT;
-    IntToDoubleFunction getStep =
-        eventDay ->
-            mix.computeMeanExposure(source, eventDay) / mix.computeMeanExposure(source, day);
-    return Math.abs(StrictMath.log(getStep.applyAsDouble(today)))
-            > StrictMath.log(Discrepancy.MIN_FACTOR)
-        && !Discrepancy.compute(
-                selectCells(source, onset::containsCell),
-                curves.get(source).getRates(),
-                eventDay -> fit.getLevel(day) / getStep.applyAsDouble(eventDay),
-                cell -> cell.weight)
-            .isSignificant();
-  }
-
-  private static Discrepancy compareCells(
-      List<Cell> cells, DelayCurve curve, double[] rates, IntToDoubleFunction getLevel) {
-    double[] usualRates = curve.getUsualRates();
-    return Discrepancy.compute(
-        cells,
-        rates,
-        getLevel,
-        cell -> usualRates[cell.getLastDelay()] > 0 ? 1 / curve.getDispersion() : 0);
-  }
-
-  private List<Cell> selectCells(int source, Predicate<Cell> condition) {
-    return triangles.get(source).cells.stream().filter(condition).toList();
-  }
-
-  private boolean hasLabels(int source) {
-    return triangles.get(source).cells.stream().anyMatch(cell -> cell.count > 0);
   }
 
   private String getName(int source) {

@@ -202,12 +202,14 @@ final class RateEstimator {
     if (!(rates[0] > 0 && Double.isFinite(rates[1] * tolerance))) {
       return new Result(findings, null, measured, null);
     }
+    double rate = estimate.level() * Math.sqrt(rates[0] * rates[1]);
     DoubleSummaryStatistics recent = mix.summarizeRecentExposures();
     return new Result(
         findings,
         new LevelGuard.Support(
-            estimate.level() * rates[0] * recent.getMin() / tolerance,
-            estimate.level() * rates[1] * recent.getMax() * tolerance,
+            rate * recent.getMin(),
+            rate * recent.getMax(),
+            StrictMath.log(tolerance * Math.sqrt(rates[1] / rates[0])),
             mix.getModel()),
         measured,
         createInterval(

@@ -61,6 +61,22 @@ final class TriangleFit {
     Arrays.fill(weekdayFactors, 1);
   }
 
+  List<Triangle> getTriangles() {
+    return triangles;
+  }
+
+  List<DelayCurve> getCurves() {
+    return curves;
+  }
+
+  int getFirstDay() {
+    return firstDay;
+  }
+
+  int getToday() {
+    return today;
+  }
+
   /** Returns the level of {@code eventDay}, or of the nearest fitted day. */
   double getLevel(int eventDay) {
     return levels[Math.clamp(eventDay - firstDay, 0, levels.length - 1)];

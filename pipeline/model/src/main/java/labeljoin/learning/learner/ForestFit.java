@@ -104,7 +104,6 @@ final class ForestFit {
         new DevelopmentFactors(Arrays.stream(flaggedRows).mapToObj(rows::get).toList(), steps);
     MaturityModel maturity = new MaturityModel(rows, columns, flaggedRows, factors);
     exposures = maturity.computeExposures();
-    maturity.applyPostponedReports(sample, exposures);
     ExposureCheck.raiseContradicted(
         sample, rows, exposures, maturity.computeTimelessExposures(config));
     SourceMixCorrection sourceMix =

@@ -113,7 +113,7 @@ public final class DevelopmentFactors {
   }
 
   /** Returns whether the frauds that have completed the step span a week. */
-  boolean hasFullWeek(int step) {
+  private boolean hasFullWeek(int step) {
     LongSummaryStatistics times = closedTimes.get(step);
     return times.getCount() > 0 && times.getMax() - times.getMin() >= WEEK_MILLIS;
   }

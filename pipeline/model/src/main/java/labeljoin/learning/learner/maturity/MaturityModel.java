@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.learning.learner.sample.SampledRow;
-import labeljoin.learning.learner.sample.TrainingSample;
 import labeljoin.learning.learner.tree.Booster;
 import labeljoin.learning.learner.tree.Column;
 import labeljoin.learning.learner.tree.Observations;
@@ -71,79 +70,6 @@ public final class MaturityModel {
     return computeExposures(Booster.Scope.ALL_COLUMNS);
   }
 
-  /**
-   * Gives each step without a full week of history the weekly pattern that the step before implies.
-   *
-   * <p>A high early share may mean more reports at the step's first window, or fewer at its second,
-   * as for a payment whose second window closes just before a weekly file. The next step has those
-   * reports, but cannot show that yet. The fraud rate at the window between them tells which it is.
-   */
-  public void applyPostponedReports(TrainingSample sample, double[] exposures) {
-    for (int step = 1; step < factors.earlyShares.length; step++) {
-      if (factors.hasFullWeek(step) || !factors.hasHistory(step - 1)) {
-        continue;
-      }
-      int window = step;
-      double[] weights =
-          rows.stream()
-              .mapToDouble(
-                  row -> row.isEmitted(window) && !row.isDeclined() ? sample.getWeight(row) : 0)
-              .toArray();
-      double[] previousFactors = computeTimeFactors(step - 1);
-      double exponent = fitRateExponent(window, weights, previousFactors);
-      if (exponent == 0) {
-        continue;
-      }
-      double[] ownFactors = computeTimeFactors(step);
-      double weightSum = 0;
-      double factorSum = 0;
-      for (int row = 0; row < weights.length; row++) {
-        // The step's mean share is that of its closed rows, or else that of the prior.
-        if (!factors.hasHistory(step) || rows.get(row).getStage() > step) {
-          weightSum += weights[row];
-          factorSum += weights[row] * StrictMath.pow(previousFactors[row], exponent);
-        }
-      }
-      for (int row = 0; row < weights.length && factorSum > 0; row++) {
-        if (rows.get(row).getStage() <= step) {
-          double factor = StrictMath.pow(previousFactors[row] * ownFactors[row], exponent);
-          exposures[row] = Math.min(MAX_EXPOSURE, exposures[row] * factor * weightSum / factorSum);
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns the power of {@code timeFactors} to which the fraud rate at {@code window} is
-   * proportional, limited to {@code [-1, 0]}. It is the slope of a Poisson regression.
-   */
-  private double fitRateExponent(int window, double[] weights, double[] timeFactors) {
-    double[] logFactors = Arrays.stream(timeFactors).map(StrictMath::log).toArray();
-    double fraudCount = 0;
-    double fraudSum = 0;
-    for (int row = 0; row < weights.length; row++) {
-      if (weights[row] > 0 && rows.get(row).wasFraudAt(window)) {
-        fraudCount += weights[row];
-        fraudSum += weights[row] * logFactors[row];
-      }
-    }
-    double exponent = 0;
-    for (int iteration = 0; iteration < INTERCEPT_ITERATIONS && fraudCount > 0; iteration++) {
-      double[] moments = new double[3];
-      for (int row = 0; row < weights.length; row++) {
-        double weight = weights[row] * StrictMath.exp(exponent * logFactors[row]);
-        moments[0] += weight;
-        moments[1] += weight * logFactors[row];
-        moments[2] += weight * logFactors[row] * logFactors[row];
-      }
-      double mean = moments[1] / moments[0];
-      double variance = moments[2] / moments[0] - mean * mean;
-      double gradient = fraudSum - fraudCount * mean - exponent;
-      exponent = Math.clamp(exponent + gradient / (fraudCount * variance + 1), -1, 0);
-    }
-    return exponent;
-  }
-
   /** Returns exposures, by row, that depend on no particular period. */
   public double[] computeTimelessExposures(PipelineConfig config) {
     double[] exposures = computeExposures(Booster.Scope.WITHOUT_TIME);
@@ -204,19 +130,6 @@ public final class MaturityModel {
         factors.earlyShares[step],
         scope,
         pendingRows);
-  }
-
-  /** Returns, by row, the factor by which the splits on time change the step's early share. */
-  private double[] computeTimeFactors(int step) {
-    int[] allRows = IntStream.range(0, rows.size()).toArray();
-    double[] margins = fitEarlyShare(step, Booster.Scope.ALL_COLUMNS, allRows);
-    double[] timelessMargins = fitEarlyShare(step, Booster.Scope.WITHOUT_TIME, allRows);
-    return Arrays.stream(allRows)
-        .mapToDouble(
-            row ->
-                Observations.computeSigmoid(margins[row])
-                    / Observations.computeSigmoid(timelessMargins[row]))
-        .toArray();
   }
 
   /**

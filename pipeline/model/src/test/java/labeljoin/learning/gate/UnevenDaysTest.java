@@ -1,0 +1,41 @@
+package labeljoin.learning.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Honest days with uneven labels, which the scenario matrix does not have. */
+class UnevenDaysTest {
+  private static void assertLevelStays(GateDriver.LabelFactor labelFactor) {
+    GateDriver driver = new GateDriver(1, 30_000);
+    driver.labelFactor = labelFactor;
+    driver.playRound(100, 1, 1);
+    for (int day = 0; day < 7; day++) {
+      assertThat(driver.playRound(1, 1, 1).warnings()).isEmpty();
+      assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
+    }
+  }
+
+  @Test
+  void moreFraudOnWeekendsKeepsTheLevel() {
+    assertLevelStays((_, eventDay, _) -> eventDay % 7 < 2 ? 1.55 : 0.78);
+  }
+
+  @Test
+  void aBacklogThatIsReportedOverSeveralWeekdaysKeepsTheLevel() {
+    double[] factors = {1.6, 1.4, 1, 1, 0.8, 0.6, 0.6};
+    assertLevelStays(
+        (source, _, labelDay) -> source == GateDriver.ISSUER ? factors[labelDay % 7] : 1);
+  }
+
+  @Test
+  void aShortDayThatTheNextMakesUpForLeavesNoFinding() {
+    GateDriver driver = new GateDriver(1, 30_000);
+    driver.labelFactor =
+        (source, _, labelDay) ->
+            source != GateDriver.ISSUER ? 1 : labelDay == 100 ? 0.1 : labelDay == 101 ? 1.9 : 1;
+    driver.playRound(100, 1, 1);
+    driver.playRound(1, 1, 1);
+    assertThat(driver.playDays(5, 1, 1)).flatExtracting(Verdict::warnings).isEmpty();
+  }
+}
