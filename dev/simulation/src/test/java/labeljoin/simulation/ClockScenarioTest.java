@@ -449,25 +449,37 @@ class ClockScenarioTest {
         .allMatch(manifest -> manifest.effectiveFrom() < simulator.getEventTime() + TIMEOUT_MILLIS);
   }
 
+  /** The outage is no step of the clock. But the scorer may have missed a longer retention. */
   @Test
   void anExpiredPaymentIsInvalidLongAfterTheNewestCut() {
+    long expiredTime = simulator.getEventTime() - 180 * DAY_MILLIS - 5000;
     listMachines(node -> !node.hasRole(Role.SCORER)).forEach(SimulatedMachine::kill);
     simulator.runForMillis(StepVerifier.MAX_REBOOT_MILLIS + 60_000);
     String scorerId = listRunningScorers().getFirst().getId();
 
-    for (int restartCount = 0; restartCount < 2; restartCount++) {
-      ScoreRequest request =
-          new ScoreRequest(
-              "old", simulator.getEventTime() - 180 * DAY_MILLIS - 5000, "m", Map.of(), 0);
-      assertThatThrownBy(
-              () ->
-                  simulator.await(cluster.score(scorerId, request, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
-          .isInstanceOfSatisfying(
-              ServiceException.class,
-              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
-      cluster.start(scorerId);
-      simulator.runForMillis(10_000);
-    }
+    long recentlyExpiredTime = simulator.getEventTime() - 180 * DAY_MILLIS - 5000;
+    String unconfirmed = "no controller confirms this scorer's retention";
+    assertRefused(scorerId, expiredTime, ErrorCode.INVALID_ARGUMENT, "older than the retention");
+    assertRefused(scorerId, recentlyExpiredTime, ErrorCode.UNAVAILABLE, unconfirmed);
+
+    // A restarted scorer knows no cut.
+    cluster.start(scorerId);
+    simulator.runForMillis(10_000);
+    assertRefused(scorerId, expiredTime, ErrorCode.UNAVAILABLE, unconfirmed);
+
+    startMachines(node -> !node.hasRole(Role.SCORER));
+    cluster.flush();
+    assertRefused(
+        scorerId, recentlyExpiredTime, ErrorCode.INVALID_ARGUMENT, "older than the retention");
+  }
+
+  private void assertRefused(String scorerId, long eventTime, ErrorCode code, String message) {
+    ScoreRequest request = new ScoreRequest("old", eventTime, "m", Map.of(), 0);
+    assertThatThrownBy(
+            () -> simulator.await(cluster.score(scorerId, request, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            ServiceException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));
   }
 
   @Test
