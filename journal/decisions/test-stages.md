@@ -42,6 +42,9 @@ The whole stage needs 4,560 s of CPU time, which is 143 s on 32 cores. From the 
 On 2 cores of a machine with a load of 60 to 1,100, one run of the unit stage passed all 2,980 tests in 48:41: 7:35 for `lint`, 16:56 for `short`, and 24:00 for `long`.
 `short` then had one test thread. Since that run, a machine of up to 6 cores gives each module all of them.
 
+One run of the system stage on 2 cores, without lint, took 48:36, and 2 of its 254 tests failed. Neither depended on the cores: `RollbackTest` expected 401 where the rule had become 503, and the agent of `RoleIsolationTest` named a class that had moved.
+Each passed alone on 2 cores after its fix.
+
 ## Failures by chance
 
 | Test | Cause | How it was shown | Fix |
