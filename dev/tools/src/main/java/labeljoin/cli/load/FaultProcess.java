@@ -62,7 +62,10 @@ final class FaultProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    // After the process has ended, onExit would wait for any other that has reused its pid.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
