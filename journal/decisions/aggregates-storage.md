@@ -119,6 +119,17 @@ With 20 million cards at 80,000/s on 32 cores, 99.5% of the replies lacked value
 The first guess, that the threads were only a third busy and so not the limit, was wrong: they were 67 to 97% busy. The pacing of compactions was a cause only in that it left more runs.
 The changes were measured together, except for the merges.
 
+The scaled workload has 6 million cards at 30,000/s, on 12 cores of a busy machine, with heaps of 2.4 GB. The runs were single and did not alternate, and the first two had very different neighbours.
+
+| Version and fault | History imported and applied | Replies without values | `on_time_share` | `aggregates`, µs |
+|---|---|---|---|---|
+| f3bd67ba | 148 s | 23% | 29% | 74 |
+| All changes but that of the merges | 125 s, beside 300 other nodes | None | 85% | 52 |
+| The same with 3 million cards, and a kill | 41 s | 0.3%, all while the restart saturated the cores | 86% | 37 |
+| All changes, and a pause of 10 s | 81 s | 0.1%, all on the paused node in the 2 s after it resumed | 92% | 53 |
+
+`bench` attributed most late replies of these runs to a lack of cores, so they say nothing about 99.9%.
+
 A flood of 180,000 payments a second with new keys ran for 45 s, on three nodes with four cores and heaps of 512 MiB. Then 2,000 a second followed for 45 s. One run each:
 
 | Version | Replies with values in the flood | After it |
