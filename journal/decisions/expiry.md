@@ -63,3 +63,8 @@ With a `retention` below 1.5 times the longest window, the learner has at worst 
 
 An expired prediction that has had a label still counts, so a redelivered event is held and labels no later use. Nothing is known of one that never had a label: its
 first event goes to the next use if it is dated within those 2 days before that. So send `event_time` if ids are reused.
+
+## A listing of versions that expire
+
+In simulator seed 4741004, version 33 expired between two pages of `GET /v1/models`, and the reply had 32 and then 34. Each page starts at the oldest retained version, which is right only for the first.
+A later page that does not continue from the previous one now fails the reply (`ManifestPagesTest`).

@@ -3,6 +3,7 @@ package labeljoin.learning.serving;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import labeljoin.core.ServiceException;
 import labeljoin.core.join.Pages;
 import labeljoin.core.model.Manifest;
 
@@ -16,6 +17,7 @@ final class ManifestPages implements Pages<Manifest> {
   private final VersionReader reader;
   private final Supplier<CompletableFuture<ModelSchedule>> freshSchedule;
   private volatile int afterVersion;
+  private volatile boolean hasReadPage;
   private volatile boolean finished;
 
   ManifestPages(
@@ -38,10 +40,20 @@ final class ManifestPages implements Pages<Manifest> {
         .thenApply(
             versions -> {
               if (!versions.isEmpty()) {
+                checkContinuity(versions.getFirst().manifest());
+                hasReadPage = true;
                 afterVersion = versions.getLast().getNumber();
               }
               return versions.stream().map(PublishedVersion::manifest).toList();
             });
+  }
+
+  /** A listing starts at the oldest retained version, but only a restore may leave a later gap. */
+  private void checkContinuity(Manifest next) {
+    if (hasReadPage && next.parentVersion() > afterVersion) {
+      throw ServiceException.unavailable(
+          "version " + (afterVersion + 1) + " expired while the versions were listed; retry");
+    }
   }
 
   private CompletableFuture<List<PublishedVersion>> readLocalVersions(Throwable controllerFailure) {
