@@ -117,7 +117,7 @@ public final class NodeProcess implements AutoCloseable {
     PeerNetwork network =
         new PeerNetwork(
             cluster, boundSelf, tls, Math.clamp(processorCount / 3, 1, 4), metrics, guard);
-    guard.checkCoordinators(network);
+    guard.checkCoordinators(network, claim.isUpgrade());
     claim.markRelease();
     guard.getExitReason().thenAccept(onRefusal);
     FirstStartCheck firstStartCheck =

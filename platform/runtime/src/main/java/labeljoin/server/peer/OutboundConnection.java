@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.config.NodeSpec;
@@ -200,7 +201,11 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
             refusal.protocolVersions() == null
                 || !refusal.protocolVersions().overlapsRange(policy.getProtocolVersions());
         refusalReason = refusal.message();
-        policy.onAnswer(peer.id(), new ServiceException(refusal.code(), refusal.message()));
+        if (hasOtherProtocolVersion && refusal.code() == ErrorCode.CONFLICT) {
+          policy.onOtherRelease(peer.id());
+        } else {
+          policy.onAnswer(peer.id(), new ServiceException(refusal.code(), refusal.message()));
+        }
         close();
         return;
       } else if (!accepted) {

@@ -295,14 +295,18 @@ public final class PeerNetwork implements Network, AutoCloseable {
         MAX_BUFFERED_BYTES);
   }
 
-  /** Contacts a node, so that the policy learns its answer. A node that is down gives false. */
-  public CompletableFuture<Boolean> runsOtherRelease(String nodeId, EventLoop replyLoop) {
+  /**
+   * Contacts a node, so that the policy learns its answer. A node that is down, or does not answer
+   * within {@code timeoutMillis}, gives false.
+   */
+  public CompletableFuture<Boolean> runsOtherRelease(
+      String nodeId, long timeoutMillis, EventLoop replyLoop) {
     if (nodeId.equals(self.id())) {
       return CompletableFuture.completedFuture(false);
     }
     OutboundConnection connection = connect(new Route(nodeId, GREET.trafficClass()));
     PendingCall<Endpoint.Empty> call = new PendingCall<>(GREET.replyType(), replyLoop);
-    connection.send(GREET, Endpoint.Empty.INSTANCE, CONNECT_TIMEOUT_MILLIS, call);
+    connection.send(GREET, Endpoint.Empty.INSTANCE, timeoutMillis, call);
     return call.getResult()
         .handle(
             (_, _) -> {

@@ -47,8 +47,10 @@ public interface PeerPolicy {
 
   /**
    * Reports that a node has accepted a connection, or has refused one: with {@code CONFLICT} for
-   * other constants or another release, and with {@code FORBIDDEN} since this node was removed or
-   * replaced.
+   * other constants, and with {@code FORBIDDEN} since this node was removed or replaced.
    */
   default void onAnswer(String nodeId, @Nullable ServiceException refusal) {}
+
+  /** Reports that a node has refused a connection for its protocol version. */
+  default void onOtherRelease(String nodeId) {}
 }

@@ -382,18 +382,26 @@ public class PeerNetworkTest {
                   : new Frames.Failure(ErrorCode.CONFLICT, "refused", ProtocolVersions.SUPPORTED));
       byte[] bytes = ByteBufUtil.getBytes(frame);
       frame.release();
-      // The greeting's timeout runs on this loop, so it cannot pass before the refusal is read.
-      CompletableFuture<Void> refusalRead = new CompletableFuture<>();
-      clientLoop.execute(refusalRead::join);
-      CompletableFuture<Boolean> result = start("a", 0).runsOtherRelease("n2", clientLoop);
+      CompletableFuture<String> reportedNodeId = new CompletableFuture<>();
+      PeerPolicy policy =
+          new PeerPolicy() {
+            @Override
+            public void checkSender(String nodeId) {}
+
+            @Override
+            public void onOtherRelease(String nodeId) {
+              reportedNodeId.complete(nodeId);
+            }
+          };
+      CompletableFuture<Boolean> result =
+          startWithPolicy(0, policy).runsOtherRelease("n2", TIMEOUT_MILLIS, clientLoop);
 
       try (Socket socket = server.accept()) {
         socket.getOutputStream().write(bytes);
         socket.getInputStream().readAllBytes();
-      } finally {
-        refusalRead.complete(null);
       }
       assertThat(result.join()).isEqualTo(expected);
+      assertThat(reportedNodeId.getNow(null)).isEqualTo(expected ? "n2" : null);
     }
   }
 

@@ -67,6 +67,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Owner markedOwner;
   private final Map<String, Disk> unmarkedDisksByFile = new TreeMap<>();
   private final List<FileLock> locks = new ArrayList<>();
+  private boolean isUpgrade;
 
   private DataDirectory(Path path, Path identityPath, Owner owner) {
     this.identityPath = identityPath;
@@ -121,6 +122,11 @@ public final class DataDirectory implements AutoCloseable {
             "nothing was changed, since " + identity.statePath() + " lacks no position");
       }
     }
+  }
+
+  /** Returns whether a directory had an owner, but not the mark of {@link #markRelease}. */
+  public boolean isUpgrade() {
+    return isUpgrade;
   }
 
   /** Locks earlier releases out. Call it before any component writes. */
@@ -278,6 +284,7 @@ public final class DataDirectory implements AutoCloseable {
       ownedDisk.writeAtomically(name, ENVELOPE.encode(owner));
       return;
     }
+    isUpgrade = true;
     String actualNodeId = actual.nodeId.replace(RELEASE_SUFFIX, "").replace(RELEASE_031_SUFFIX, "");
     if (!owner.equals(new Owner(actual.clusterId, actualNodeId))) {
       throw ServiceException.invalid(

@@ -44,6 +44,13 @@ public final class IdentityGuard implements PeerPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityGuard.class);
   private static final String CONSTANTS_FILE = "constants";
   private static final Envelope ENVELOPE = new Envelope("LJCN", 1);
+  private static final long GREETING_TIMEOUT_MILLIS = 1000;
+
+  /**
+   * After this check the earlier release cannot open the data, so a slow coordinator must not count
+   * as down. A connection that stays silent for about 5 s fails sooner.
+   */
+  private static final long UPGRADE_GREETING_TIMEOUT_MILLIS = 30_000;
 
   private final IdentityDirectory directory;
   private final NodeSpec self;
@@ -56,7 +63,7 @@ public final class IdentityGuard implements PeerPolicy {
   private final ProtocolGuard protocol;
   private final EventLoop loop = new ThreadLoop("identity", true, ProcessContext::halt);
 
-  /** How each coordinator's constants differed at the last contact, or "". Used on the loop. */
+  /** Each coordinator's conflict at the last contact, with its remedy, or "". Used on the loop. */
   private final Map<String, String> conflictsByNodeId = new TreeMap<>();
 
   /** False until every coordinator has had the time to answer once. Used on the loop. */
@@ -112,24 +119,37 @@ public final class IdentityGuard implements PeerPolicy {
   }
 
   /**
-   * Asks the coordinators that are up, before any component has touched the data. It blocks for up
-   * to 2 s.
+   * Asks the coordinators that are up, before any component has touched the data. It blocks until
+   * each has answered or timed out.
+   *
+   * @param isUpgrade whether an earlier release ran on this node's data last
    */
-  public void checkCoordinators(PeerNetwork network) {
+  public void checkCoordinators(PeerNetwork network, boolean isUpgrade) {
+    long timeoutMillis = isUpgrade ? UPGRADE_GREETING_TIMEOUT_MILLIS : GREETING_TIMEOUT_MILLIS;
     replacedNodes.listNodes().forEach(network::addNode);
     List<CompletableFuture<Boolean>> checks =
-        coordinatorIds.stream().map(nodeId -> network.runsOtherRelease(nodeId, loop)).toList();
+        coordinatorIds.stream()
+            .map(nodeId -> network.runsOtherRelease(nodeId, timeoutMillis, loop))
+            .toList();
     for (int index = 0; index < checks.size(); index++) {
       if (checks.get(index).join()) {
-        throw ServiceException.invalid(
-            "node %s runs another release, which cannot be in one cluster with this one. After `labeljoin upgrade finalize`, start this node with that release. To upgrade from a release before 0.4: Stop every node, and then start each with the newer release"
-                .formatted(coordinatorIds.get(index)));
+        throw ServiceException.invalid(describeOtherRelease(coordinatorIds.get(index)));
       }
     }
-    CompletableFuture.runAsync(this::judgeConflicts, loop).join();
+    startJudging();
     if (exitReason.isDone()) {
       throw ServiceException.invalid(exitReason.join());
     }
+  }
+
+  /** From now on, refusals by the coordinators can complete {@link #getExitReason}. */
+  void startJudging() {
+    CompletableFuture.runAsync(this::judgeConflicts, loop).join();
+  }
+
+  private static String describeOtherRelease(String nodeId) {
+    return "node %s runs another release, which cannot be in one cluster with this one. After `labeljoin upgrade finalize`, start this node with that release. To upgrade from a release before 0.4: Stop every node, and then start each with the newer release"
+        .formatted(nodeId);
   }
 
   /**
@@ -218,14 +238,29 @@ public final class IdentityGuard implements PeerPolicy {
         () -> {
           if (refusal != null && refusal.getCode() == ErrorCode.FORBIDDEN) {
             handleRemoval(refusal.getMessage());
-          } else if (coordinatorIds.contains(nodeId)
-              && (refusal == null || refusal.getCode() == ErrorCode.CONFLICT)) {
-            conflictsByNodeId.put(nodeId, refusal == null ? "" : refusal.getMessage());
-            if (isJudging) {
-              judgeConflicts();
-            }
+          } else if (refusal == null) {
+            recordConflict(nodeId, "");
+          } else if (refusal.getCode() == ErrorCode.CONFLICT) {
+            recordConflict(
+                nodeId,
+                refusal.getMessage()
+                    + "; restore the file that was changed, as `labeljoin init` wrote it");
           }
         });
+  }
+
+  @Override
+  public void onOtherRelease(String nodeId) {
+    loop.execute(() -> recordConflict(nodeId, describeOtherRelease(nodeId)));
+  }
+
+  private void recordConflict(String nodeId, String reason) {
+    if (coordinatorIds.contains(nodeId)) {
+      conflictsByNodeId.put(nodeId, reason);
+      if (isJudging) {
+        judgeConflicts();
+      }
+    }
   }
 
   /**
@@ -239,9 +274,7 @@ public final class IdentityGuard implements PeerPolicy {
         conflictsByNodeId.values().stream().filter(reason -> !reason.isEmpty()).toList();
     if (conflicts.size()
         > (hasStoredConstants ? coordinatorIds.size() : conflictsByNodeId.size()) / 2) {
-      exitReason.complete(
-          conflicts.getFirst()
-              + "; restore the file that was changed, as `labeljoin init` wrote it");
+      exitReason.complete(conflicts.getFirst());
     }
   }
 

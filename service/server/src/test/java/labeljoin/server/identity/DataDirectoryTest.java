@@ -87,6 +87,25 @@ class DataDirectoryTest {
   }
 
   @Test
+  void onlyTheFirstStartOnAnEarlierReleasesDirectoryIsAnUpgrade() throws IOException {
+    assertThat(claimAndMarkRelease()).as("an empty directory").isFalse();
+    Files.write(
+        dataPath.resolve("owner"),
+        OWNER_ENVELOPE.encode(new Owner("cluster", "n1 (release 0.3.1 or later)")));
+    assertThat(claimAndMarkRelease()).isTrue();
+    assertThat(claimAndMarkRelease()).as("the second start").isFalse();
+  }
+
+  /** Returns {@link DataDirectory#isUpgrade}. */
+  private boolean claimAndMarkRelease() throws IOException {
+    try (DataDirectory directory =
+        DataDirectory.claim(dataPath, null, root.resolve("identity"), "cluster", "n1")) {
+      directory.markRelease();
+      return directory.isUpgrade();
+    }
+  }
+
+  @Test
   void refusesTheDirectoryOfALaterRelease() throws IOException {
     claimAndRelease(dataPath, null);
     Path file = dataPath.resolve("owner");
