@@ -46,14 +46,14 @@ The matrix now also has one source, a policy, a null feature and a signal that o
 | Runs with a day off by over 1.6 | 10 | 7 |
 | Real changes followed within 7 days | 19 of 25 | 21 of 25 |
 
-## Open
+## Open after those seeds
 
 - The targets with declarations, 5% and no run above 1.6, are missed. Most skewed runs are pilots.
 - After an import, a pilot's unmatched labels were a finding for weeks, which held 16 days of seed 2047 and 19 of seed 2039. A [later check](../runs/check-0.4-gate-plain-traffic.md) fixed that.
 - Seeds 2026 and 2050 have a false `feed_changed` for 24 and 12 days. Both have a large merchant and repeated reports.
 - With one source, a real change without a statement is held where the learner follows it. In seed 2025, a statement during a pilot did not end that.
 - Where a policy declines overfitted scores, the learner's ratio stays near 1.3 (seed 39). The gate measures approved payments only.
-- The gate has about 4,850 lines and 86 constants, against 3,667 and 71 in release 0.3.1.
+- The gate has more lines and constants than in release 0.3.1; [learner-corrections.md](learner-corrections.md) has the counts.
 - The learner's fits are 80% of a run's CPU time, so neither the matrix nor `CalendarTrafficTest` became cheaper.
 
 ## A contradicted candidate is corrected toward the estimate
@@ -89,3 +89,27 @@ The last column is of a variant that lacked the second scale of the delay prior,
 **Wrong guess.** I expected the gain from averaging two estimates, as an offline mix of their errors suggested. Nearly all of it came from the candidates outside the tolerance.
 
 **A cold pilot cannot meet the target.** By day 14 it has about 12 fraud labels, whose sampling error alone is 29%. About one run in 19 draws one. A risky merchant's first day is 0.69 by arithmetic, with one round a day, and any further error takes it beyond 1.6.
+
+## Fresh seeds, from 3001
+
+These ran once, on the final code and with the learner's feedback. Nothing was changed afterwards.
+
+| Target | Result | |
+|---|---|---|
+| With declarations, at most 5% of days off by over 1.25 | 8.0%, on 50 seeds | Missed |
+| With them, no run off by over 1.6 | 3 | Missed |
+| Without, at most 12% | 10.0% | Met |
+| Without, each run over 1.6 has a warning that names a cause | 5 of 5 | Met |
+| A single broken feed stays within 0.9 to 1.15 | 0.91 to 1.06, for six faults on seeds 3101 to 3106 | Met |
+| A real change is followed within 7 days | 3 and 5 days alone. In the matrix, 20 of 23 with declarations and 16 of 23 without. The others have one source, or a fault on a young cluster (10 days) | Missed for those |
+| With one feature null, 0.8 to 1.25 | 1.02 to 1.07, for four features of `FeatureFaultRun` on seed 3201 | Met |
+| Average precision of `replay` is at least LightGBM's less 0.01 | Bank Marketing 0.649 for 0.652, the claims 0.224 for 0.226, ULB 0.808 for 0.785. LightGBM's are the earlier runs. The handbook was not run again | Met where run |
+
+The gate before these changes finished 21 of the declared seeds. It had 12.2% of their days off, against 9.5% now, and 2 runs over 1.6, against 3.
+
+`CalendarLoad` played seeds 3001 to 3005 with declarations on clusters of three processes, at speed 14,400, up to three at once on 4 cores. 6 of 220 judged days were off by over 1.25, against 5 in memory. The extremes were 0.68 and 1.29.
+
+Two runs have 71 of the 192 declared days that were off, and show what remains:
+
+- **Seed 3012.** The only source has a declared fault while the fraud rate drifts upward. The level from before the fault was already low, and stays so.
+- **Seed 3042.** A source's labels match nothing, and a large merchant is outside its coverage. The one factor that repairs the other payments doubles that merchant too, to 1.3 overall. The learner still trains on a faulty source's missing labels, and a factor for each coverage was not built.
