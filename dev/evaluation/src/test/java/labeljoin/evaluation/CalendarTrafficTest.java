@@ -242,4 +242,14 @@ class CalendarTrafficTest {
         day -> assertThat(day.overallRatio()).isBetween(0.6, 1.6),
         new Case("WEEKLY_CYCLE WORKING_DAYS PILOT MERCHANT_LEAVES POLICY", 2021, 14, 17, 17, true));
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-18: the factor for a faulty source also raises a merchant that it omits",
+      withExceptions = AssertionError.class)
+  void isCalibratedWhileAFaultySourceOmitsALargeMerchant() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.8, 1.25),
+        new Case("HISTORY WEEKLY_CYCLE MERCHANT_JOINS ISSUER_UNMATCHED", 3042, 32, 33, 33, true));
+  }
 }
