@@ -113,6 +113,41 @@ class StaleScheduleTest {
     assertThat(awaitReply(cluster.score(scorerId, payment, 25))).isCompletedWithValue(first);
   }
 
+  /** Zone a loses the newest versions, zone b has missed them, and zone c is paused. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aScorerOnAnOlderDiskDoesNotConfirmASchedule(boolean reboots) {
+    List<SimulatedMachine> rolledBack = listScorers("a");
+    List<SimulatedMachine> lagging = listScorers("b");
+    List<SimulatedMachine> current = listScorers("c");
+    var snapshots = rolledBack.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    lagging.forEach(SimulatedMachine::kill);
+    scenario.waitForNewModel();
+    scenario.waitForNewModel();
+    simulator.runForMillis(5000);
+    ScoreRequest payment = createPayment();
+    ScoreReply first =
+        awaitReply(cluster.score(current.getFirst().getId(), payment, 5000)).resultNow();
+    scenario.clients.stop();
+    scenario.listMachines(node -> !node.hasRole(Role.SCORER)).forEach(SimulatedMachine::kill);
+    current.forEach(machine -> machine.setPaused(true));
+    rolledBack.forEach(reboots ? SimulatedMachine::losePower : SimulatedMachine::kill);
+    for (int index = 0; index < rolledBack.size(); index++) {
+      rolledBack.get(index).getDisk().restoreSnapshot(snapshots.get(index));
+      cluster.start(rolledBack.get(index).getId());
+    }
+    lagging.forEach(machine -> cluster.start(machine.getId()));
+    simulator.runForMillis(2 * HORIZON_MILLIS);
+    String laggingId = lagging.getFirst().getId();
+
+    assertFails(cluster.score(laggingId, payment, 5000), ErrorCode.UNAVAILABLE);
+    assertFails(cluster.score(rolledBack.getFirst().getId(), payment, 5000), ErrorCode.UNAVAILABLE);
+
+    current.forEach(machine -> machine.setPaused(false));
+    simulator.runForMillis(5000);
+    assertThat(awaitReply(cluster.score(laggingId, payment, 5000))).isCompletedWithValue(first);
+  }
+
   @Test
   void anUnknownVersionIsNotFoundWhileAllOtherRolesAreDown() {
     scenario.listMachines(node -> !node.hasRole(Role.SCORER)).forEach(SimulatedMachine::kill);
@@ -123,6 +158,10 @@ class StaleScheduleTest {
         cluster.call(scorerId, 5000, scorer -> scorer.services().models().loadVersion(number)),
         ErrorCode.NOT_FOUND);
     assertFails(readArtifact(number), ErrorCode.NOT_FOUND);
+  }
+
+  private List<SimulatedMachine> listScorers(String zone) {
+    return scenario.listMachines(node -> node.hasRole(Role.SCORER) && node.zone().equals(zone));
   }
 
   private CompletableFuture<byte[]> readArtifact(int number) {

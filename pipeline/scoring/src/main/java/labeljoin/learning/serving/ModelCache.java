@@ -23,7 +23,6 @@ import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.serving.ServingProtocol.PollReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,7 +312,7 @@ public final class ModelCache implements ServedModels {
   /** A version that is not effective yet may get another time, if only this scorer has it. */
   private CompletableFuture<ModelSchedule> collectFinalSchedule() {
     return refresh()
-        .thenComposeAsync(_ -> gossip.collectSchedule(PollReply::recovered), gossipLoop)
+        .thenComposeAsync(_ -> gossip.collectSchedule(), gossipLoop)
         .thenApply(
             schedule -> {
               if (schedule.getNewestEffectiveFrom() > clusterClock.getLatestPossibleTime()) {

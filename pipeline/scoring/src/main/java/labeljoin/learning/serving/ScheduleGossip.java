@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
@@ -48,6 +47,10 @@ final class ScheduleGossip {
     void onFresh();
   }
 
+  /** The newest version of a recovered schedule. A restart whose disk has it has lost none. */
+  record RecoveredPosition(int newestVersion, long effectiveFrom) {}
+
+  private static final String POSITION_NAME = "schedule-position";
   private static final long POLL_PERIOD_MILLIS = 300;
   private static final long MIN_POLL_GAP_MILLIS = 20;
   private static final long GRACE_MILLIS = 200;
@@ -70,6 +73,7 @@ final class ScheduleGossip {
   private volatile long completeUntil = Times.NONE;
 
   private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(true);
+  private @Nullable RecoveredPosition recoveredPosition;
   private long nextPollMillis = Long.MIN_VALUE;
   private long roundCount;
 
@@ -94,6 +98,7 @@ final class ScheduleGossip {
     this.listener = listener;
     random = context.createRandom();
     freshness = new Lease(context.getClock(), ModelSchedule.FRESHNESS_MILLIS);
+    recoveredPosition = context.getRuntimeStore().readValue(POSITION_NAME, RecoveredPosition.class);
   }
 
   /** Starts to poll and to answer. Call it on the loop, after the stored schedule was merged. */
@@ -118,6 +123,7 @@ final class ScheduleGossip {
 
   /** An idle scorer skips every other round, which still keeps it fresh. */
   private void pollIfDue() {
+    saveRecoveredPosition();
     if (active || !freshness.isValidAfter(2 * POLL_PERIOD_MILLIS)) {
       pollPeers();
     }
@@ -131,18 +137,38 @@ final class ScheduleGossip {
 
   /**
    * Returns whether a controller, or every group peer in one round, has given this process its
-   * schedule. Until then, the peers that answer may have lost or missed the same versions.
+   * schedule, or it has all that the machine's last process had recovered. Until then, the peers
+   * that answer may have lost or missed the same versions.
    */
   private boolean isScheduleRecovered() {
-    return groupMerged || state.get(ServingProtocol.SCHEDULE) != null;
+    return groupMerged || state.get(ServingProtocol.SCHEDULE) != null || hasRecoveredPosition();
+  }
+
+  private boolean hasRecoveredPosition() {
+    return recoveredPosition != null
+        && (recoveredPosition.newestVersion() == 0
+            || schedule.supersedes(
+                recoveredPosition.newestVersion(), recoveredPosition.effectiveFrom() - 1));
+  }
+
+  /** Call it before any peer or controller can learn that this scorer has the schedule. */
+  private void saveRecoveredPosition() {
+    RecoveredPosition position =
+        new RecoveredPosition(schedule.getNewestNumber(), schedule.getNewestEffectiveFrom());
+    if (isScheduleRecovered()
+        && !position.equals(recoveredPosition)
+        && (recoveredPosition == null || hasRecoveredPosition())) {
+      context.getRuntimeStore().writeValue(POSITION_NAME, position);
+      recoveredPosition = position;
+    }
   }
 
   /**
    * Returns a schedule that no version that has served is newer than. Scorers of two zones have
    * each such version, so this polls every scorer, and fails with {@code UNAVAILABLE} if two zones
-   * have one that does not answer, or whose reply is not {@code conclusive}.
+   * have one that does not answer, or has not recovered its schedule.
    */
-  CompletableFuture<ModelSchedule> collectSchedule(Predicate<PollReply> conclusive) {
+  CompletableFuture<ModelSchedule> collectSchedule() {
     long startTime = context.getClusterClock().getEventTime();
     List<NodeSpec> scorers =
         state.getMembership().getMembers(Role.SCORER).stream().map(Member::spec).toList();
@@ -158,7 +184,7 @@ final class ScheduleGossip {
                   reply -> {
                     Optional.ofNullable(reply.schedule()).ifPresent(this::merge);
                     silentIds.remove(scorer.id());
-                    uncertain.removeIf(other -> other.equals(scorer) && conclusive.test(reply));
+                    uncertain.removeIf(other -> other.equals(scorer) && reply.recovered());
                     if (silentIds.isEmpty()
                         || uncertain.stream().map(NodeSpec::zone).distinct().count() <= 1) {
                       completeUntil = Math.max(completeUntil, startTime);
@@ -190,7 +216,7 @@ final class ScheduleGossip {
     return loop.submit(
             () -> {
               if (confirmation.isDone()) {
-                confirmation = collectSchedule(_ -> true);
+                confirmation = collectSchedule();
               }
               return confirmation;
             })
@@ -221,6 +247,7 @@ final class ScheduleGossip {
   void merge(ModelSchedule other) {
     if (other.supersedes(schedule.getNewestNumber(), schedule.getNewestEffectiveFrom())) {
       schedule = other;
+      saveRecoveredPosition();
       listener.onSchedule(other);
     }
   }
