@@ -70,7 +70,9 @@ def run_reported(
     try:
         run(report)
     except CheckAbortedError as error:
-        report.add_violation("aborted", str(error))
+        # A failure to stop the cluster must not hide the error that preceded it.
+        earlier = f"; it followed {error.__context__!r}" if error.__context__ else ""
+        report.add_violation("aborted", f"{error}{earlier}")
     if expected_violations:
         if not report.violation_counts.keys() & expected_violations:
             report.log(f"FAILED: none of {expected_violations} detected the planted fault; files are in {directory}")
