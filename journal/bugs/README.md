@@ -136,6 +136,7 @@ Design: [expiry](../decisions/expiry.md).
 - [core-34 = clients-43: after an outage, an acknowledged label was in no call](0.3.1/core-34-label-vanishes-after-outage.md)
 - [erasure-1: a frontier that stood still delayed the erasure](0.3.1/erasure-1-stalled-frontier-delays-erasure.md)
 - [erasure-4: a file with backfilled records was erased at the edge of the deadline](0.3.1/erasure-4-backfilled-file-erased-late.md)
+- [erasure-13: nodes that had missed an erasure exported its rows](0.4.0/erasure-13-stale-nodes-export-erased-rows.md)
 - [expiry-1: exports had expired predictions while the join lagged](0.3.1/expiry-1-exports-while-the-join-lags.md)
 - [expiry-2: the change feed had expired predictions while the join lagged](0.3.1/expiry-2-change-feed-while-the-join-lags.md)
 - [history-8: A record was dropped if the first record of its id had expired](0.3.1/history-8-attempt-dropped-after-expiry.md)

@@ -54,7 +54,7 @@ The check in `erasure-check.md` found that the command could report success and 
 |---|---|
 | Select | The joiners compare each record with the value's keyed hash. The controller commits the ids |
 | Log | A scorer appends a tombstone for each id. The shuffle gives it to every partition, since any may hold an alias of the id |
-| Apply | The id's partition marks its rows with that cut. Clients' reads omit them at once, and the aggregates and the trainer get a removal with the cut's other changes. A partition that replays the log answers no client before it has applied that cut |
+| Apply | The id's partition marks its rows with that cut. Clients' reads omit them at once, and the aggregates and the trainer get a removal with the cut's other changes. A partition answers no client before it has applied that cut, which each export [gets from the controller](../bugs/0.4.0/erasure-13-stale-nodes-export-erased-rows.md) |
 | Purge | Once the trainer's checkpoint has passed the cut, and 3/64 of `retention` too, each partition rewrites its files. The trainer's earlier checkpoints are deleted by then |
 
 - The erasures of each 64th of `retention` rewrite every partition's labels and aliases once, and the block files that hold an erased row or were inherited in a split.
