@@ -307,6 +307,28 @@ class JoinClusterTest {
     assertThat(cluster.readAll(readAggregateChanges(1, cut))).isNotEmpty();
   }
 
+  /** The copies of the slot with the rows each keep a cursor open on every partition. */
+  @Test
+  void admitsTheScansOfManySmallCopiesAtOnce() {
+    cluster.log.predictionsPerSegment = 100;
+    simulator.runForMillis(5000);
+    cluster.log.predictionsPerSegment = 1;
+    long cut = cluster.getJoinedCut();
+    int slotIndex =
+        IntStream.range(0, 50)
+            .filter(index -> !cluster.readAll(readAggregateChanges(1, cut, index, 50)).isEmpty())
+            .findFirst()
+            .orElseThrow();
+
+    List<CompletableFuture<List<byte[]>>> firstPages =
+        IntStream.range(0, 150)
+            .mapToObj(_ -> readAggregateChanges(1, cut, slotIndex, 50).readNext())
+            .toList();
+    simulator.runForMillis(4000);
+
+    assertThat(firstPages).allSatisfy(page -> assertThat(page).isCompleted());
+  }
+
   /** Each export opens cursors, but gets no reply. */
   @Test
   void aScanThatFailsBeforeItsFirstPageClosesItsCursors() {
@@ -329,12 +351,23 @@ class JoinClusterTest {
   }
 
   private Pages<byte[]> readAggregateChanges(long afterCut, long cut) {
+    return readAggregateChanges(afterCut, cut, 0, 1);
+  }
+
+  private Pages<byte[]> readAggregateChanges(
+      long afterCut, long cut, int slotIndex, int slotCount) {
     Aggregate count =
         new Aggregate(
             Aggregate.MERCHANT_ID, Aggregate.Function.COUNT, Aggregate.NO_INPUT, "1h", 3_600_000);
     return cluster.client.readAggregateChanges(
         new JoinReader.AggregateQuery(
-            List.of(new Declaration(0, count)), afterCut, cut, 0, SeriesKey.POSITION_COUNT, 0, 3));
+            List.of(new Declaration(0, count)),
+            afterCut,
+            cut,
+            SeriesKey.POSITION_COUNT * slotIndex / slotCount,
+            SeriesKey.POSITION_COUNT * (slotIndex + 1) / slotCount,
+            0,
+            3));
   }
 
   @Test
