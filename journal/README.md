@@ -28,6 +28,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 
 - [aggregates-copies](decisions/aggregates-copies.md): three copies, and when one may answer.
 - [aggregates-calls](decisions/aggregates-calls.md): one copy reads, and a witness confirms.
+- [aggregates-feed](decisions/aggregates-feed.md): a partition computes its changes once for all copies.
 - [aggregates-storage](decisions/aggregates-storage.md): a hash-ordered store replaced RocksDB.
 - [aggregates-moves](decisions/aggregates-moves.md): slots are immutable, and a move builds new ones.
 - [aggregates-skew](decisions/aggregates-skew.md): hot keys and floods of new keys.

@@ -87,7 +87,7 @@ The busiest merchant has 5% of the keys, and each of its copies reads a third of
 |---|---|
 | Skip records that were logged with values | An attempt that got a 503 may have left another row, which only the join replaces. Imported rows have values too |
 | Drop the join's rows whose fingerprint a copy remembers | It would save half of the writes. But a write reads nothing, so the copy cannot know that its row won against an earlier one. Not built |
-| **Compute a cut once for all copies, from only the columns in use** | `join-store` added 10 in place of 28, in the first table. It no longer grows with the scorers. A copy that lags by over four cuts reads a range by itself |
+| **Compute a cut once for all copies, from only the columns in use** | `join-store` added 10 in place of 28, in the first table. It no longer grows with the scorers. A copy that lagged by over four cuts read a range by itself, which [did not scale](aggregates-feed.md) |
 
 Pages stay encoded from the join to the index, and are stored in slices of 0.1 ms. Shards flush separately, so after a restart those that are behind first catch up with the others.
 
