@@ -26,7 +26,7 @@ final class CachedTree {
 
   long chargedBytes;
 
-  /** The operations since {@link #chargedBytes} was computed. */
+  /** The operations since {@link #chargedBytes} was computed; one that grew it counts as many. */
   int unchargedCount;
 
   /** The changed rows that its written pages lack. */
@@ -108,13 +108,15 @@ final class CachedTree {
         || tree.getDirtyPageCount() > MAX_DIRTY_PAGE_COUNT;
   }
 
-  /** Writes the pages in place of the key's changes, unless some of those are pending. */
-  void writePages() {
-    if (pendingParts == null) {
-      tree.writePages();
-      unwrittenRowCount = 0;
-      trimPages();
+  /** Writes the pages in place of the key's changes, or returns false if some are pending. */
+  boolean writePages() {
+    if (pendingParts != null) {
+      return false;
     }
+    tree.writePages();
+    unwrittenRowCount = 0;
+    trimPages();
+    return true;
   }
 
   /** Releases the written pages that were not used since the last call. */
