@@ -13,11 +13,12 @@ Each seed ran once, on the commit that the table names.
 | 3a79b8b1 | 513 | 513 | 513 | 512 | 513 | 2,564 | 0 |
 | f8ab4665 | 70 | 69 | 69 | 70 | 70 | 348 | 0 |
 | 868375b8 | 44 | 44 | 44 | 44 | 44 | 220 | 0 |
-| e689d0ee | 124 | 123 | 124 | 120 | 121 | 612 | 0 |
-| Total | 1,905 | 1,903 | 1,904 | 1,900 | 1,901 | 9,513 | 4 |
+| e689d0ee | 239 | 240 | 240 | 240 | 239 | 1,198 | 0 |
+| 2679712a | 20 | 17 | 15 | 13 | 14 | 79 | 0 |
+| Total | 2,040 | 2,037 | 2,035 | 2,033 | 2,033 | 10,178 | 4 |
 
 The five ranges took turns, from 3,850,000, 4,850,000, 5,850,000 and 6,850,000. The general one took turns between 950,000, 1,850,000 (cold storage) and 2,850,000 (aliases).
-The first 10 seeds were killed before they ended, and are not counted.
+The first 10 seeds were killed before they ended, and are not counted. The table has every other seed that had ended when it was written.
 
 ## Failures
 
@@ -48,7 +49,7 @@ The compiler costs as much as the first 24 seeds, so one long-lived JVM with 32 
 | JVM options | Cores | CPU time |
 |---|---|---|
 | The parallel collector, as in `bin/simulate` | 1 | 278 s |
-| The serial collector, huge pages and compact headers | 3 | 276 s, of which 132 s in the seeds' thread |
+| The serial collector, huge pages and compact headers | 3 | 276 s, of which 136 s in the seeds' thread |
 | The serial collector, and only the C1 compiler | 1 | 269 s. A seed takes about twice as long as after the warm-up of C2 |
 | The same, with huge pages and compact headers | 1 | 227 s |
 
