@@ -4,7 +4,7 @@ import random
 import signal
 import time
 
-from checks.client import wait_until
+from checks.client import require_success, wait_until
 from checks.cluster import Node
 from checks.history import Payment
 from checks.scenarios.faults import expect_progress, expect_refusal, restart, wait_for_new_model, wait_until_replicated
@@ -53,7 +53,12 @@ def leave_old_node_behind(session: Session, generator: random.Random) -> None:
     old_node = generator.choice(cluster.select("scorer"))
     cluster.stop()
     cluster.kill(cluster.nodes)
-    start_upgraded(session, [node for node in cluster.nodes if node is not old_node])
+    upgraded_nodes = [node for node in cluster.nodes if node is not old_node]
+    start_upgraded(session, upgraded_nodes)
+    # The first start of this release counts as a reboot, so cuts wait for the absent node's zone (promise 1).
+    for node in upgraded_nodes:
+        if {"scorer", "coordinator"} & set(node.roles):
+            require_success("nodes confirm", client.call("POST", f"/v1/admin/nodes/{node.id}/confirm"))
     expect_progress(session, [old_node])
     cluster.restart([old_node])
     for index in range(OLD_NODE_SECONDS):
