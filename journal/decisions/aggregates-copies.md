@@ -41,6 +41,10 @@ It has forgotten rows that it acknowledged. The wrong guess was that a flush aft
 
 The cost is that a copy answers 4 s after its start at the earliest, and only once a cut has been joined. `/readyz` waits for that, and [for the peers' side of the gap](../runs/check-0.4-aggregates.md), for up to 20 s.
 
+The readiness probe of a `ScoreBatches` stream waited for that too. So after all scorers had restarted while the join was down, the Java client sent no batch for 20 s, although HTTP calls were scored.
+The probe now passes while no controller or no joiner is up. `/readyz` still waits (ready-1): `cluster start` on an existing cluster and rolling restarts rely on it for values that are not missing,
+and a slow election looks like a controller's outage.
+
 ## What the tests detect
 
 Each line was changed in turn, and the simulated tests were run.

@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.Membership;
+import labeljoin.core.config.Role;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.model.ServedModels;
 import labeljoin.core.record.IdHasher;
@@ -88,9 +90,28 @@ public final class ScoringService {
     return new BatchScorer(this, executor);
   }
 
-  /** Returns whether a request can be scored and logged now, without waiting for a peer. */
+  /** Returns whether this scorer {@link #acceptsTraffic}, and another zone may now be stopped. */
   public boolean isReady() {
-    return log.isWritable() && models.isFresh() && (aggregates == null || aggregates.isReady());
+    return acceptsTraffic() && areAggregatesReady();
+  }
+
+  /**
+   * Returns whether a request can be scored and logged now, without waiting for a peer. Clients
+   * avoid a scorer whose aggregates catch up, unless that has to wait for the join (promise 5).
+   */
+  public boolean acceptsTraffic() {
+    return log.isWritable() && models.isFresh() && (areAggregatesReady() || isJoinDown());
+  }
+
+  private boolean areAggregatesReady() {
+    return aggregates == null || aggregates.isReady();
+  }
+
+  private boolean isJoinDown() {
+    return state.isControllerDown()
+        || (state.isCurrent()
+            && state.getMembership().getMembers(Role.JOINER).stream()
+                .noneMatch(Membership.Member::up));
   }
 
   /** See {@link Aggregates#readAppliedCut}; 0 on a cluster without aggregates. */

@@ -126,7 +126,7 @@ class ScoringRulesTest {
     CompletableFuture<Boolean> refresh = new CompletableFuture<>();
     scorer.models.refresh = refresh;
     scorer.models.fresh = false;
-    scorer.get("/readyz").assertError(503, "");
+    scorer.get("/readyz").assertError(503, "model versions");
     CompletableFuture<FakeScorer.Response> response =
         CompletableFuture.supplyAsync(() -> scorer.score("a", ""));
     FakeScorer.waitUntil("a refresh starts", () -> scorer.models.refreshCount.get() == 1);

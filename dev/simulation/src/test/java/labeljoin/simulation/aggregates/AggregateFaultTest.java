@@ -14,6 +14,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.core.limits.Timeouts;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
@@ -21,8 +22,10 @@ import labeljoin.workload.api.ScoreReply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No fault makes an aggregate wrong, and no single one makes it missing. */
 class AggregateFaultTest {
@@ -97,6 +100,53 @@ class AggregateFaultTest {
     }
 
     assertThat(traffic.checkRecords()).isEmpty();
+  }
+
+  /** The Java client sends no batch to a scorer that does not accept traffic. */
+  @ParameterizedTest
+  @EnumSource(names = {"JOINER", "COORDINATOR"})
+  void restartedScorersAcceptTrafficWhileTheJoinIsDown(Role stoppedRole) {
+    String scorerId = restartScorersWithout(stoppedRole);
+
+    assertThat(fixture.cluster.getScorer(scorerId).scoring().acceptsTraffic()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ready-1: readiness waits 20 s for the aggregates, since it also gates restarts",
+      withExceptions = AssertionError.class)
+  void restartedScorersAreReadyWhileTheJoinIsDown() {
+    String scorerId = restartScorersWithout(Role.COORDINATOR);
+
+    assertThat(fixture.cluster.getScorer(scorerId).scoring().isReady()).isTrue();
+  }
+
+  @Test
+  void aRestartedScorerAcceptsNoTrafficUntilItsCopiesHaveCaughtUp() {
+    startCluster(4, 9);
+    SimulatedMachine machine = listMachines(node -> node.hasRole(Role.SCORER)).getFirst();
+    machine.kill();
+    fixture.cluster.start(machine.getId());
+
+    simulator.waitUntil(
+        "the scorer accepts traffic",
+        () ->
+            fixture.cluster.getScorerIds().contains(machine.getId())
+                && fixture.cluster.getScorer(machine.getId()).scoring().acceptsTraffic(),
+        TIMEOUT_MILLIS);
+
+    assertThat(isReady(machine)).isTrue();
+  }
+
+  /** Returns a scorer's id, once a failover's time has passed since the restart. */
+  private String restartScorersWithout(Role stoppedRole) {
+    startCluster(4, 9);
+    List<SimulatedMachine> scorers = listMachines(node -> node.hasRole(Role.SCORER));
+    listMachines(node -> node.hasRole(stoppedRole)).forEach(SimulatedMachine::kill);
+    scorers.forEach(SimulatedMachine::kill);
+    scorers.forEach(machine -> fixture.cluster.start(machine.getId()));
+    simulator.runForMillis(Timeouts.CONTROLLER_OUTAGE_MILLIS + 1000);
+    return scorers.getFirst().getId();
   }
 
   private boolean isReady(SimulatedMachine machine) {

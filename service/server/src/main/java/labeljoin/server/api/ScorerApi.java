@@ -225,12 +225,24 @@ public final class ScorerApi {
     warm = true;
   }
 
-  /** Throws {@code UNAVAILABLE} unless this scorer can answer within its latency bound. */
+  /** Throws {@code UNAVAILABLE} unless this scorer is warm and {@link ScoringService#isReady}. */
   public void checkReady() {
+    checkAvailable(scoring.isReady());
+  }
+
+  /** Throws {@code UNAVAILABLE} unless this scorer can answer within its latency bound. */
+  public void checkAcceptsTraffic() {
+    checkAvailable(scoring.acceptsTraffic());
+  }
+
+  private void checkAvailable(boolean isAvailable) {
     if (!warm) {
       throw ServiceException.unavailable("the scoring path is warming up");
     }
-    if (!scoring.isReady()) {
+    if (isAvailable) {
+      return;
+    }
+    if (!services.log().isWritable()) {
       List<List<String>> groups =
           listReplicaGroups(services.context().getSelf().id()).stream()
               .map(ReplicaGroups.Group::nodeIds)
@@ -242,6 +254,10 @@ public final class ScorerApi {
                   + groups
                   + ", nor do two members of another group; they are unreachable, or their disks are full or stalled");
     }
+    throw ServiceException.unavailable(
+        services.models().isFresh()
+            ? "this scorer's copies of the aggregates are catching up after its start"
+            : "no peer has confirmed this scorer's model versions");
   }
 
   /** Returns the groups in which {@code nodeId} logs. */

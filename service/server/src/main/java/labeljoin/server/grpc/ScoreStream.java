@@ -207,7 +207,7 @@ final class ScoreStream implements GrpcCall {
       features = batchScorer.refreshFeatures();
       reader.readColumns(features);
       if (reader.getRowCount() == 0) {
-        calls.api.checkReady();
+        calls.api.checkAcceptsTraffic();
       } else if (!waitsOnOverload) {
         batchScorer.getAdmission().countAdmittedRows(reader.getRowCount());
       }
