@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A day on which the source is closed is merged into its next open day, and the days since its
  * last open one are not observed yet. A day is closed by the declared calendar, if it has no label,
- * or if its weekday usually has few. Merging a day that was open delays evidence, and biases none.
+ * if its weekday usually has few, or if it has few and the next makes up for them. Merging a day that was open delays evidence, and biases none.
  */
 final class Triangle {
   /** The labels of one event day on one open day. The fit sets the fields that are not final. */
@@ -89,7 +89,9 @@ final class Triangle {
     long[] totals = Arrays.stream(counts).mapToLong(day -> Arrays.stream(day).sum()).toArray();
     double[] exposures =
         IntStream.range(firstDay, firstDay + dayCount).mapToDouble(getExposure).toArray();
-    openWeekdays = findOpenWeekdays(computeWeekdayMedians(totals), firstDay);
+    double[] medians = computeWeekdayMedians(totals);
+    openWeekdays = findOpenWeekdays(medians, firstDay);
+    boolean[] postponed = findPostponedDays(totals, medians);
     boolean[] inOutage = findOutages(totals);
     Set<Integer> retractedDays =
         history.findRetractedDays(sourceIndex, firstDay, firstDay + dayCount);
@@ -98,6 +100,7 @@ final class Triangle {
       int reportDay = firstDay + index;
       if ((calendar != null && !calendar.isOpen(reportDay))
           || !openWeekdays.contains(LocalDate.ofEpochDay(reportDay).getDayOfWeek())
+          || postponed[index]
           || (totals[index] == 0 && !inOutage[index])) {
         continue;
       }
@@ -143,6 +146,27 @@ final class Triangle {
       medians[offset] = (sorted[sorted.length / 2] + sorted[(sorted.length - 1) / 2]) / 2.0;
     }
     return medians;
+  }
+
+  /** Marks each run of days with few labels, if the next day makes up for half of the shortfall. */
+  private static boolean[] findPostponedDays(long[] totals, double[] medians) {
+    boolean[] postponed = new boolean[totals.length];
+    double shortfall = 0;
+    for (int start = 0, index = 0; index < totals.length; index++) {
+      double usualCount = medians[index % 7];
+      if (totals[index] <= MIN_OPEN_SHARE * usualCount) {
+        shortfall += usualCount - (double) totals[index];
+      } else {
+        Arrays.fill(
+            postponed,
+            start,
+            index,
+            shortfall >= Nowcast.MIN_FRAUD_COUNT && totals[index] >= usualCount + shortfall / 2);
+        shortfall = 0;
+        start = index + 1;
+      }
+    }
+    return postponed;
   }
 
   private static List<DayOfWeek> findOpenWeekdays(double[] medians, int firstDay) {

@@ -100,6 +100,20 @@ class GateLimitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "gate-20: a loss of labels just after a statement of a real change is followed",
+      withExceptions = AssertionError.class)
+  void aLossOfLabelsJustAfterARealChangeKeepsTheLevel() {
+    GateDriver driver = createWithOneSource(2.5);
+    driver.playDays(4, 2.5, 1);
+    driver.resolveChange(Resolution.Cause.REAL, null, null);
+    driver.playRound(1, 2.5, 1);
+    driver.labelFactor = (_, eventDay, _) -> eventDay >= CHANGE_DAY ? 0.75 : 0.3;
+    driver.playDays(16, 0.75, 1);
+    assertThat(driver.getServedLevel() / 2.5).isBetween(0.8, 1.25);
+  }
+
+  @Test
   void acceptingSlowerLabelsOfTheOnlySourceKeepsTheLevel() {
     GateDriver driver = createWithOneSource(1);
     driver.labelFactor =

@@ -3,6 +3,7 @@ package labeljoin.learning.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Honest days with uneven labels, which the scenario matrix does not have. */
 class UnevenDaysTest {
@@ -14,6 +15,26 @@ class UnevenDaysTest {
       assertThat(driver.playRound(1, 1, 1).warnings()).isEmpty();
       assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
     }
+  }
+
+  /** Plays 20 days of a single source, and returns the last verdict. */
+  private static Verdict assertSingleSourceLevelStays(GateDriver.LabelFactor labelFactor) {
+    GateDriver driver = new GateDriver(7701, 15_000, 0, 1, 0);
+    driver.labelFactor = labelFactor;
+    Verdict verdict = driver.playRound(100, 1, 1);
+    for (int day = 0; day < 20; day++) {
+      verdict = driver.playRound(1, 1, 1);
+      assertThat(driver.getServedLevel()).isBetween(0.8, 1.25);
+    }
+    return verdict;
+  }
+
+  /** Days 102 to 104 have a tenth of their labels, and the next {@code dayCount} have the rest. */
+  private static GateDriver.LabelFactor createBacklog(int dayCount) {
+    return (_, _, labelDay) ->
+        labelDay < 102 || labelDay >= 105 + dayCount
+            ? 1
+            : labelDay < 105 ? 0.1 : 1 + 2.7 / dayCount;
   }
 
   @Test
@@ -37,5 +58,26 @@ class UnevenDaysTest {
     driver.playRound(100, 1, 1);
     driver.playRound(1, 1, 1);
     assertThat(driver.playDays(5, 1, 1)).flatExtracting(Verdict::warnings).isEmpty();
+  }
+
+  @Test
+  void aBacklogOfTheOnlySourceThatArrivesOnOneDayKeepsTheLevel() {
+    assertThat(assertSingleSourceLevelStays(createBacklog(1)).warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-19: labels that arrive in irregular batches move the level",
+      withExceptions = AssertionError.class)
+  void aBacklogOfTheOnlySourceThatArrivesOnTwoDaysKeepsTheLevel() {
+    assertSingleSourceLevelStays(createBacklog(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-19: labels that arrive in irregular batches move the level",
+      withExceptions = AssertionError.class)
+  void aBatchOfTheOnlySourceOnEveryThirdDayKeepsTheLevel() {
+    assertSingleSourceLevelStays((_, _, labelDay) -> labelDay % 3 == 0 ? 2.8 : 0.1);
   }
 }
