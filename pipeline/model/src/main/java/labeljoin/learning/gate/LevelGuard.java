@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Calibrates a candidate to the fraud rate that the labels support, and refuses one whose segments
  * a changed source has moved apart, since one factor cannot repair that.
  *
- * <p>Segments are compared with an <i>anchor</i>, a model that passed 7 to 14 days ago. It stays
+ * <p>Segments are compared with a <i>reference model</i>, which passed 7 to 14 days ago. It stays
  * while a source has a finding, so that small steps cannot add up. The model of the exposures is a
  * second reference, which knows the segments that have appeared since.
  */
@@ -40,7 +40,7 @@ final class LevelGuard {
    * @param logError the standard error of their logarithms
    * @param exposureModel the model with which the counts' exposures are measured
    */
-  record Support(double minRate, double maxRate, double logError, Anchor exposureModel) {}
+  record Support(double minRate, double maxRate, double logError, ReferenceModel exposureModel) {}
 
   /**
    * The result of a review.
@@ -50,11 +50,11 @@ final class LevelGuard {
    * @param fallback a model from before a declared fault, if the one that serves may have learned
    *     it too
    */
-  record Correction(double factor, @Nullable String holdReason, @Nullable Anchor fallback) {
+  record Correction(double factor, @Nullable String holdReason, @Nullable ReferenceModel fallback) {
     static final Correction NONE = new Correction(1, null, null);
   }
 
-  static final int ANCHOR_SPACING_DAY_COUNT = 7;
+  static final int REFERENCE_SPACING_DAY_COUNT = 7;
   static final int MIN_ROW_COUNT = 100;
 
   /** A smaller correction is noise. */
@@ -72,15 +72,15 @@ final class LevelGuard {
   /** The same if the correction alone lowers them, since no label can support that. */
   private static final double MAX_CORRECTED_FALLEN_SHARE = 0.02;
 
-  private final List<Anchor> anchors;
+  private final List<ReferenceModel> referenceModels;
 
-  /** {@code anchors} are the saved form, oldest first. */
-  LevelGuard(List<Anchor> anchors) {
-    this.anchors = new ArrayList<>(anchors);
+  /** {@code referenceModels} are the saved form, oldest first. */
+  LevelGuard(List<ReferenceModel> referenceModels) {
+    this.referenceModels = new ArrayList<>(referenceModels);
   }
 
-  List<Anchor> getAnchors() {
-    return anchors;
+  List<ReferenceModel> getReferenceModels() {
+    return referenceModels;
   }
 
   Correction reviewCandidate(
@@ -89,12 +89,12 @@ final class LevelGuard {
       List<SourceFinding> findings,
       Samples samples,
       double lastFactor) {
-    Anchor recent = support.exposureModel();
-    Anchor anchor = anchors.isEmpty() ? null : anchors.getFirst();
-    LevelMove level = new LevelMove(anchor, candidate, samples.measured(), samples.schema());
+    ReferenceModel recent = support.exposureModel();
+    ReferenceModel reference = referenceModels.isEmpty() ? null : referenceModels.getFirst();
+    LevelMove level = new LevelMove(reference, candidate, samples.measured(), samples.schema());
     LevelMove recentLevel =
         new LevelMove(
-            recent.featureCount() == 0 ? anchor : recent,
+            recent.featureCount() == 0 ? reference : recent,
             candidate,
             samples.measured(),
             samples.schema());
@@ -130,7 +130,7 @@ final class LevelGuard {
     LevelMove move =
         samples.payments().equals(samples.measured())
             ? level
-            : new LevelMove(anchor, candidate, samples.payments(), samples.schema());
+            : new LevelMove(reference, candidate, samples.payments(), samples.schema());
     double factor = Math.min(evenFactor, level.findUnfallenFactor(maxRate * maxMove));
     if (factor < evenFactor
         && listOrders(selectFrauds(samples.frauds(), findings, SourceFinding::isDeclared, false))
@@ -147,18 +147,18 @@ final class LevelGuard {
       return new Correction(
           factor,
           "unsupported_move: the candidate raises the scores of a segment that only a faulty source reports",
-          anchor);
+          reference);
     } else if (factor < evenFactor / FREE_MOVE_FACTOR && move.isRiseWidespread()) {
       reason =
           "the candidate raises the scores of over a third of the payments, which no second source confirms";
-    } else if (anchor != null) {
+    } else if (reference != null) {
       boolean fallsShort = level.computeMeanScore(factor) < minRate / maxMove;
-      reason = checkSegments(anchor, factor, fallsShort, move, findings, samples);
+      reason = checkSegments(reference, factor, fallsShort, move, findings, samples);
       List<RecordSample.Row> reported =
           selectFrauds(samples.sourceFrauds(), findings, SourceFinding::losesLabels, true);
       if (reason == null
-          && (contradictsCandidate(reported, move, factor, anchor)
-              || contradictsCandidate(reported, recentLevel, factor, anchor))) {
+          && (contradictsCandidate(reported, move, factor, reference)
+              || contradictsCandidate(reported, recentLevel, factor, reference))) {
         reason =
             "while a source loses labels, the candidate lowers the scores of a segment that it still reports";
       }
@@ -179,23 +179,25 @@ final class LevelGuard {
         : countsFactor * StrictMath.exp(logError * logError / difference);
   }
 
-  /** Makes {@code passed} an anchor if one is due. */
-  void addAnchor(Anchor passed) {
-    if (anchors.isEmpty() || passed.day() - anchors.getLast().day() >= ANCHOR_SPACING_DAY_COUNT) {
-      anchors.add(passed);
-      anchors.subList(0, Math.max(0, anchors.size() - 2)).clear();
+  /** Makes {@code passed} a reference model if one is due. */
+  void addReferenceModel(ReferenceModel passed) {
+    if (referenceModels.isEmpty()
+        || passed.day() - referenceModels.getLast().day() >= REFERENCE_SPACING_DAY_COUNT) {
+      referenceModels.add(passed);
+      referenceModels.subList(0, Math.max(0, referenceModels.size() - 2)).clear();
     }
   }
 
   private static boolean contradictsCandidate(
-      List<RecordSample.Row> frauds, LevelMove move, double factor, Anchor anchor) {
+      List<RecordSample.Row> frauds, LevelMove move, double factor, ReferenceModel reference) {
     return listOrders(frauds)
-        .allMatch(rows -> move.contradictsLoweredScores(rows, factor, computeMaxGroupMove(anchor)));
+        .allMatch(
+            rows -> move.contradictsLoweredScores(rows, factor, computeMaxGroupMove(reference)));
   }
 
-  /** A young anchor's segments rightly move as the learner learns their delays. */
-  private static double computeMaxGroupMove(Anchor anchor) {
-    return FREE_MOVE_FACTOR / (1 - anchor.priorShare());
+  /** A young reference model's segments rightly move as the learner learns their delays. */
+  private static double computeMaxGroupMove(ReferenceModel reference) {
+    return FREE_MOVE_FACTOR / (1 - reference.priorShare());
   }
 
   /**
@@ -204,7 +206,7 @@ final class LevelGuard {
    * @param fallsShort whether its fallen segments take the mean far below the supported one
    */
   private static @Nullable String checkSegments(
-      Anchor anchor,
+      ReferenceModel reference,
       double factor,
       boolean fallsShort,
       LevelMove move,
@@ -234,7 +236,7 @@ final class LevelGuard {
       return "the candidate lowers the scores of a large segment, whose fraud labels continue";
     }
     if ((corrected || findings.stream().anyMatch(SourceFinding::isBroken))
-        && move.computeLargestGroupMove(factor) > computeMaxGroupMove(anchor)) {
+        && move.computeLargestGroupMove(factor) > computeMaxGroupMove(reference)) {
       return "while a source's labels have changed, the candidate shifts the fraud rate between risky and safe payments";
     }
     return corrected && move.computeShareLostToCorrection(factor) > MAX_CORRECTED_FALLEN_SHARE

@@ -14,16 +14,16 @@ import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a candidate's scores have moved from an anchor's, on the same payments.
+ * How far a candidate's scores have moved from a reference model's, on the same payments.
  *
- * <p>Features that the anchor's schema lacked are masked, since they split segments that have not
- * changed. The candidate keeps its mean score.
+ * <p>Features that the reference model's schema lacked are masked, since they split segments that
+ * have not changed. The candidate keeps its mean score.
  */
 final class LevelMove {
   /** Two models' scores of the same payments. */
-  private record Scores(double[] anchor, double[] candidate) {
+  private record Scores(double[] reference, double[] candidate) {
     private double getMove(int row) {
-      return candidate[row] / anchor[row];
+      return candidate[row] / reference[row];
     }
   }
 
@@ -51,23 +51,27 @@ final class LevelMove {
   private final Function<List<RecordSample.Row>, Scores> computeScores;
   private final Scores payments;
   private final double medianMove;
-  private final double meanAnchorScore;
+  private final double meanReferenceScore;
 
   /**
-   * By row: whether it was declined after a published model had raised it far above the anchor.
-   * Such payments get no labels, so their number says nothing about the candidate.
+   * By row: whether it was declined after a published model had raised it far above the reference
+   * model. Such payments get no labels, so their number says nothing about the candidate.
    */
   private final IntPredicate isBlocked;
 
-  /** Without an {@code anchor}, the candidate is compared with itself. */
-  LevelMove(@Nullable Anchor anchor, Model candidate, List<RecordSample.Row> rows, Schema schema) {
-    Model anchorModel = anchor == null ? candidate : anchor.loadModel();
+  /** Without a {@code reference}, the candidate is compared with itself. */
+  LevelMove(
+      @Nullable ReferenceModel reference,
+      Model candidate,
+      List<RecordSample.Row> rows,
+      Schema schema) {
+    Model referenceModel = reference == null ? candidate : reference.loadModel();
     List<Schema.Feature> features = new ArrayList<>(schema.features());
     features
         .subList(
-            anchor == null || anchor.featureCount() == 0
+            reference == null || reference.featureCount() == 0
                 ? features.size()
-                : Math.min(anchor.featureCount(), features.size()),
+                : Math.min(reference.featureCount(), features.size()),
             features.size())
         .replaceAll(feature -> new Schema.Feature(feature.name(), feature.type(), true));
     Schema masked = new Schema(features);
@@ -80,7 +84,7 @@ final class LevelMove {
     computeScores =
         scored ->
             new Scores(
-                RecordSample.computeScores(scored, schema, anchorModel),
+                RecordSample.computeScores(scored, schema, referenceModel),
                 Arrays.stream(
                         scored.equals(rows)
                             ? maskedScores
@@ -91,12 +95,15 @@ final class LevelMove {
     double[] servedScores = RecordSample.readServedScores(rows, schema);
     isBlocked =
         row ->
-            rows.get(row).declined() && servedScores[row] > SEGMENT_FACTOR * payments.anchor()[row];
-    meanAnchorScore = Arrays.stream(payments.anchor()).average().orElseThrow();
+            rows.get(row).declined()
+                && servedScores[row] > SEGMENT_FACTOR * payments.reference()[row];
+    meanReferenceScore = Arrays.stream(payments.reference()).average().orElseThrow();
     // The lower score is the weight, so that a segment weighs what it did without the attack.
     IntToDoubleFunction getWeight =
         row ->
-            isBlocked.test(row) ? 0 : Math.min(payments.anchor()[row], payments.candidate()[row]);
+            isBlocked.test(row)
+                ? 0
+                : Math.min(payments.reference()[row], payments.candidate()[row]);
     int[] order =
         listRows()
             .boxed()
@@ -111,13 +118,9 @@ final class LevelMove {
     medianMove = payments.getMove(order[index]);
   }
 
-  double getMeanAnchorScore() {
-    return meanAnchorScore;
-  }
-
   /** Returns the candidate's mean score with its odds multiplied by {@code factor}. */
   double computeMeanScore(double factor) {
-    return meanAnchorScore * computeMove(listRows().toArray(), factor);
+    return meanReferenceScore * computeMove(listRows().toArray(), factor);
   }
 
   /** Returns the factor on the odds that makes the mean score {@code rate}. */
@@ -145,7 +148,7 @@ final class LevelMove {
             .count();
     return findFactor(
         row -> payments.candidate()[row] <= maxScore,
-        rate * (count + 1) / (frauds.size() + 1) / computeShare(payments.anchor(), rows));
+        rate * (count + 1) / (frauds.size() + 1) / computeShare(payments.reference(), rows));
   }
 
   /** Returns the same if only the fallen segments had. */
@@ -169,8 +172,8 @@ final class LevelMove {
 
   /**
    * Returns whether the latest frauds are concentrated in the segments that have risen, as those of
-   * an attack are. The labels of a source that merely reports sooner are spread as the anchor
-   * expects.
+   * an attack are. The labels of a source that merely reports sooner are spread as the reference
+   * model expects.
    *
    * @param frauds the latest first
    */
@@ -187,24 +190,24 @@ final class LevelMove {
 
   /**
    * Returns the largest move, up or down, of a group of payments against the mean, with the odds
-   * multiplied by {@code factor}. The groups are in the order of the anchor's scores, and have
-   * equal sums of them. Separate segments are left out.
+   * multiplied by {@code factor}. The groups are in the order of the reference model's scores, and
+   * have equal sums of them. Separate segments are left out.
    */
   double computeLargestGroupMove(double factor) {
     int[] order =
         listRows()
             .filter(this::isEven)
             .boxed()
-            .sorted(Comparator.comparingDouble(row -> payments.anchor()[row]))
+            .sorted(Comparator.comparingDouble(row -> payments.reference()[row]))
             .mapToInt(Integer::intValue)
             .toArray();
     double groupSum =
-        Arrays.stream(order).mapToDouble(row -> payments.anchor()[row]).sum() / RANK_GROUP_COUNT;
+        Arrays.stream(order).mapToDouble(row -> payments.reference()[row]).sum() / RANK_GROUP_COUNT;
     double largestMove = 1;
     double sum = 0;
     for (int start = 0, end = 0, group = 1; end < order.length; start = end, group++) {
       do {
-        sum += payments.anchor()[order[end++]];
+        sum += payments.reference()[order[end++]];
       } while (end < order.length && (sum < group * groupSum || group == RANK_GROUP_COUNT));
       double move =
           computeMove(Arrays.copyOfRange(order, start, end), factor) / computeMove(order, factor);
@@ -218,10 +221,10 @@ final class LevelMove {
     double move = computeMove(listRows().toArray(), 1);
     double squaredSum =
         listRows()
-            .mapToDouble(row -> payments.candidate()[row] / move - payments.anchor()[row])
+            .mapToDouble(row -> payments.candidate()[row] / move - payments.reference()[row])
             .map(residual -> residual * residual)
             .sum();
-    return Math.sqrt(squaredSum) / Arrays.stream(payments.anchor()).sum();
+    return Math.sqrt(squaredSum) / Arrays.stream(payments.reference()).sum();
   }
 
   /**
@@ -243,8 +246,8 @@ final class LevelMove {
   }
 
   /**
-   * Returns the share of the anchor's level that {@code factor} alone removes, on the payments that
-   * the candidate does not lower and that the factor lowers markedly.
+   * Returns the share of the reference model's level that {@code factor} alone removes, on the
+   * payments that the candidate does not lower and that the factor lowers markedly.
    */
   double computeShareLostToCorrection(double factor) {
     int[] rows =
@@ -256,7 +259,7 @@ final class LevelMove {
             .toArray();
     return rows.length == 0
         ? 0
-        : computeShare(payments.anchor(), rows) * (1 - computeMove(rows, factor));
+        : computeShare(payments.reference(), rows) * (1 - computeMove(rows, factor));
   }
 
   /**
@@ -270,11 +273,11 @@ final class LevelMove {
     BiPredicate<Scores, Integer> isLowered =
         (scores, row) -> scores.getMove(row) * minMove < Math.min(medianMove, 1 / factor);
     int[] rows = listRows().filter(row -> isLowered.test(payments, row)).toArray();
-    int count = Math.min(RECENT_FRAUD_COUNT, frauds.anchor().length);
+    int count = Math.min(RECENT_FRAUD_COUNT, frauds.reference().length);
     long insideCount = IntStream.range(0, count).filter(row -> isLowered.test(frauds, row)).count();
     double expectedCount = count * computeShare(payments.candidate(), rows);
     return rows.length > 0
-        && insideCount >= count * computeShare(payments.anchor(), rows)
+        && insideCount >= count * computeShare(payments.reference(), rows)
         && insideCount - expectedCount >= MIN_CONTRADICTION_Z_SCORE * Math.sqrt(1 + expectedCount);
   }
 
@@ -287,9 +290,9 @@ final class LevelMove {
     Scores frauds = computeScores.apply(fraudRows);
     double share =
         computeShare(
-            payments.anchor(), listRows().filter(row -> isInside.test(payments, row)).toArray());
+            payments.reference(), listRows().filter(row -> isInside.test(payments, row)).toArray());
     int insideCount = 0;
-    for (int count = 1; count <= frauds.anchor().length; count++) {
+    for (int count = 1; count <= frauds.reference().length; count++) {
       insideCount += isInside.test(frauds, count - 1) ? 1 : 0;
       if (count >= MIN_FRAUD_COUNT
           && insideCount * (1 - share) >= SEGMENT_FACTOR * share * (count - insideCount)
@@ -309,20 +312,21 @@ final class LevelMove {
     int[] rows = listRows().filter(isIncluded).toArray();
     double factor = 1;
     for (int count = 0; count < 8; count++) {
-      factor = Math.clamp(factor * rate / meanAnchorScore / computeMove(rows, factor), 1e-12, 1e12);
+      factor =
+          Math.clamp(factor * rate / meanReferenceScore / computeMove(rows, factor), 1e-12, 1e12);
     }
     return factor;
   }
 
   private double computeMove(int[] rows, double factor) {
-    double anchorSum = 0;
+    double referenceSum = 0;
     double candidateSum = 0;
     for (int row : rows) {
       double score = payments.candidate()[row];
-      anchorSum += payments.anchor()[row];
+      referenceSum += payments.reference()[row];
       candidateSum += factor * score / (1 - score + factor * score);
     }
-    return candidateSum / anchorSum;
+    return candidateSum / referenceSum;
   }
 
   private boolean isEven(int row) {
@@ -336,7 +340,7 @@ final class LevelMove {
   private boolean hasRisen(Scores scores, int row) {
     return scores.getMove(row) > MIN_OWN_MOVE_FACTOR
         && scores.candidate()[row]
-            > Math.max(scores.anchor()[row], meanAnchorScore) * medianMove * SEGMENT_FACTOR;
+            > Math.max(scores.reference()[row], meanReferenceScore) * medianMove * SEGMENT_FACTOR;
   }
 
   private boolean hasFallen(Scores scores, int row) {
@@ -344,6 +348,6 @@ final class LevelMove {
   }
 
   private IntStream listRows() {
-    return IntStream.range(0, payments.anchor().length);
+    return IntStream.range(0, payments.reference().length);
   }
 }

@@ -1,5 +1,6 @@
 package labeljoin.learning.gate;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,11 +52,14 @@ public final class PublicationGate {
       float lastShift) {}
 
   /**
-   * The anchors. Only release 0.3 wrote the other components.
+   * The reference models. Only release 0.3 wrote the other components.
    *
    * @param firstBaselineDay the labels of earlier days are from before an accepted change
    */
-  record Reference(List<Anchor> anchors, @Nullable Hold hold, int firstBaselineDay) {
+  record Reference(
+      @JsonProperty("anchors") List<ReferenceModel> referenceModels,
+      @Nullable Hold hold,
+      int firstBaselineDay) {
     RateEstimator.State convertToEstimator() {
       return RateEstimator.State.createInitial(
           hold == null || hold.sourceIndexes().isEmpty()
@@ -119,7 +123,7 @@ public final class PublicationGate {
             config,
             history,
             Objects.requireNonNullElseGet(state.estimator(), state.level()::convertToEstimator));
-    level = new LevelGuard(state.level().anchors());
+    level = new LevelGuard(state.level().referenceModels());
     declarations = Objects.requireNonNullElse(state.declarations(), Declarations.NONE);
     highScores = new HighScoreGuard(state.highScores());
     declines = new DeclineForecast(config, state.declines());
@@ -140,7 +144,7 @@ public final class PublicationGate {
     return ENVELOPE.encode(
         new State(
             history.getState(),
-            new Reference(level.getAnchors(), null, 0),
+            new Reference(level.getReferenceModels(), null, 0),
             highScores.getState(),
             sample.getRows(),
             fraudSample.getRows(),
@@ -237,7 +241,7 @@ public final class PublicationGate {
             : statements;
     acceptedCut = Math.max(acceptedCut, newAcceptedCut);
     if (resolutions.stream().anyMatch(Resolution::acceptsLabels)) {
-      level.getAnchors().clear();
+      level.getReferenceModels().clear();
       highScores.clearBands();
     }
     sample.trimRows(cut.getDeletionTime() - config.retentionMillis());
@@ -253,7 +257,7 @@ public final class PublicationGate {
     RateEstimator.Result labels =
         estimator.finishRound(
             completeDays,
-            level.getAnchors().isEmpty() ? null : level.getAnchors().getFirst(),
+            level.getReferenceModels().isEmpty() ? null : level.getReferenceModels().getFirst(),
             sample.getRows(),
             schema,
             declarations,
@@ -274,7 +278,7 @@ public final class PublicationGate {
     List<String> warnings =
         new ArrayList<>(findings.stream().map(SourceFinding::description).toList());
     Map<String, String> notes = new TreeMap<>();
-    Anchor fallback = correction.fallback();
+    ReferenceModel fallback = correction.fallback();
     if (fallback != null
         && candidate != null
         && labels.support() != null
@@ -314,12 +318,12 @@ public final class PublicationGate {
     String holdReason =
         Optional.ofNullable(checkHighScores(candidate, findings, schema, warnings))
             .orElse(correction.holdReason());
-    Anchor passed = null;
+    ReferenceModel passed = null;
     if (holdReason == null && candidate != null) {
       lastShift = shift;
       RateInterval interval = labels.interval();
       passed =
-          new Anchor(
+          new ReferenceModel(
               today,
               candidate.artifact(),
               history.countRetractions(today - FeedChecks.BASELINE_DAY_COUNT, today),
@@ -328,8 +332,8 @@ public final class PublicationGate {
       if (refitted
           && interval != null
           && hasTrainedOnFrauds(today)
-          && (findings.isEmpty() || level.getAnchors().isEmpty())) {
-        level.addAnchor(passed);
+          && (findings.isEmpty() || level.getReferenceModels().isEmpty())) {
+        level.addReferenceModel(passed);
       }
     }
     estimator.linkModels(passed, resolutions);
@@ -351,7 +355,7 @@ public final class PublicationGate {
   /**
    * Returns whether the examples have enough frauds to learn segments from, or a day has passed the
    * longest window. The counts show frauds earlier, while the candidates still score all payments
-   * alike; against such an anchor, every later model would seem to move its segments apart.
+   * alike; against such a reference model, every later model would seem to move its segments apart.
    */
   private boolean hasTrainedOnFrauds(int today) {
     return fraudSample.getRows().size() >= Nowcast.MIN_FRAUD_COUNT

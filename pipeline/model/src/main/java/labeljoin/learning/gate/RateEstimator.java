@@ -116,7 +116,7 @@ final class RateEstimator {
   }
 
   /** See {@link TrafficMix#linkModels}. A statement of a fault disputes the labels too. */
-  void linkModels(@Nullable Anchor passed, List<Resolution> resolutions) {
+  void linkModels(@Nullable ReferenceModel passed, List<Resolution> resolutions) {
     mix.linkModels(
         today,
         passed,
@@ -140,12 +140,12 @@ final class RateEstimator {
   /**
    * Ends the round.
    *
-   * @param anchor gives the end of the baseline, and its retractions
+   * @param reference gives the end of the baseline, and its retractions
    * @param resolutions the operator's statements since the last round
    */
   Result finishRound(
       int[] completeDays,
-      @Nullable Anchor anchor,
+      @Nullable ReferenceModel reference,
       List<RecordSample.Row> payments,
       Schema schema,
       Declarations declarations,
@@ -163,7 +163,7 @@ final class RateEstimator {
         keptShares.length,
         (source, id) -> declarations.coversMerchant(getName(source), id));
     Nowcast.Estimate estimate = nowcast.estimateLevel(completeDays, declarations, resolutions);
-    List<SourceFinding> findings = listFindings(completeDays, anchor, firstDay);
+    List<SourceFinding> findings = listFindings(completeDays, reference, firstDay);
     if (findings.stream().noneMatch(SourceFinding::isBroken)
         || redundancy.countLabels() < Nowcast.MIN_FRAUD_COUNT) {
       double decay =
@@ -217,19 +217,20 @@ final class RateEstimator {
   }
 
   private List<SourceFinding> listFindings(
-      int[] completeDays, @Nullable Anchor anchor, int firstDay) {
+      int[] completeDays, @Nullable ReferenceModel reference, int firstDay) {
     int endDay =
         Math.min(
-            today - LevelGuard.ANCHOR_SPACING_DAY_COUNT, anchor == null ? today : anchor.day());
+            today - LevelGuard.REFERENCE_SPACING_DAY_COUNT,
+            reference == null ? today : reference.day());
     int startDay = Math.clamp(firstBaselineDay, endDay - FeedChecks.BASELINE_DAY_COUNT, endDay);
     history.dropDays(Integer.MIN_VALUE, Math.min(startDay, firstDay));
     history.dropDays(endDay, firstDay);
     FeedChecks checks = new FeedChecks(config, history, completeDays, startDay, endDay);
     // A young cluster's retractions rise as its labels age.
     List<LabelHistory.RetractionCounts> retractions =
-        anchor == null || anchor.priorShare() > MAX_MATURE_PRIOR_SHARE
+        reference == null || reference.priorShare() > MAX_MATURE_PRIOR_SHARE
             ? List.of()
-            : anchor.retractions();
+            : reference.retractions();
     return IntStream.range(0, keptShares.length)
         .mapToObj(
             source ->

@@ -69,7 +69,8 @@ final class TrafficMix {
    * The saved form; {@code strata} are by merchant id, and {@code linkDay} is that of the last
    * link.
    */
-  record State(Anchor current, Anchor next, int linkDay, TreeMap<String, Stratum> strata) {}
+  record State(
+      ReferenceModel current, ReferenceModel next, int linkDay, TreeMap<String, Stratum> strata) {}
 
   /** A merchant whose fraud a source does not seem to report. */
   record Omission(int sourceIndex, String merchantId, double expectedCount) {}
@@ -91,8 +92,8 @@ final class TrafficMix {
   private static final double MAX_OMITTED_SHARE = 0.1;
 
   private final TreeMap<String, Stratum> strata;
-  private Anchor current;
-  private Anchor next;
+  private ReferenceModel current;
+  private ReferenceModel next;
   private int linkDay;
 
   /** By stratum and source, as of {@link #fitRisks}. */
@@ -102,8 +103,8 @@ final class TrafficMix {
 
   /** {@code state} is null for a new gate, and for one of release 0.3. */
   TrafficMix(@Nullable State state) {
-    current = state == null ? Anchor.PRIOR : state.current();
-    next = state == null ? Anchor.PRIOR : state.next();
+    current = state == null ? ReferenceModel.PRIOR : state.current();
+    next = state == null ? ReferenceModel.PRIOR : state.next();
     linkDay = state == null ? 0 : state.linkDay();
     strata = state == null ? new TreeMap<>(Map.of(OTHERS, new Stratum())) : state.strata();
   }
@@ -113,7 +114,7 @@ final class TrafficMix {
   }
 
   /** Returns the model whose scores are the exposures. */
-  Anchor getModel() {
+  ReferenceModel getModel() {
     return current;
   }
 
@@ -200,7 +201,7 @@ final class TrafficMix {
    * @param isDisputed whether the newest labels are. A link to a model that has learned them would
    *     keep their change in the level after its end
    */
-  void linkModels(int today, @Nullable Anchor passed, boolean isDisputed) {
+  void linkModels(int today, @Nullable ReferenceModel passed, boolean isDisputed) {
     if (isDisputed) {
       next = current;
       strata.values().forEach(stratum -> stratum.link.nextScoreSum = stratum.link.scoreSum);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A day on which the source is closed is merged into its next open day, and the days since its
  * last open one are not observed yet. A day is closed by the declared calendar, if it has no label,
- * if its weekday usually has few, or if it has few and the next makes up for them. Merging a day that was open delays evidence, and biases none.
+ * if its weekday usually has few, or if it has few and the next makes up for them. Merging a day
+ * that was open delays evidence, and biases none.
  */
 final class Triangle {
   /** The labels of one event day on one open day. The fit sets the fields that are not final. */

@@ -43,7 +43,7 @@ class ExposureLinkTest {
   @CsvSource({"1, 1", "0.5, 0.5"})
   void theExposureKeepsAStepOfTheScoresAndNotTheirDrift(double step, double expectedRatio) {
     TrafficMix mix = new TrafficMix(null);
-    Anchor model = new Anchor(0, createArtifact(0, 5), List.of(), DAY_COUNT, 0);
+    ReferenceModel model = new ReferenceModel(0, createArtifact(0, 5), List.of(), DAY_COUNT, 0);
     for (int day = 0; day < 40; day++) {
       double meanScore = 4.8 * Math.pow(0.99, day) * (day < 20 ? 1 : step);
       mix.addChanges(createChanges(day, 0, 20_000, (meanScore - 1) / 4), SCHEMA, 0);
@@ -85,7 +85,7 @@ class ExposureLinkTest {
       mix.addChanges(changes, SCHEMA, 0);
       mix.linkModels(
           day + 1,
-          new Anchor(day, createArtifact(day, oddsFactor), List.of(), DAY_COUNT, 0),
+          new ReferenceModel(day, createArtifact(day, oddsFactor), List.of(), DAY_COUNT, 0),
           false);
     }
     mix.fitRisks(0, 1, (_, _) -> true);

@@ -152,12 +152,14 @@ final class GateDriver {
   void restartFromOldRelease() {
     PublicationGate.State state =
         PublicationGate.ENVELOPE.decode(gate.saveState(), PublicationGate.State.class);
-    List<Anchor> anchors = state.level().anchors();
-    anchors.replaceAll(
-        anchor -> new Anchor(anchor.day(), anchor.artifact(), anchor.retractions(), 0, 0));
+    List<ReferenceModel> referenceModels = state.level().referenceModels();
+    referenceModels.replaceAll(
+        reference ->
+            new ReferenceModel(
+                reference.day(), reference.artifact(), reference.retractions(), 0, 0));
     PublicationGate.Hold hold =
         lastVerdict.acceptable()
-            ? new PublicationGate.Hold(anchors.getFirst().day(), List.of(ISSUER))
+            ? new PublicationGate.Hold(referenceModels.getFirst().day(), List.of(ISSUER))
             : null;
     gate =
         PublicationGate.restore(
@@ -165,7 +167,7 @@ final class GateDriver {
             PublicationGate.ENVELOPE.encode(
                 new PublicationGate.State(
                     state.history(),
-                    new PublicationGate.Reference(anchors, hold, Integer.MIN_VALUE),
+                    new PublicationGate.Reference(referenceModels, hold, Integer.MIN_VALUE),
                     state.highScores(),
                     state.rows(),
                     state.fraudRows(),
@@ -177,15 +179,17 @@ final class GateDriver {
                     0)));
   }
 
-  /** Restarts the gate as if the second feature had been added after its anchors. */
+  /** Restarts the gate as if the second feature had been added after its reference models. */
   void restartWithAddedFeature() {
     PublicationGate.State state =
         PublicationGate.ENVELOPE.decode(gate.saveState(), PublicationGate.State.class);
     state
         .level()
-        .anchors()
+        .referenceModels()
         .replaceAll(
-            anchor -> new Anchor(anchor.day(), anchor.artifact(), anchor.retractions(), 1, 0));
+            reference ->
+                new ReferenceModel(
+                    reference.day(), reference.artifact(), reference.retractions(), 1, 0));
     gate = PublicationGate.restore(CONFIG, PublicationGate.ENVELOPE.encode(state));
   }
 

@@ -473,7 +473,8 @@ class PublicationGateTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void anAnchorOfAnOldReleaseDoesNotSkewTheLevelOnceItsFeatureIsRetired(int daysUntilRetirement) {
+  void aReferenceModelOfAnOldReleaseDoesNotSkewTheLevelOnceItsFeatureIsRetired(
+      int daysUntilRetirement) {
     learnRiskySegment(driver);
     driver.restartFromOldRelease();
     driver.playDays(daysUntilRetirement, 1, 8);
@@ -579,7 +580,7 @@ class PublicationGateTest {
   }
 
   @Test
-  void aLateBacklogReplacesAMatureAnchorWithoutAHold() {
+  void aLateBacklogReplacesAMatureReferenceModelWithoutAHold() {
     GateDriver late = new GateDriver(15, 7500, 0.02, 0.03, 0.95);
     int watermarkDay = CHANGE_DAY - 20;
     late.chargebackWatermarkDay = watermarkDay;
@@ -596,7 +597,7 @@ class PublicationGateTest {
   }
 
   @Test
-  void aLateBacklogReplacesAnAnchorWithoutAHold() {
+  void aLateBacklogReplacesAReferenceModelWithoutAHold() {
     GateDriver late = new GateDriver(15, 7500);
     late.chargebackWatermarkDay = 0;
     late.labelFactor = (source, _, _) -> source == 2 ? 0 : 1;
@@ -623,7 +624,7 @@ class PublicationGateTest {
   }
 
   @Test
-  void aModelFromBeforeAFirstWatermarkIsNoMatureAnchor() {
+  void aModelFromBeforeAFirstWatermarkIsNoMatureReferenceModel() {
     GateDriver late = new GateDriver(16, 7500);
     late.chargebackWatermarkDay = 0;
     late.playRound(CHANGE_DAY, 0.4, 1);
@@ -635,7 +636,7 @@ class PublicationGateTest {
   }
 
   @Test
-  void theFirstModelAfterAFirstWatermarkBecomesTheAnchor() {
+  void theFirstModelAfterAFirstWatermarkBecomesTheReferenceModel() {
     GateDriver late = new GateDriver(16, 7500);
     late.chargebackWatermarkDay = 0;
     late.playRound(CHANGE_DAY, 0.4, 1);
@@ -730,7 +731,7 @@ class PublicationGateTest {
     assertThat(restarted.restartGate()).isEqualTo(driver.restartGate());
   }
 
-  /** Makes a tenth of the payments eight times as risky, and the anchor knows it. */
+  /** Makes a tenth of the payments eight times as risky, and the reference model knows it. */
   private static void learnRiskySegment(GateDriver driver) {
     driver.segmentPeriod = 10;
     driver.attackRate = 0.08;

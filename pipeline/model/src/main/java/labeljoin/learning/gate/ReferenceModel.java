@@ -10,16 +10,17 @@ import labeljoin.learning.model.Input;
  * A model that passed the gate on {@code day}.
  *
  * @param retractions by source, for the four weeks before {@code day}, as they were known then
- * @param featureCount of the schema of that time; 0 in an anchor of release 0.3.0
+ * @param featureCount of the schema of that time; 0 in a reference model of release 0.3.0
  * @param priorShare the share of its level that rested on the delay prior
  */
-record Anchor(
+record ReferenceModel(
     int day,
     byte[] artifact,
     List<LabelHistory.RetractionCounts> retractions,
     int featureCount,
     double priorShare) {
-  static final Anchor PRIOR = new Anchor(0, Artifacts.createPrior(), List.of(), 0, 1);
+  static final ReferenceModel PRIOR =
+      new ReferenceModel(0, Artifacts.createPrior(), List.of(), 0, 1);
 
   Model loadModel() {
     return Artifacts.load(artifact, List.of());
