@@ -70,7 +70,7 @@ A correction was deleted if neither the matrix nor a test showed a gain. A model
 | A source may ignore a step of the exposure * | 117 | The case `DECLINES` of `CalendarTrafficTest` fails | Kept |
 | The share of ordinary scores | 336 for 338, on 100 declared seeds | Not run | Kept for gate-12 |
 | The span of the week's exposures | 331 for 338, likewise | Not run | Kept for changed units |
-| Days with few labels that the next makes up for | 200 | A new test of exactly that case passes without it | **Deleted** |
+| Days with few labels that the next makes up for | 200 | A new test of one such day passes without it. After three, the only source's level falls to 0.16 | Deleted, and restored after [a check](../runs/check-0.4-learner.md) |
 | Waiting for a second source before a change is undone * | 117 | Three runs of a surge while customers lose half were unchanged | **Deleted** |
 | The learner's postponed reports | 43 for 42, on 8 cold seeds with a weekly file | Its case of `CalendarTrafficTest` passes without it | **Deleted** |
 
