@@ -26,7 +26,7 @@ final class CachedTree {
 
   long chargedBytes;
 
-  /** The operations since {@link #chargedBytes} was computed; one that grew it counts as many. */
+  /** The operations since {@link #chargedBytes} was computed. */
   int unchargedCount;
 
   /** The changed rows that its written pages lack. */
@@ -64,8 +64,26 @@ final class CachedTree {
         applyNextPart(new ByteReader(source, offset, length));
       }
     } catch (ColdReadException cold) {
-      addPendingParts(source, offset, isQueued ? 0 : length);
+      if (isQueued) {
+        prefetchLeaves(new ByteReader(source, offset, length));
+      } else {
+        addPendingParts(source, offset, length);
+      }
     }
+  }
+
+  /** Starts the reads that a queued part needs, so that they overlap those of earlier parts. */
+  private void prefetchLeaves(ByteReader part) {
+    Rows rows = readRows(part);
+    for (int row = 0; row < rows.getCount(); row++) {
+      tree.prefetchLeaf(rows.getTime(row), rows.getId(row));
+    }
+  }
+
+  private Rows readRows(ByteReader part) {
+    part.skip(1);
+    RowCodec.readRows(part, storage.changeRows);
+    return storage.changeRows;
   }
 
   /** Brings the tree up to date, or throws {@link ColdReadException}. */
@@ -92,9 +110,7 @@ final class CachedTree {
 
   /** A part that a cold page interrupts is applied again from its start, which changes nothing. */
   private void applyNextPart(ByteReader reader) {
-    reader.skip(1);
-    Rows rows = storage.changeRows;
-    RowCodec.readRows(reader, rows);
+    Rows rows = readRows(reader);
     for (int row = 0; row < rows.getCount(); row++) {
       tree.applyRow(rows, row, storage.bounds);
     }
@@ -108,26 +124,23 @@ final class CachedTree {
         || tree.getDirtyPageCount() > MAX_DIRTY_PAGE_COUNT;
   }
 
-  /** Writes the pages in place of the key's changes, or returns false if some are pending. */
-  boolean writePages() {
-    if (pendingParts != null) {
-      return false;
+  /** Writes the pages in place of the key's changes, unless some of those are pending. */
+  void writePages() {
+    if (pendingParts == null) {
+      tree.writePages();
+      unwrittenRowCount = 0;
+      trimPages();
     }
-    tree.writePages();
-    unwrittenRowCount = 0;
-    trimPages();
-    return true;
   }
 
   /** Releases the written pages that were not used since the last call. */
   void trimPages() {
-    tree.getRoot().trimChildren();
-    tree.hasGrown = true;
+    tree.trimPages();
   }
 
   long computeByteCount() {
     return OVERHEAD_BYTES
-        + tree.getRoot().computeByteCount()
+        + tree.getPageByteCount()
         + tree.totalsViews.computeByteCount()
         + tree.distinctViews.computeByteCount()
         + (pendingParts == null ? 0 : pendingParts.getArray().length);

@@ -126,12 +126,18 @@ final class Page {
     return right;
   }
 
-  /** Returns that of the subtree's pages in memory. */
-  long computeByteCount() {
+  /** Returns that of this page without its children. */
+  long computeOwnByteCount() {
     long byteCount = OVERHEAD_BYTES + rows.getByteCount() + (long) Integer.BYTES * children.length;
     for (DistinctCounter counter : counters) {
       byteCount += counter.getByteCount();
     }
+    return byteCount;
+  }
+
+  /** Returns that of the subtree's pages in memory. */
+  long computeByteCount() {
+    long byteCount = computeOwnByteCount();
     for (Page child : children) {
       byteCount += child == null ? 0 : child.computeByteCount();
     }

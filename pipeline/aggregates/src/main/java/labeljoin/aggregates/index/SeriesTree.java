@@ -31,11 +31,15 @@ final class SeriesTree extends RowTable {
   private Page root;
   private int dirtyPageCount;
 
+  /** The bytes of the pages in memory. Deleted pages count until {@link #trimPages}. */
+  private long pageByteCount;
+
   SeriesTree(TreeStorage storage, Series series, SeriesKey key, Page root) {
     super(series, storage.rules);
     this.storage = storage;
     this.key = key;
     this.root = root;
+    pageByteCount = root.computeByteCount();
     totalsViews = new TotalsViews(series);
     distinctViews = new DistinctViews(series, rules.slackMillis());
   }
@@ -48,11 +52,23 @@ final class SeriesTree extends RowTable {
     return dirtyPageCount;
   }
 
+  long getPageByteCount() {
+    return pageByteCount;
+  }
+
+  /** Releases the written pages that were not used since the last call. */
+  void trimPages() {
+    root.trimChildren();
+    pageByteCount = root.computeByteCount();
+    hasGrown = true;
+  }
+
   Page getChild(Page parent, int index) {
     Page child = parent.children[index];
     if (child == null) {
       child = storage.readChild(key, parent.getChildNumber(index));
       parent.children[index] = child;
+      pageByteCount += child.computeOwnByteCount();
       hasGrown = true;
     }
     child.isReferenced = true;
@@ -146,6 +162,15 @@ final class SeriesTree extends RowTable {
     return found;
   }
 
+  /** Reads the pages on the path to a row, up to the first cold one, which the kernel fetches. */
+  void prefetchLeaf(long time, long id) {
+    try {
+      findLeaf(time, id);
+    } catch (ColdReadException cold) {
+      // The operation that needs the page reads it again.
+    }
+  }
+
   /** Leaves the path in the storage, by level. */
   private Page findLeaf(long time, long id) {
     Page page = root;
@@ -185,7 +210,9 @@ final class SeriesTree extends RowTable {
       }
     }
     if (row < 0) {
+      pageByteCount -= rows.getByteCount();
       rows.insertRow(-row - 1, source, sourceRow);
+      pageByteCount += rows.getByteCount();
       totalsViews.addRow(source, sourceRow);
     } else {
       rows.setRow(row, source, sourceRow);
@@ -197,6 +224,7 @@ final class SeriesTree extends RowTable {
       root = new Page(child.number + 1, child.level + 1, new Rows(Totals.getColumnCount(series)));
       child.number = root.number;
       root.insertChild(0, child);
+      pageByteCount += root.computeOwnByteCount();
       markDirty(child);
       splitChild(root, 0, child, true);
     }
@@ -212,7 +240,10 @@ final class SeriesTree extends RowTable {
     distinctViews.addValue(series.getNumberCount() + input, time, hash);
     for (Page page = root; !page.isLeaf(); page = getChild(page, storage.pathIndexes[page.level])) {
       if (page.counters.length > 0) {
-        page.counters[input].addHash(hash);
+        DistinctCounter counter = page.counters[input];
+        pageByteCount -= counter.getByteCount();
+        counter.addHash(hash);
+        pageByteCount += counter.getByteCount();
       }
     }
   }
@@ -254,6 +285,7 @@ final class SeriesTree extends RowTable {
 
   /** Few rows are added to the left part of a level's last page, so that part stays fuller. */
   private void splitChild(Page parent, int index, Page left, boolean isLast) {
+    long previousByteCount = parent.computeOwnByteCount() + left.computeOwnByteCount();
     Page right = left.splitOff(isLast ? left.getSize() * 3 / 4 : left.getSize() / 2, ++root.number);
     if (!left.isLeaf()) {
       boolean mayBlock = storage.mayBlock;
@@ -268,6 +300,11 @@ final class SeriesTree extends RowTable {
     updateChild(parent, index, left);
     updateChild(parent, index + 1, right);
     markDirty(right);
+    pageByteCount +=
+        parent.computeOwnByteCount()
+            + left.computeOwnByteCount()
+            + right.computeOwnByteCount()
+            - previousByteCount;
     hasGrown = true;
   }
 
@@ -303,6 +340,7 @@ final class SeriesTree extends RowTable {
     distinctViews.dropExpiredViews(storage.bounds);
     if (root.getSize() == 0) {
       root = new Page(root.number, 0, series.createRows());
+      pageByteCount = root.computeByteCount();
       markDirty(root);
     }
     return true;

@@ -24,9 +24,6 @@ final class TreeCache {
   /** Between splits, a tree grows slowly. */
   private static final int OPERATIONS_PER_CHARGE = 128;
 
-  /** A charge visits every page in memory, so a larger tree is charged less often. */
-  private static final int CHARGED_BYTES_PER_OPERATION = 1024;
-
   private final TreeStorage storage;
   private final Long2ObjectOpenHashMap<CachedTree> treesByLow = new Long2ObjectOpenHashMap<>();
 
@@ -60,12 +57,10 @@ final class TreeCache {
   /** Call it after each use of a tree. */
   void finishOperation(CachedTree cached) {
     cached.credit = MAX_CREDIT;
-    boolean isWritten = cached.isWriteDue() && cached.writePages();
-    cached.unchargedCount += cached.tree.hasGrown ? OPERATIONS_PER_CHARGE : 1;
-    cached.tree.hasGrown = false;
-    if (isWritten
-        || cached.unchargedCount
-            >= Math.max(OPERATIONS_PER_CHARGE, cached.chargedBytes / CHARGED_BYTES_PER_OPERATION)) {
+    if (cached.isWriteDue()) {
+      cached.writePages();
+    }
+    if (cached.tree.hasGrown || ++cached.unchargedCount >= OPERATIONS_PER_CHARGE) {
       chargeTree(cached);
     }
   }
