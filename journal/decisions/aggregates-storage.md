@@ -145,6 +145,43 @@ A trace of the shards' tasks at 30,000/s found 20 with over 4 ms of CPU time in 
 
 **What remains:** a large key's positions are kept for `dedupe_window`, and each takes a key of the store. At 80,000/s they outnumber the cards within ten minutes, so buckets keep growing. No run was that long.
 
+## An import of one very large key
+
+On 18 machines, five of six slots applied an import of 400 million rows in about 5 minutes. The slot with the busiest merchant (60 million rows on one shard) had applied about a sixth after 13 minutes, or roughly 13,000 of those rows a second.
+Every stack sample was in `Page.computeByteCount`: each part that was queued behind a cold page charged the whole tree to the cache.
+
+`bin/benchmark index DIRECTORY ROW_COUNT PARTITION_COUNT PAGE_ROW_COUNT MEMORY_MEBIBYTES` imports one key from 36 partitions in two orders:
+
+- **Round-robin** (`20000000 36 2000 512`): the partitions stay at the same event time. A scan's page of 384 KiB has an estimated 2,000 rows of that key.
+- **Separate passes** (`3600000 36 200000 128`): each partition covers all 28 days before the next starts. This is the limit of partitions that drift apart.
+
+*Evicted* means that `dd iflag=nocache count=0` dropped the runs from the page cache twice a second. A model ran the versions of a row at the same time, on four cores and a disk that other work shared (load about 140 on 32 vCPUs).
+
+| Thousands of rows a second, each run | Recount at each growth | Amortized recount | Incremental count | **Incremental count and prefetch** |
+|---|---|---|---|---|
+| Round-robin, 20 million rows | 426 | 495 | | 479 |
+| The same, evicted | 433 | 469 | | 500 |
+| Round-robin, 30 million rows, beside builds | 331, stopped after 22.5 million | 383 | | 345 |
+| Separate passes, 6 million rows, 512 MiB | 289 | 313 | 329 | |
+| Separate passes, 3.6 million rows, evicted | 84, 104, 105 | 95, 94, 92, 87 | 109, 93 | 187, 151, 137, 127 |
+| Its CPU time on the shard, µs a row | 8.5, 7.1, 6.0 | 5.4, 5.7, 5.4, 5.3 | 4.8, 4.8 | 4.1, 4.6, 5.2, 4.3 |
+
+| Option | Result |
+|---|---|
+| Amortized recount: once for each 128 KiB of the tree's size, counted in growing operations | It saved CPU time, but broke the budget. One operation can load any number of pages, and a tree that then stayed idle was not charged for them until the clock visited it. `TreeCacheTest` fails with it. Replaced |
+| **The tree counts its pages' bytes incrementally** | A charge visits no page, so it again follows each growth at once. Only a trim recounts |
+| **A queued part prefetches its leaf** | Before, a tree had one read in progress at a time. This gave 1.5 to 2 times the amortized version's rate with cold pages, and does not run otherwise |
+| A trim only every 4,096 rows | 593 instead of 432 thousand a second (round-robin, 6 million rows, one run). Not adopted: it keeps more pages of every large key, and that order is not the slow one |
+| 2,048 dirty pages, and 8 times as many rows between writes | 723 instead of 432 in the same run. Not adopted: one write of the tree would block the shard for up to 16 times as long |
+
+Live traffic did not change measurably (`500000 2400000 512`, three pairs of runs, µs a payment in three copies). The last quarter took 46.6, 45.1 and 37.0 with the amortized recount, and 45.5, 42.9 and 37.4 now. The third took 38.4, 42.0 and 43.9, and 53.7, 37.2 and 45.9 now.
+
+The first guess was that 36 sparse passes are slow by themselves. In round-robin order they are not, although each leaf is read and rewritten once for each partition: the rewrites replace each other in the memtable, and 110 B a row reach the disk.
+
+**What stands in the way:** with separate passes, 600 to 800 B a row reach the disk, and each pass is slower than the last, since it rewrites every leaf. Without the prefetch, evicted runs of 6 million rows took 13 to 20 s for the first half, and had not finished the third quarter after 40 s.
+The benchmark did not reproduce the machines' 13,000 a second, and the prefetch has not run on them. Parts are queued only after a cold read or when a tree is loaded, so their partitions had probably drifted apart, but that was not measured.
+The remedy would be to merge the partitions' pages by event time in `ScanReader`, so that each leaf is finished while it is in the memtable. That was not built. It makes a scan wait for its slowest partition, and helps only if each partition's rows are roughly in time order.
+
 ## The store in release 0.4
 
 Each shard of a copy has a `HashStore` in `aggregates/` of the data directory: a log-structured map whose sorted runs are ordered by the keys' hashes. It holds keyed hashes of keys, ids and counted values, and the numbers that are summed.

@@ -37,7 +37,8 @@ import org.HdrHistogram.Histogram;
  * stores the others, and stores the join's row of each 2 s of event time later. 2% of the requests
  * are repeated at once, and 0.5% up to 30 s later.
  *
- * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}.
+ * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}, or those of {@link
+ * HotKeyBenchmark}.
  */
 public final class IndexBenchmark {
   private static final long DAY = 86_400_000;
@@ -84,9 +85,15 @@ public final class IndexBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 4) {
+    if (arguments.length == HotKeyBenchmark.ARGUMENT_COUNT) {
+      HotKeyBenchmark.runBenchmark(arguments);
+      System.exit(0);
+    } else if (arguments.length != 4) {
       System.err.println(
           "usage: benchmark index DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES");
+      System.err.println(
+          "       benchmark index DIRECTORY ROW_COUNT PARTITION_COUNT PAGE_ROW_COUNT"
+              + " MEMORY_MEBIBYTES");
       System.exit(2);
     }
     IndexBenchmark benchmark =
@@ -265,7 +272,7 @@ public final class IndexBenchmark {
     return system.getProcessCpuTime() - THREADS.getCurrentThreadCpuTime();
   }
 
-  private static long readWrittenBytes() throws IOException {
+  static long readWrittenBytes() throws IOException {
     return Files.readAllLines(Path.of("/proc/self/io")).stream()
         .filter(line -> line.startsWith("wchar: "))
         .mapToLong(line -> Long.parseLong(line.substring("wchar: ".length())))

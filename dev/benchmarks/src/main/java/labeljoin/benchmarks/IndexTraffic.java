@@ -70,8 +70,12 @@ final class IndexTraffic {
   }
 
   void drawPayment(long eventTime) {
+    drawPayment(eventTime, ReferenceRecord.drawMerchantIndex(random.nextLong()));
+  }
+
+  void drawPayment(long eventTime, int merchantRank) {
     long card = random.nextLong(cardCount);
-    merchantRank = ReferenceRecord.drawMerchantIndex(random.nextLong());
+    this.merchantRank = merchantRank;
     record.setRequestId(Long.toString(random.nextLong(), 32));
     record.setMerchantId(Integer.toString(merchantRank));
     record.eventTime = eventTime;
