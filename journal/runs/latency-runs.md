@@ -161,3 +161,17 @@ Each row is one run of 10 to 24 s, before the clients [warmed their failover](..
 | Gateways, 200,000/s | | ZGC | 8 | 7.1 | 14.1 | 16 | 50 | 10% |
 
 The ten-run series of 81e1704 in docs/latency.md replaced these. Its gateways meet the target of a median of 100 late requests and nine runs without a late second. Its batches meet the median, but have seven such runs.
+
+## Small separate machines, before release 0.4
+
+Machines of 2 to 8 cores do not hold the bound at 40,000/s. In these single runs of commit 8e8008b (f871c2f for 8 cores, without `--pending`), each node had its own VM and was confined to the stated cores. A fourth VM ran
+`bench --url ... --pending 3000000 --seconds 90`, over tunnels with a round trip of 2 ms or more. One node was killed for 10 s, or lost power in the first run. The probe only logs to two of three disks, and ran without a fault; its first 3 s are left out.
+
+| Callers | Cores a node | p50, ms | p99, ms | Late seconds | Main causes | The probe's p50, and its late seconds |
+|---|---|---|---|---|---|---|
+| Gateways | 8 | 16.6 | 34 | 80 of 90, also before the fault | Not established | Not run |
+| Gateways | 4 | 14.3 | 36 | 70 of 90 | Time stolen by the VMs' host | 10.3 ms; 6 of 57 |
+| Batches | 2 | 12.8 | 31 | 32 of 90, of which 23 followed the kill | Too few cores, and collector pauses | 7.8 ms; 1 of 47 |
+
+In three runs of release 0.3.0 by others, on two cores a node, 2 to 14 of 60 seconds were late, all during a node's failure or return. With only the scorers up, on release 0.2.0 and
+two cores each, 63 of 550 seconds were late.
