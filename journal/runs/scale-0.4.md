@@ -73,5 +73,25 @@ aggregates had not caught up. Every copy scanned every partition for its own slo
 18 machines of 8 cores, with eight callers of 4. Only the log and the identity were on the volume that a power loss affects, since it has 8 GiB.
 
 **The first attempt,** with commit f8ab4665, imported 400 million payments at 2.3 million a second. Five of the six slots applied them within about five minutes. The sixth has the busiest merchant, with 60 million rows, and was still about 1,100 cuts behind after 13 minutes.
-Its shard's thread was saturated in `Page.computeByteCount`: while a large key's rows waited for a page, each further row charged the whole tree to the cache. A tree is now charged in proportion to its size.
+Its shard's thread was saturated in `Page.computeByteCount`: while a large key's rows waited for a page, each further row charged the whole tree to the cache. Charging a large tree less often removed that, but a review showed that it let the cache exceed its budget, so a tree now [counts its bytes as it changes](../decisions/aggregates-storage.md).
 The faults of that attempt met no traffic. Its wiped zone refused to start, rightly: a node whose separate log directory is empty asks whether the device is mounted.
+
+**The second attempt** had commit 7779b9b8, with the less frequent charges. The import took 165 s, and most slots had applied it 10 s later; two copies of the busiest merchant's took 440 s more. Then 80,000/s ran for 180 s.
+One node lost power in second 36 and was started 10 s later. A zone was silent from second 70 to 90, and returned empty.
+
+All eight callers' audits passed. The first one's checked 2.2 million records and 4.9 million aggregate values.
+
+| Seconds | State | p50 and p99 of the median second, ms | Replies that lacked values | Failed requests |
+|---|---|---|---|---|
+| 0 to 35 | Whole | 21, 55 | 0 | 0 |
+| 35 to 56 | A node loses power, and returns | 33, 94 | 31,000, in six seconds | 0 |
+| 70 to 91 | A zone is silent | 24, 57 | 0 | 188, in its first two seconds |
+| 91 to 180 | It is refilled | 30, 80 | 30,000, in eight of the last 13 seconds | 0 |
+
+**The target of 99.9% is missed by far:** the callers' `on_time_share` was 24 to 30%, and 0.42% of the replies lacked values. The probe, on idle machines six minutes earlier, had a p50 of 6.4 ms and a p99 of 25.
+
+- The hosts took 1 to 27% of each node, and the nodes were idle for 29 to 54%. `bench` gave 70% of the late requests that it could explain to syncs, and 24% to the hosts. A request waits for three round trips and for the slowest of its slots.
+- **A call cost 500 µs, against 164 on three nodes.** The probable cause is the calls to the copies, which each scorer sends to all 18 on every tick, with a few rows in each. No profile was taken.
+- Why values were missing around the power loss and late in the refill was not traced. Both coincide with seconds whose p99 was near or over the 200 ms deadline of a call.
+- A copy took 94 B of memory a card, and 363 B of disk. Most of the memory is probably the caches of 18 heaps.
+- The join's lag stayed under 4.1 s. Its copies were back about 250 s after the restart. Two copies of the aggregates were still being rebuilt after 290 s, when the run was ended.

@@ -288,3 +288,24 @@ By then its 12 partitions had split into 234, each of the 150 joiners owned one 
 |---|---|
 | A zone is refilled at a high rate | The join lags: by 16 s at 650,000/s on 1-core joiners, and still rising when the load ended. The cause was not traced |
 | A round spans a long backlog | The trainer publishes nothing until it ends, which can take minutes after a billion rows; [training.md](../decisions/training-rounds.md#measured-on-earlier-releases) has a smaller case |
+
+### Commands of the runs before release 0.4
+
+[Create the cluster](../../docs/deployment.md) from the first command's output. Run one `bench` on each client machine, and the sampler on any machine. `$start_time` is a cluster time
+that leaves room to load the history, and `nodes.txt` has one line `URL ROLE` per node. `bin/cluster-load` needs Python 3.10.
+
+```sh
+bin/labeljoin bench --print-config --speed 480 --partitions 16 > pipeline.yaml
+bin/labeljoin bench --url "$scorer_urls" --seed 1 --start-time "$start_time" \
+    --client-count 20 --client-index "$index" --latency-file "latency-$index.csv" \
+    --rate 40000 --seconds 900 --pending 432000000 --warmup-seconds 20 \
+    --pause-feed-seconds 60 --audit-examples 10000000 --allow-stale-versions
+bin/cluster-load sample nodes.txt > samples.jsonl
+bin/cluster-load latency latency-*.csv                        # each second, over all clients
+bin/cluster-load rates samples.jsonl "$from_time" "$to_time"  # CPU by role, and each counter's rate
+bin/cluster-load spread samples.jsonl "$from_time" "$to_time" # each role's busiest node over its median
+```
+
+The runs of 20 s used `--speed 86400` and `--seconds 20 --pending 0 --warmup-seconds 35 --batch-millis 1 --audit-examples 300000`. Inject faults from outside. If one client
+exits, the audit fails. The pause between two runs looks like a silent feed, so run `labeljoin models resume` during each later warm-up. To compare the machines' speeds, run
+`sample --probe` on each with its own node alone, and concatenate the outputs.

@@ -112,3 +112,19 @@ A node's cores computed for 14 to 25% of the time, were in the kernel and the tu
 - **The network workload at full size** became worse between 34541a1e and 78f666ee: 2.6% of replies lacked values, and then 94%. The history is now imported in 70 to 110 s instead of 150, and the copies then need 210 to 250 s more to apply it. The pacing of compactions
   also lies between those commits, and is the first suspect: traffic may begin on unmerged runs. The `aggregates` threads were busy for a third of the time on average, so their CPU is probably not the limit. None of this was confirmed.
 - **Aggregates at half of Valkey's cost.** They add 74 µs against Valkey's 48 to 54. The index alone takes 25 to 33 (aggregates-storage.md), each row is stored a second time from the join, and 48 more values are encoded and logged.
+
+## The network workload after its fixes
+
+The missing values had [other causes](../decisions/aggregates-storage.md#at-full-size) than the suspects above, and the failed audit had [a probable one](../bugs/README.md). These are single runs of 60 s with commit 95b3c0b2, on an idle VM of 32 vCPUs, at 80,000/s with 20 million cards. The audits passed.
+
+| | f3bd67ba, no fault | No fault | A node killed |
+|---|---|---|---|
+| Replies that lacked values | 99.5% | 0 | 0 |
+| `on_time_share` | 0% | 68% | 34% |
+| p50 and p99, ms | 14, 272 | 12.7, 94 | 63, 766 |
+| CPU of a call, µs | 158 | 164 | 170 |
+| `aggregates`, `client`, compaction | 59, 49, 12 | 51, 49, 23 | 47, 42, 17 |
+| Import and applying of 80 million rows | 300 s | 198 s | 209 s |
+| Why the last were last | Calls to the copies that timed out | Syncs of the log: 97% of the late requests with a named cause | The same, 97%; the first 11 s, before the kill, had a p99 of 470 to 870 ms |
+
+The first column is of another VM of that size. **What stands in the way** is the one disk: three logs sync beside three stores' compactions and the joins' writes. The nodes use 13 of the 32 cores. On [18 machines](scale-0.4.md#100-million-cards), syncs and the hosts' stolen time do.
