@@ -15,6 +15,12 @@ The machines are AMD EPYC VMs with 4 GiB a core, joined by tunnels that use thei
 The *probe* is a bare log on two of three disks, at 40,000/s, which ran on three of the same machines just before or after. Its first second is a cold start, and is included.
 A *power loss* kills a node and drops its unsynced writes; its files on tmpfs are deleted, as a reboot would. A *lost zone* is stopped with SIGSTOP, and later killed and started on empty disks.
 
+## 300 nodes on one machine
+
+`cluster start --nodes 300` with the seven aggregates of `chaos`, on an otherwise idle VM of 32 cores and 64 GiB, with commit 1f3dafab. It was ready after 177 s, in 36 GiB. `chaos --url` then sent 20 payments a second. After 40 s a zone was killed and wiped,
+and its 100 nodes were ready 100 s later. **The run has no audit:** a call of `chaos` passed its deadline near the end, which ended it. The load average was 650 to 890, the p99 0.4 to 1.9 s, and the controller was elected 31 times.
+An earlier try, on a busy machine, was not ready after six minutes. So, as on release 0.2.0, one machine starts 300 nodes but cannot test them.
+
 ## Three machines through a power loss
 
 Commit f3bd67ba, on three machines of 8 cores and a caller. 200 gateways sent 40,000/s for 120 s, with 20 million pending predictions. One node lost power in second 57, and was started 10 s later.
@@ -66,7 +72,7 @@ The controller's zone was silent from second 40 to 105, and returned empty.
 - **The squares do not show.** A scorer or joiner had 390 to 620 connections, and two coordinators about 1,000. The shuffle carried 23 MB/s in all, and the heartbeats 11.6 MB/s.
 
 The network workload then ran on the same machines, with commit c175de36 and 2 million cards, and **never began**. After the import of 8 million rows the join stood still for over three minutes, and 87 of 150 copies of the
-aggregates had not caught up. Every copy scanned every partition for its own slot, so a joiner decoded each row 150 times. No run on three nodes could show that. [aggregates-feed.md](../decisions/aggregates-feed.md) has the fix, which did not run on 300 machines.
+aggregates had not caught up. Every copy scanned every partition for its own slot, so a joiner decoded each row 150 times. No run on three nodes could show that. [aggregates-feed.md](../decisions/aggregates-feed.md) has the fix. Whether it suffices at that size needs the same machines again.
 
 ## 100 million cards
 
@@ -76,7 +82,7 @@ aggregates had not caught up. Every copy scanned every partition for its own slo
 Its shard's thread was saturated in `Page.computeByteCount`: while a large key's rows waited for a page, each further row charged the whole tree to the cache. Charging a large tree less often removed that, but a review showed that it let the cache exceed its budget, so a tree now [counts its bytes as it changes](../decisions/aggregates-storage.md).
 The faults of that attempt met no traffic. Its wiped zone refused to start, rightly: a node whose separate log directory is empty asks whether the device is mounted.
 
-**The second attempt** had commit 7779b9b8, with the less frequent charges. The import took 165 s, and most slots had applied it 10 s later; two copies of the busiest merchant's took 440 s more. Then 80,000/s ran for 180 s.
+**The second attempt** had commit 7779b9b8, with the less frequent charges. The import took 165 s, and five of six sampled copies had applied it 10 s later; two copies of the busiest merchant's took 440 s more. Then 80,000/s ran for 180 s.
 One node lost power in second 36 and was started 10 s later. A zone was silent from second 70 to 90, and returned empty.
 
 All eight callers' audits passed. The first one's checked 2.2 million records and 4.9 million aggregate values.
