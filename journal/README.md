@@ -122,4 +122,4 @@ A figure here is of the commit that its entry names, or of the time of that entr
 | Checks of 0.4: scoring and aggregates | [calls](runs/check-0.4-calls.md), [scores and labels](runs/check-0.4-scores-and-labels.md), [aggregates](runs/check-0.4-aggregates.md), [their store](runs/check-0.4-aggregate-store.md), [their moves](runs/check-0.4-aggregate-moves.md) |
 | Checks of 0.4: inputs | [watermarks and files](runs/check-0.4-inputs.md), [imports](runs/check-0.4-import.md) |
 | Checks of 0.4: models | [learning](runs/check-0.4-learning.md), [the gate](runs/check-0.4-gate.md), [plain traffic](runs/check-0.4-gate-plain-traffic.md), [deleted corrections](runs/check-0.4-learner.md), [reports](runs/check-of-reports.md) |
-| Checks of 0.4: operations | [clocks](runs/check-0.4-clocks.md), [disks](runs/check-0.4-disks.md), [replacements](runs/check-0.4-operations.md), [configuration](runs/check-configuration-changes.md), [erasure](runs/erasure-check.md), [other features](runs/check-0.4-features.md) |
+| Checks of 0.4: operations | [clocks](runs/check-0.4-clocks.md), [disks](runs/check-0.4-disks.md), [replacements](runs/check-0.4-operations.md), [configuration](runs/check-configuration-changes.md), [erasure](runs/erasure-check.md), [other features](runs/check-0.4-features.md), [scenarios and runbooks](runs/check-0.4-scenarios.md) |

@@ -73,6 +73,7 @@ Design: [backup-and-restore](../decisions/backup-and-restore.md).
 Design: [old-requests](../decisions/old-requests.md).
 
 - [K15: an old retry was scored again while the join was up](0.3.1/K15-old-retry-scored-again.md)
+- [schedule-1: a scorer on an older disk confirmed an incomplete schedule](0.4.0/schedule-1-older-disk-confirms-a-schedule.md)
 - [K15b: old requests waited for the failovers of a rolling restart](0.3.1/K15b-old-requests-wait-in-rolling-restart.md)
 - [A test waited for training during an outage of the bucket](0.3.1/ci-cold-retry-test-waits-for-training.md)
 - [clients-21: one old payment delayed the Java client's current ones](0.3.1/clients-21-old-payment-delays-batch.md)

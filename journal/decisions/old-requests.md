@@ -52,4 +52,4 @@ A backtest needs the newest version for an old payment, so it says so with `mode
 | A request that is not old names a version | 400 |
 | An old request's version cannot be loaded | 503, never another version |
 | A scorer cannot load the current version | Current requests get its last one, which the record's `model_version` names. If it can load none, they get 503, never version 0 |
-| A scorer reaches no controller, and scorers of two zones do not answer it | It may lack a version. Current requests get its last one. An old request whose `event_time` lies in that outage gets 503; after a restart, so does any from its newest version on |
+| A scorer reaches no controller, and scorers of two zones do not answer it | It may lack a version. Current requests get its last one. An old request whose `event_time` lies in that outage gets 503; after a restart, so does any from its newest version on. A scorer that has rebooted or lost versions [does not count](../bugs/0.4.0/schedule-1-older-disk-confirms-a-schedule.md) until it has recovered |

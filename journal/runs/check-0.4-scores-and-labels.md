@@ -45,7 +45,7 @@ Still open:
 
 | Case | Effect |
 |---|---|
-| The only scorers that have a version are wiped or lost, and the coordinators are down | The others take their schedule for complete. That needs faults in two zones |
+| The only scorers that have a version are wiped or lost, and the coordinators are down | The others take their schedule for complete. That needs faults in two zones. Since fixed: [schedule-1](../bugs/0.4.0/schedule-1-older-disk-confirms-a-schedule.md) |
 | An outage of over 10 minutes | Labels become unmatched by the deletion time, not by the clock as rule 6 says, so they stay held for longer |
 | An outage within 15 s after a prediction's last example | It stays readable for the rest of those 15 s after the outage. In run 2 (10 s) that was 33 s past `retention`. Hiding it could lose an example that no consumer has read |
 | An unknown version, after scorers restarted while the coordinators and a zone are down | 503, as for `GET /v1/models` |
