@@ -1,6 +1,6 @@
 # Check of 0.4: scenarios, earlier scripts, the upgrade and the runbooks
 
-The tester is a model that wrote none of the code. **The runs are incomplete:** 48 of the 76 scenarios of `checks` passed, and the others have no valid run. Of the earlier testers' 150 scripts, 125 ran and 120 passed as written.
+The tester is a model that wrote none of the code. **The runs are incomplete:** 56 of the 76 scenarios of `checks` passed, two [fail](#open), and the others have no valid run. Of the earlier testers' 150 scripts, 137 ran and 132 passed as written.
 
 They had 6, then 10, then 16 cores of a shared machine for an hour. To save CPU, the nodes ran with `-XX:TieredStopAtLevel=1`, a class data archive and no warm-up, so nothing here measures speed.
 The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f47ee with the fix of schedule-1. Later commits are not covered.
@@ -14,6 +14,15 @@ The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f4
 | The Kafka connector logged a `RejectedExecutionException` while it retried its first connection | The client stopped its event loop 100 ms after `shutdownNow`, which is asynchronous | The loop stops after its channels have terminated (`ChannelFactoryTest`). With a connection attempt delayed by 1.5 s, the old sequence logged that exception and the new one did not |
 | `upgrade-mixed-3`: no cut after two zones were upgraded | The first start of 0.4 counts as a reboot, so promise 1 makes cuts wait for the third zone | The scenario now calls `nodes confirm`, and keeps every assertion. The changelog says so. Nobody else has checked this change |
 
+## Open
+
+Both failed in their only run, on C, and neither is fixed.
+
+| Scenario | Result | Verdict |
+|---|---|---|
+| `feed-declined` | A feed says `declined` for 60% of the payments, which were approved. Scores were up to 3.7 times the fraud rate on day 6, and 2.2 to 2.4 from day 10 to day 40. The limit is 1.6. The status reported `feed_changed` and `level_held` on day 2 | A product bug, since training was never behind. The ratio is near 1 / (1 - 0.6), as if the legitimate payments were excluded and their frauds kept; that cause is not confirmed |
+| `planted-no-fsync` | The coordinators refused to elect a leader with an older zxid, so the checker could read nothing | The product fails closed, and the scenario no longer shows that the checker detects a lost write. Probably the emulated power loss keeps the positions on tmpfs. `power-loss` uses the same emulation, so it may not test a reboot |
+
 ## Scenarios
 
 Seed 41, one passing run each.
@@ -22,8 +31,8 @@ Seed 41, one passing run each.
 |---|---|
 | Passed on A | operations |
 | Passed on B | expiry, process-faults-3, power-loss |
-| Passed on C | semantics-speed-720, semantics-speed-86400, late-attempts, paused-feed-live, paused-feed-backfill, calibration-live, calibration-backfill, cold-start, slow-reversals, blocked-attack, feed-honest, feed-backdated, feed-repeated, feed-batched, feed-inverted, feed-disputes, disk-faults-3, damage-3, crashes-4, cold-storage, backup, aggregates, aggregate-faults, aliases-3, overload, change-shards, idle-faults, only-scorers, non-member, clock-steps, clock-jumps, clock-skew, clock-crash-years, clock-all-ahead, full-disks-3, hung-disks-3, disk-errors, rolling-upgrade, membership, bulk, upgrade-bulk, upgrade-stopped, upgrade-crashed, upgrade-mixed-3 |
-| No valid run | inputs, semantics-speed-1, grpc, feed-cleared, feed-retracted, feed-declined, feed-segment-lost, steady, short-faults, process-faults-9, process-faults-24, disk-faults-9, damage-12, crashes-9, own-training, aliases-9, clock-crash-seconds, clock-all-behind, full-disks-9, stalled-disks, hung-disks-9, slow-disks, one-way, latency, failover, upgrade-mixed-9, planted-fast-clocks, planted-no-fsync |
+| Passed on C | semantics-speed-1, semantics-speed-720, semantics-speed-86400, late-attempts, grpc, paused-feed-live, paused-feed-backfill, calibration-live, calibration-backfill, cold-start, slow-reversals, blocked-attack, feed-honest, feed-backdated, feed-repeated, feed-batched, feed-inverted, feed-disputes, feed-cleared, feed-retracted, feed-segment-lost, disk-faults-3, disk-faults-9, damage-3, crashes-4, cold-storage, backup, aggregates, aggregate-faults, aliases-3, overload, change-shards, idle-faults, only-scorers, non-member, clock-steps, clock-jumps, clock-skew, clock-crash-seconds, clock-crash-years, clock-all-ahead, clock-all-behind, full-disks-3, hung-disks-3, disk-errors, rolling-upgrade, membership, bulk, upgrade-bulk, upgrade-stopped, upgrade-crashed, upgrade-mixed-3 |
+| Failed, or no valid run | inputs, feed-declined, steady, short-faults, process-faults-9, process-faults-24, damage-12, crashes-9, own-training, aliases-9, full-disks-9, stalled-disks, hung-disks-9, slow-disks, one-way, latency, failover, upgrade-mixed-9, planted-fast-clocks, planted-no-fsync |
 
 The first attempt ran nine clusters on six shared cores, which gave each about 0.65 cores. That was a mistake: it cost 15 minutes, and a scenario needs about two.
 
@@ -42,8 +51,8 @@ The first attempt ran nine clusters on six shared cores, which gave each about 0
 |---|---|
 | Passed on A | api-7, connectors-2, K1, K14, K15, K16, K17, K2, K21, K27, K29, operator-1, operator-10, operator-11, operator-12, operator-2, operator-3, operator-5, operator-6, operator-7, operator-8, review-3 |
 | Passed on B | api-6, connectors-9, history-9, join-6, K28, K39b, X19, X25, log-7, outside-15, outside-9 |
-| Passed on C | api-1, api-10, api-11, api-13, api-14, api-15, api-16, api-2, api-3, api-4, api-5, api-8, api-9, connectors-1, connectors-10, connectors-11, connectors-12, connectors-13, connectors-14, connectors-15, connectors-16, connectors-3, connectors-4, connectors-5, connectors-6, connectors-7, connectors-8, history-1, history-10, history-11, history-12, history-2, history-3, history-4, history-5, history-6, history-7, join-1, join-3, join-4, join-5, K3, K34, K35, K39a, K4, K53, K67, X11, X28, known-1, load-5, log-1, log-10, log-2, log-3, log-4, log-6, log-8, log-9, outside-1, outside-11, outside-12, outside-13, outside-16, outside-17, outside-18, outside-19, outside-2, outside-3, outside-7, outside-8, review-1, review-2, review-4, review-5, stress-1, training-1, training-10, training-11, training-12, training-15, training-16, training-6, user-5, user-6, user-8 |
-| Not run | api-12, history-8, join-2, K31, K3b, K40, load-1, load-2, load-3, load-4, outside-5, training-13, training-14, training-2, training-3, training-4, training-5, training-7, training-8, training-9, user-1, user-2, user-3, user-4, user-7 |
+| Passed on C | api-1, api-10, api-11, api-13, api-14, api-15, api-16, api-2, api-3, api-4, api-5, api-8, api-9, connectors-1, connectors-10, connectors-11, connectors-12, connectors-13, connectors-14, connectors-15, connectors-16, connectors-3, connectors-4, connectors-5, connectors-6, connectors-7, connectors-8, history-1, history-10, history-11, history-12, history-2, history-3, history-4, history-5, history-6, history-7, join-1, join-3, join-4, join-5, K3, K34, K35, K39a, K4, K53, K67, X11, X28, known-1, load-4, load-5, log-1, log-10, log-2, log-3, log-4, log-6, log-8, log-9, outside-1, outside-11, outside-12, outside-13, outside-16, outside-17, outside-18, outside-19, outside-2, outside-3, outside-7, outside-8, review-1, review-2, review-4, review-5, stress-1, training-1, training-10, training-11, training-12, training-13, training-14, training-15, training-16, training-2, training-3, training-4, training-5, training-6, training-7, user-1, user-2, user-4, user-5, user-6, user-7, user-8 |
+| Not run | api-12, history-8, join-2, K31, K3b, K40, load-1, load-2, load-3, outside-5, training-8, training-9, user-3 |
 
 Those that had not passed before and were not run keep their [earlier verdicts](regression-scripts-0.4.md).
 
