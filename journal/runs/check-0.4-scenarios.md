@@ -1,6 +1,6 @@
 # Check of 0.4: scenarios, earlier scripts, the upgrade and the runbooks
 
-The tester is a model that wrote none of the code. **The runs are incomplete:** 56 of the 76 scenarios of `checks` passed, two [fail](#open), and the others have no valid run. Of the earlier testers' 150 scripts, 137 ran and 132 passed as written.
+The tester is a model that wrote none of the code. **The runs are incomplete:** 56 of the 76 scenarios of `checks` passed, two [fail](#open), and the others have no valid run. Of the earlier testers' 150 scripts, 138 ran and 133 passed as written.
 
 They had 6, then 10, then 16 cores of a shared machine for an hour. To save CPU, the nodes ran with `-XX:TieredStopAtLevel=1`, a class data archive and no warm-up, so nothing here measures speed.
 The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f47ee with the fix of schedule-1. Later commits are not covered.
@@ -51,8 +51,8 @@ The first attempt ran nine clusters on six shared cores, which gave each about 0
 |---|---|
 | Passed on A | api-7, connectors-2, K1, K14, K15, K16, K17, K2, K21, K27, K29, operator-1, operator-10, operator-11, operator-12, operator-2, operator-3, operator-5, operator-6, operator-7, operator-8, review-3 |
 | Passed on B | api-6, connectors-9, history-9, join-6, K28, K39b, X19, X25, log-7, outside-15, outside-9 |
-| Passed on C | api-1, api-10, api-11, api-13, api-14, api-15, api-16, api-2, api-3, api-4, api-5, api-8, api-9, connectors-1, connectors-10, connectors-11, connectors-12, connectors-13, connectors-14, connectors-15, connectors-16, connectors-3, connectors-4, connectors-5, connectors-6, connectors-7, connectors-8, history-1, history-10, history-11, history-12, history-2, history-3, history-4, history-5, history-6, history-7, join-1, join-3, join-4, join-5, K3, K34, K35, K39a, K4, K53, K67, X11, X28, known-1, load-4, load-5, log-1, log-10, log-2, log-3, log-4, log-6, log-8, log-9, outside-1, outside-11, outside-12, outside-13, outside-16, outside-17, outside-18, outside-19, outside-2, outside-3, outside-7, outside-8, review-1, review-2, review-4, review-5, stress-1, training-1, training-10, training-11, training-12, training-13, training-14, training-15, training-16, training-2, training-3, training-4, training-5, training-6, training-7, user-1, user-2, user-4, user-5, user-6, user-7, user-8 |
-| Not run | api-12, history-8, join-2, K31, K3b, K40, load-1, load-2, load-3, outside-5, training-8, training-9, user-3 |
+| Passed on C | api-1, api-10, api-11, api-13, api-14, api-15, api-16, api-2, api-3, api-4, api-5, api-8, api-9, connectors-1, connectors-10, connectors-11, connectors-12, connectors-13, connectors-14, connectors-15, connectors-16, connectors-3, connectors-4, connectors-5, connectors-6, connectors-7, connectors-8, history-1, history-10, history-11, history-12, history-2, history-3, history-4, history-5, history-6, history-7, join-1, join-3, join-4, join-5, K3, K34, K35, K39a, K4, K53, K67, X11, X28, known-1, load-4, load-5, log-1, log-10, log-2, log-3, log-4, log-6, log-8, log-9, outside-1, outside-11, outside-12, outside-13, outside-16, outside-17, outside-18, outside-19, outside-2, outside-3, outside-7, outside-8, review-1, review-2, review-4, review-5, stress-1, training-1, training-10, training-11, training-12, training-13, training-14, training-15, training-16, training-2, training-3, training-4, training-5, training-6, training-7, user-1, user-2, user-3, user-4, user-5, user-6, user-7, user-8 |
+| Not run | api-12, history-8, join-2, K31, K3b, K40, load-1, load-2, load-3, outside-5, training-8, training-9 |
 
 Those that had not passed before and were not run keep their [earlier verdicts](regression-scripts-0.4.md).
 
