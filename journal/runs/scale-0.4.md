@@ -74,6 +74,12 @@ The controller's zone was silent from second 40 to 105, and returned empty.
 The network workload then ran on the same machines, with commit c175de36 and 2 million cards, and **never began**. After the import of 8 million rows the join stood still for over three minutes, and 87 of 150 copies of the
 aggregates had not caught up. Every copy scanned every partition for its own slot, so a joiner decoded each row 150 times. No run on three nodes could show that. [aggregates-feed.md](../decisions/aggregates-feed.md) has the fix. Whether it suffices at that size needs the same machines again.
 
+**It does.** On 300 new machines with commit 1f3dafab, the copies had applied the same import within 130 s, and the join went on. 20,000/s then ran for 110 s, and a zone was silent from second 30 to 50 and returned empty.
+All eight audits passed, the first with 3.9 million aggregate values. `under_replicated_count` was 0 about 75 s after the restart.
+
+It is slow, though. The callers' p50 was 32 to 43 ms and their p99 about 250; before the fault, a second's p99 was 60 to 110 ms. The probe had 6.9 and 137. 27 of 2.2 million requests failed. No value was missing before the fault, and 3% were over the
+whole run, until its end. A call cost 5,200 µs: a scorer gets about 130 requests a second, so nearly every request is a message of its own to each copy of its slots. Aggregates suit few, large scorers.
+
 ## 100 million cards
 
 18 machines of 8 cores, with eight callers of 4. Only the log and the identity were on the volume that a power loss affects, since it has 8 GiB.
