@@ -45,4 +45,4 @@ The old cases were not run against today's code.
 `SourceWatermarkTest`, `KafkaConnectorTest`, `RunningClusterTest` and `NaiveJoin` also lost over 100 lines, or moved. The checks of [inputs](check-0.4-inputs.md), [aggregates](check-0.4-aggregates.md) and [scores and labels](check-0.4-scores-and-labels.md) have judged them.
 
 `RollbackTest.dataDirectoriesThatArePutBack...` expected 401 for the revoked token, and failed once an unknown token got 503 without a controller. It now requires that 503, with the message that the token is unknown,
-from a node that has just accepted another token. The same model made this change, and no other has checked it.
+from a node that has just accepted another token. [Another model has checked this change](independent-check-0.4.0.md#changed-tests).
