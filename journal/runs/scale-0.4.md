@@ -78,7 +78,7 @@ aggregates had not caught up. Every copy scanned every partition for its own slo
 All eight audits passed, the first with 3.9 million aggregate values. `under_replicated_count` was 0 about 75 s after the restart.
 
 It is slow, though. The callers' p50 was 32 to 43 ms and their p99 about 250; before the fault, a second's p99 was 60 to 110 ms. The probe had 6.9 and 137. 27 of 2.2 million requests failed. No value was missing before the fault, and 3% were over the
-whole run, until its end. A call cost 5,200 µs: a scorer gets about 130 requests a second, so nearly every request is a message of its own to each copy of its slots. Aggregates suit few, large scorers.
+whole run, until its end. A call cost 5,200 µs: a scorer gets about 130 requests a second, so probably nearly every request is a message of its own to each copy of its slots. Aggregates suit few, large scorers.
 
 ## 100 million cards
 
