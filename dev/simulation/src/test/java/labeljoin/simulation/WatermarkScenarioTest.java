@@ -11,7 +11,6 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.cut.CutSummary;
-import labeljoin.core.record.PredictionRecord;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -176,21 +175,7 @@ class WatermarkScenarioTest {
     ScoreRequest old =
         new ScoreRequest(
             "old", nineNodes.getEventTime() - 20 * 24 * HOUR_MILLIS, "merchant", Map.of(), 0);
-    assertThatThrownBy(
-            () -> nineNodes.await(nodes.score(fastId, old, TIMEOUT_MILLIS), TIMEOUT_MILLIS))
-        .as("two rebooted scorers may both have older disks, so the payment's version is unknown")
-        .isInstanceOfSatisfying(
-            ServiceException.class,
-            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
-        .hasMessageContaining("may lack model versions");
-    PredictionRecord record = nodes.getTypes().toRecord(old);
-    assertThat(
-            nineNodes
-                .await(
-                    nodes.call(
-                        fastId, TIMEOUT_MILLIS, scorer -> scorer.batchScorer().score(record, 0)),
-                    TIMEOUT_MILLIS)
-                .score())
+    assertThat(nineNodes.await(nodes.score(fastId, old, TIMEOUT_MILLIS), TIMEOUT_MILLIS).score())
         .as("the payment has expired only by the fast clock")
         .isBetween(0f, 1f);
 

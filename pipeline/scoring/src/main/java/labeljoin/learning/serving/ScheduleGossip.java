@@ -15,7 +15,6 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
-import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Lease;
@@ -70,7 +69,7 @@ final class ScheduleGossip {
   private volatile boolean groupMerged;
 
   /** The schedule has every version that is effective at this event time. */
-  private volatile long completeUntil = Times.NONE;
+  private volatile long completeUntil;
 
   private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(true);
   private @Nullable RecoveredPosition recoveredPosition;
@@ -98,6 +97,9 @@ final class ScheduleGossip {
     this.listener = listener;
     random = context.createRandom();
     freshness = new Lease(context.getClock(), ModelSchedule.FRESHNESS_MILLIS);
+    // No version is effective before the cluster was created.
+    completeUntil =
+        context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis()) - 1;
     recoveredPosition = context.getRuntimeStore().readValue(POSITION_NAME, RecoveredPosition.class);
   }
 
