@@ -1,9 +1,11 @@
 # Check of 0.4: scenarios, earlier scripts, the upgrade and the runbooks
 
-The tester is a model that wrote none of the code. **The runs are incomplete:** 56 of the 76 scenarios of `checks` passed, two [fail](#open), and the others have no valid run. Of the earlier testers' 150 scripts, 138 ran and 133 passed as written.
+The testers are two models that wrote none of the code. Of the 76 scenarios of `checks`, 69 passed, two [fail](#open), four are left to CI, and **`latency` has no valid run**. Of the earlier testers' 150 scripts, 138 ran and 133 passed as written.
 
-They had 6, then 10, then 16 cores of a shared machine for an hour. To save CPU, the nodes ran with `-XX:TieredStopAtLevel=1`, a class data archive and no warm-up, so nothing here measures speed.
-The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f47ee with the fix of schedule-1. Later commits are not covered.
+The first tester's runs had 6, then 10, then 16 cores of a shared machine for an hour. To save CPU, the nodes ran with `-XX:TieredStopAtLevel=1`, a class data archive and no warm-up, so nothing here measures speed.
+The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f47ee with the fix of schedule-1.
+
+The second tester ran D, which is b7083559, up to six clusters at once on 16 cores that a CI run also used. Its scenarios ran with `-XX:TieredStopAtLevel=1`. What passed on A to C was not repeated on D.
 
 ## Finds
 
@@ -12,16 +14,34 @@ The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f4
 | `disk-faults-3`: two old requests got an earlier version | [schedule-1](../bugs/0.4.0/schedule-1-older-disk-confirms-a-schedule.md) | There |
 | `upgrade-mixed-3`: a node that was started beside 0.3.1 marked its directory, which 0.3.1 then refused. It exited with the remedy for a changed `identity.json` | The greeting timed out after 1 s on loaded cores, and a silent coordinator counts as down | The first start on an earlier release's directory waits until the connection's silence limit, about 5 s. A later refusal names the upgrade steps (`IdentityGuardTest`, `DataDirectoryTest`). Only the scenario tests the wait itself. A node that starts while 0.3.1's coordinators are down still marks its directory |
 | The Kafka connector logged a `RejectedExecutionException` while it retried its first connection | The client stopped its event loop 100 ms after `shutdownNow`, which is asynchronous | The loop stops after its channels have terminated (`ChannelFactoryTest`). With a connection attempt delayed by 1.5 s, the old sequence logged that exception and the new one did not |
-| `upgrade-mixed-3`: no cut after two zones were upgraded | The first start of 0.4 counts as a reboot, so promise 1 makes cuts wait for the third zone | The scenario now calls `nodes confirm`, and keeps every assertion. The changelog says so. Nobody else has checked this change |
+| `upgrade-mixed-3`: no cut after two zones were upgraded | The first start of 0.4 counts as a reboot, so promise 1 makes cuts wait for the third zone | The scenario now calls `nodes confirm`, and keeps every assertion. The changelog says so. [Two other models have read it](#changed-tests) |
 
 ## Open
 
-Both failed in their only run, on C, and neither is fixed.
+Both failed on C, and neither is fixed.
 
 | Scenario | Result | Verdict |
 |---|---|---|
-| `feed-declined` | A feed says `declined` for 60% of the payments, which were approved. Scores were up to 3.7 times the fraud rate on day 6, and 2.2 to 2.4 from day 10 to day 40. The limit is 1.6. The status reported `feed_changed` and `level_held` on day 2 | A product bug, since training was never behind. The ratio is near 1 / (1 - 0.6), as if the legitimate payments were excluded and their frauds kept; that cause is not confirmed |
-| `planted-no-fsync` | The coordinators refused to elect a leader with an older zxid, so the checker could read nothing | The product fails closed, and the scenario no longer shows that the checker detects a lost write. Probably the emulated power loss keeps the positions on tmpfs. `power-loss` uses the same emulation, so it may not test a reboot |
+| `feed-declined` | A feed says `declined` for 60% of the payments, which were approved. Scores were up to 3.7 times the fraud rate on day 6, and 2.2 to 2.4 from day 10 to day 40. The limit is 1.6. The status reported `feed_changed` and `level_held` on day 2 | A product bug, since training was never behind. The ratio is near 1 / (1 - 0.6), as if the legitimate payments were excluded and their frauds kept; that cause is not confirmed. It is the known issue feed-1 |
+| `planted-no-fsync` | The coordinators refused to elect a leader with an older zxid, so the checker could read nothing | The product fails closed, and the scenario no longer shows that the checker detects a lost write. The emulated power loss keeps the positions on tmpfs. `power-loss` uses the same emulation, so it does not test a reboot |
+
+`feed-declined` is a regression of 0.4 that precedes f3bd67ba. It was not bisected. Each build ran once, with seed 41 and its own `checks`.
+
+| Build | Ratio from day 10 to day 40 | Result |
+|---|---|---|
+| 0.3.1 | 0.96 to 1.07 | Passed |
+| f3bd67ba | 2.14 to 2.52 | Failed |
+| D | 2.11 to 2.42 | Failed |
+
+To confirm the cause for `planted-no-fsync`, D ran with `RUNTIME_DIRECTORY` on a disk, which makes each restart count as a reboot.
+
+| Run | Result |
+|---|---|
+| `planted-no-fsync` | Passed: `records-durable` detected the lost writes |
+| `power-loss` | It recovered from each power loss of all nodes, and timed out in its last step, before the record was verified. Two zones had rebooted while the third was away, so `flush` waited (promise 1) and old requests got 503 (the known issue schedule-2) |
+| A copy of `power-loss` that calls `nodes confirm` for those two zones | Passed, with 7,589 score calls verified |
+
+The harness should empty a node's runtime directory in `cut_power`, and that step should confirm the nodes. Neither change was made, since the code was frozen.
 
 ## Scenarios
 
@@ -32,7 +52,10 @@ Seed 41, one passing run each.
 | Passed on A | operations |
 | Passed on B | expiry, process-faults-3, power-loss |
 | Passed on C | semantics-speed-1, semantics-speed-720, semantics-speed-86400, late-attempts, grpc, paused-feed-live, paused-feed-backfill, calibration-live, calibration-backfill, cold-start, slow-reversals, blocked-attack, feed-honest, feed-backdated, feed-repeated, feed-batched, feed-inverted, feed-disputes, feed-cleared, feed-retracted, feed-segment-lost, disk-faults-3, disk-faults-9, damage-3, crashes-4, cold-storage, backup, aggregates, aggregate-faults, aliases-3, overload, change-shards, idle-faults, only-scorers, non-member, clock-steps, clock-jumps, clock-skew, clock-crash-seconds, clock-crash-years, clock-all-ahead, clock-all-behind, full-disks-3, hung-disks-3, disk-errors, rolling-upgrade, membership, bulk, upgrade-bulk, upgrade-stopped, upgrade-crashed, upgrade-mixed-3 |
-| Failed, or no valid run | inputs, feed-declined, steady, short-faults, process-faults-9, process-faults-24, damage-12, crashes-9, own-training, aliases-9, full-disks-9, stalled-disks, hung-disks-9, slow-disks, one-way, latency, failover, upgrade-mixed-9, planted-fast-clocks, planted-no-fsync |
+| Passed on D | failover, one-way, process-faults-9, process-faults-24, damage-12, crashes-9, aliases-9, full-disks-9, stalled-disks, hung-disks-9, slow-disks, upgrade-mixed-9, planted-fast-clocks |
+| Failed | feed-declined, planted-no-fsync |
+| Not run here, since `.ci/run` runs them | inputs, steady, short-faults, own-training |
+| No valid run | latency, which needs 12 idle cores |
 
 The first attempt ran nine clusters on six shared cores, which gave each about 0.65 cores. That was a mistake: it cost 15 minutes, and a scenario needs about two.
 
@@ -64,6 +87,31 @@ Those that had not passed before and were not run keep their [earlier verdicts](
 | log-5 | Set-up error | Its load does not fill 160 MB of log in 240 s. A copy with 40 labels a batch instead of 2 passes |
 | operator-4 | Set-up error, twice | It waits for under 1 MiB of join files. They fell from 81 MB to 1.3 MB within 20 s of the expiry, and the largest on one node was a manifest of 44 kB. A copy with a limit of 2 MiB passes |
 | log-2 | Set-up error | In 12 restarts the controller was never ZooKeeper's leader, which the script needs. The next run reached that state, and passed |
+
+## The README's commands
+
+One run each on D, in a fresh clone and from the archive of `bin/release`. They had a limited heap; the demo also had `--base-port`, and the example another data directory.
+
+| Command | Result |
+|---|---|
+| `bin/labeljoin demo` | The audit passed in both, after 169 and 168 s |
+| The first example | In both, the second reply had `"card_count_1h":1`, and the export had a2 as fraud and a1 as legitimate |
+| `bin/test` | Not run. The archive holds no sources and no `bin/test`, by design, although its README names that command |
+
+## Changed tests
+
+The second tester read these diffs, and ran only `leave_old_node_behind`. Its verdicts agree with [another reading](independent-check-0.4.0.md#changed-tests).
+
+| Test | As strict? |
+|---|---|
+| `leave_old_node_behind` | Yes, for promise 1: every assertion stays. It does not assert that cuts wait before `nodes confirm` |
+| `PeerNetworkTest.detectsAnEarlierReleaseByItsRefusal` | Stricter: it also requires the report to the policy |
+| `ScoringRulesTest.refreshesAStaleScheduleBeforeScoring` | Stricter: the 503 must name its cause |
+| `ConfigChanges` | Yes. Only a retry's timeout grew; the deadline and the invariants are the same |
+| `Simulation`'s audits | Stricter: the earlier audit stays, and a second one adds checks |
+| `SimulatedErasures` | **Weaker**, in seeds with a retention of 20 s. An exempt id skips the final check altogether, and the exemption depends on the job's own list of matches. So a scan that misses a record near its expiry exempts itself |
+| `ClockScenarioTest.anExpiredPaymentIsInvalidLongAfterTheNewestCut` | Yes, for the changed rule: four cases, each with its code and message. The product promises less, since two cases get 503 instead of 400. `docs/api.md` did not say so, and does now |
+| `WatermarkScenarioTest.scorersConfirmEachOthersClocksWithoutAController`, changed after D | Yes, for the clock: the payment must still be scored, by naming version 0. Without a version it now gets 503, which is the known issue schedule-2 |
 
 ## The upgrade and the runbooks
 
