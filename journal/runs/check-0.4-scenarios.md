@@ -1,11 +1,11 @@
 # Check of 0.4: scenarios, earlier scripts, the upgrade and the runbooks
 
-The testers are two models that wrote none of the code. Of the 76 scenarios of `checks`, 69 passed, two [fail](#open), four are left to CI, and **`latency` has no valid run**. Of the earlier testers' 150 scripts, 138 ran and 133 passed as written.
+The testers are two models that wrote none of the code. Of the 76 scenarios of `checks`, 69 passed, two [fail](#open), four are left to CI, and **`latency` has no complete run**. Of the earlier testers' 150 scripts, 138 ran and 133 passed as written.
 
 The first tester's runs had 6, then 10, then 16 cores of a shared machine for an hour. To save CPU, the nodes ran with `-XX:TieredStopAtLevel=1`, a class data archive and no warm-up, so nothing here measures speed.
 The builds: A is 95b3c0b2. B is f8ab4665 with the change of b05f47ee. C is b05f47ee with the fix of schedule-1.
 
-The second tester ran D, which is b7083559, up to six clusters at once on 16 cores that a CI run also used. Its scenarios ran with `-XX:TieredStopAtLevel=1`. What passed on A to C was not repeated on D.
+The second tester ran D, which is b7083559, up to six clusters at once on 16 cores that a CI run also used. Its scenarios, except `latency`, ran with `-XX:TieredStopAtLevel=1`. What passed on A to C was not repeated on D.
 
 ## Finds
 
@@ -55,7 +55,7 @@ Seed 41, one passing run each.
 | Passed on D | failover, one-way, process-faults-9, process-faults-24, damage-12, crashes-9, aliases-9, full-disks-9, stalled-disks, hung-disks-9, slow-disks, upgrade-mixed-9, planted-fast-clocks |
 | Failed | feed-declined, planted-no-fsync |
 | Not run here, since `.ci/run` runs them | inputs, steady, short-faults, own-training |
-| No valid run | latency, which needs 12 idle cores |
+| Incomplete on D | latency. With the default JVM options and under one idle core, its nine phases had a p99 of 7.9 to 9.4 ms, and the planted pauses were detected. The timeout of the tester, 185 s, ended it before the record was verified |
 
 The first attempt ran nine clusters on six shared cores, which gave each about 0.65 cores. That was a mistake: it cost 15 minutes, and a scenario needs about two.
 
