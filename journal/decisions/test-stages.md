@@ -37,7 +37,7 @@ On that path, lint and compilation took about 130 s, `PartitionStorePropertyTest
 | The server's tests have three forks. They mostly wait for the product's timeouts, which stay as they are | 125 s to about 45 s |
 
 The whole stage needs 4,560 s of CPU time, which is 143 s on 32 cores. From the times of single classes, `short` then bounds it with about 190 s, or 230 s if busy neighbours slow it by a fifth.
-`long` needs about 190 s at worst: 25 s to compile, 80 s for its 2,700 s of CPU time, and 85 s if its longest calendar starts last. **These are estimates.**
+`long` needs about 190 s at worst: 25 s to compile, 80 s for its 2,700 s of CPU time, and 85 s if its longest calendar starts last. **These are estimates.** Measured on 32 cores, the stage took 4:43 beside other work at a load of about 60, and 7:22 and 9:32 at loads over 100.
 
 On 2 cores of a machine with a load of 60 to 1,100, one run of the unit stage passed all 2,980 tests in 48:41: 7:35 for `lint`, 16:56 for `short`, and 24:00 for `long`.
 `short` then had one test thread. Since that run, a machine of up to 6 cores gives each module all of them.

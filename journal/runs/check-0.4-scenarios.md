@@ -111,7 +111,7 @@ The second tester read these diffs, and ran only `leave_old_node_behind`. Its ve
 | `Simulation`'s audits | Stricter: the earlier audit stays, and a second one adds checks |
 | `SimulatedErasures` | **Weaker**, in seeds with a retention of 20 s. An exempt id skips the final check altogether, and the exemption depends on the job's own list of matches. So a scan that misses a record near its expiry exempts itself |
 | `ClockScenarioTest.anExpiredPaymentIsInvalidLongAfterTheNewestCut` | Yes, for the changed rule: four cases, each with its code and message. The product promises less, since two cases get 503 instead of 400. `docs/api.md` did not say so, and does now |
-| `WatermarkScenarioTest.scorersConfirmEachOthersClocksWithoutAController`, changed after D | Yes, for the clock: the payment must still be scored, by naming version 0. Without a version it now gets 503, which is the known issue schedule-2 |
+| `WatermarkScenarioTest.scorersConfirmEachOthersClocksWithoutAController`, changed after D | That change was reverted, and [the product was fixed](../bugs/README.md) instead (schedule-1) |
 
 ## The upgrade and the runbooks
 

@@ -15,8 +15,9 @@ Each seed ran once, on the commit that the table names.
 | 868375b8 | 44 | 44 | 44 | 44 | 44 | 220 | 0 |
 | e689d0ee | 239 | 240 | 240 | 240 | 239 | 1,198 | 0 |
 | 2679712a | 1,575 | 1,575 | 1,574 | 1,574 | 1,575 | 7,873 | 0 |
-| b7083559 | 19 | 14 | 14 | 13 | 10 | 70 | 0 |
-| Total | 3,614 | 3,609 | 3,608 | 3,607 | 3,604 | 18,042 | 4 |
+| b7083559 | 339 | 339 | 339 | 339 | 339 | 1,695 | 0 |
+| 5ae742e9 | 598 | 594 | 596 | 595 | 592 | 2,975 | 0 |
+| Total | 4,532 | 4,528 | 4,529 | 4,528 | 4,525 | 22,642 | 4 |
 
 The five ranges took turns, from 3,850,000, 4,850,000, 5,850,000 and 6,850,000. The general one took turns between 950,000, 1,850,000 (cold storage) and 2,850,000 (aliases).
 The first 10 seeds were killed before they ended, and are not counted. The table has every other seed that had ended when it was written.
