@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.labeljoin</groupId>
     <artifactId>labeljoin</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.4.1-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>labeljoin-cli</artifactId>

@@ -74,6 +74,15 @@ public interface ClusterState {
     return Objects.requireNonNull(get(StateKeys.SCHEMA));
   }
 
+  /**
+   * Returns a lower bound of the cluster's protocol version, whose formats every node can read. A
+   * peer may already know a later one, so accept every supported format regardless of the result.
+   */
+  default int getProtocolVersion() {
+    return Objects.requireNonNullElse(
+        get(StateKeys.PROTOCOL_VERSION), ProtocolVersions.SUPPORTED.min());
+  }
+
   /** Returns the cut that every partition has applied, or 0 if this node knows none. */
   default long getJoinedCut() {
     JoinProgress progress = get(StateKeys.JOIN_PROGRESS);

@@ -82,6 +82,12 @@ public interface ControllerTerm {
 
   void reportHealth(String component, Health health);
 
+  /** Returns the committed protocol version. {@code upgrade finalize} raises it within a term. */
+  default int getProtocolVersion() {
+    return Objects.requireNonNullElse(
+        get(StateKeys.PROTOCOL_VERSION), ProtocolVersions.SUPPORTED.min());
+  }
+
   /** Returns the newest version of the configuration that this term has committed. */
   default PipelineConfig getConfig() {
     Schema schema = Objects.requireNonNull(get(StateKeys.SCHEMA));

@@ -8,15 +8,18 @@ package labeljoin.core.cluster;
  */
 public record ProtocolVersions(int min, int max) {
   /** The first version that a later release can roll from. Releases up to 0.3.1 had lower ones. */
-  private static final int RELEASE_0_4 = 5;
+  public static final int RELEASE_0_4 = 5;
+
+  /** Has the messages and formats that release 0.4.0 cannot read, or would apply differently. */
+  public static final int RELEASE_0_4_1 = 6;
 
   /**
-   * What this release supports. The property makes it act as a later release with the same formats,
-   * to test a rolling upgrade.
+   * What this release supports. For tests of a rolling upgrade, the property makes it act as a
+   * later release with the same formats, or keeps a new cluster on the earlier version.
    */
   public static final ProtocolVersions SUPPORTED =
       new ProtocolVersions(
-          RELEASE_0_4, Integer.getInteger("labeljoin.protocol.maxVersion", RELEASE_0_4));
+          RELEASE_0_4, Integer.getInteger("labeljoin.protocol.maxVersion", RELEASE_0_4_1));
 
   public boolean containsVersion(int version) {
     return min <= version && version <= max;
