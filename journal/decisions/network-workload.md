@@ -23,6 +23,7 @@ A value must lie between that of the payments that must count and that of those 
 may lack 100 ms of them, or 1 s if a node may have failed. The audit regenerates the run once for each kind of key, and keeps the sequences of the sampled keys alone. One backward pass over a key's payments gives all four windows.
 
 The busiest merchant has 14 million payments at full size, so its samples are thinned to 8, and of the next 4,095 merchants one in each doubling is sampled. So a payment in a burst has its card and device checked, but its merchant only by chance.
+Every payment whose card, device or merchant has 224 to 320 earlier rows is checked too, up to 500,000 for each kind of key: a key changes its form there, and the sample of 20,000 had too few of them to show [network-1](../bugs/0.4.1/network-1-lagging-copy-outvotes-newer.md) in more than one run of nine.
 A client does not know when another's payments were acknowledged, so those only raise the upper bound. Client 0 sends all bursts, which keeps their bounds tight.
 
 `NetworkAuditTest` feeds the audit values from a naive reading of the requests, and then changes one at a time. One of its first cases was wrong: it expected a count that was one too high to fail early in a burst, but that key becomes large,

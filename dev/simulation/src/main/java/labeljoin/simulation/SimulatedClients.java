@@ -62,6 +62,7 @@ public final class SimulatedClients {
     config = cluster.getTypes().config();
     random = simulator.getRandom().split();
     history = new History(simulator::getEventTime);
+    history.setFailureDetector(cluster::hasFailedScorer);
     for (LabelSource source : simulator.getCluster().config().labelSources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
         feeds.add(new Feed(source, partition));

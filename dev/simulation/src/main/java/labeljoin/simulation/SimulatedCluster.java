@@ -15,6 +15,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.Pages;
@@ -132,6 +133,14 @@ public final class SimulatedCluster {
 
   public List<String> getScorerIds() {
     return List.copyOf(scorers.keySet());
+  }
+
+  /** Returns whether a scorer regards a scorer as down, after which large keys may lag by 1 s. */
+  public boolean hasFailedScorer() {
+    return scorers.values().stream()
+        .flatMap(
+            scorer -> scorer.services().state().getMembership().getMembers(Role.SCORER).stream())
+        .anyMatch(member -> !member.up());
   }
 
   /** Keeps {@link #callUntilAvailable} away from scorers that may never answer. */

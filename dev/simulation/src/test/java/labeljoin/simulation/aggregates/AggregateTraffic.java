@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ final class AggregateTraffic {
   private static final long CALL_TIMEOUT_MILLIS = 300;
   private static final int CARD_COUNT = 40;
   private static final long LARGE_KEY_SLACK_MILLIS = 1000;
+  private static final long LARGE_KEY_LAG_MILLIS = 100;
 
   /** Gets half of the payments, which makes it a large key. */
   private static final String LARGE_MERCHANT = "large";
@@ -55,6 +58,9 @@ final class AggregateTraffic {
   /** Whatever was acknowledged before one of these times had been applied by all copies then. */
   private final List<Long> quietMillis = new ArrayList<>(List.of(0L));
 
+  /** The times of the calls and replies at which a scorer was down. */
+  private final NavigableSet<Long> failureMillis = new TreeSet<>();
+
   private boolean isSending = true;
 
   AggregateTraffic(AggregateCluster fixture) {
@@ -85,12 +91,20 @@ final class AggregateTraffic {
     simulator.scheduleMillis(random.nextLong(2 * PERIOD_MILLIS), this::sendPayment);
   }
 
+  private void recordFailures() {
+    if (fixture.cluster.hasFailedScorer()) {
+      failureMillis.add(simulator.getNowMillis());
+    }
+  }
+
   private void callScorer(Payment payment) {
+    recordFailures();
     fixture
         .cluster
         .score(fixture.cluster.chooseScorer(), payment.request, CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
+              recordFailures();
               if (failure == null) {
                 payment.acknowledgedMillis =
                     Math.min(payment.acknowledgedMillis, simulator.getNowMillis());
@@ -178,6 +192,12 @@ final class AggregateTraffic {
       ToDoubleFunction<Stream<Payment>> function) {
     Object key = getKey.apply(payment);
     long slackMillis = key.equals(LARGE_MERCHANT) ? LARGE_KEY_SLACK_MILLIS : 0;
+    long lagMillis =
+        failureMillis
+                .subSet(payment.sentMillis - slackMillis, payment.sentMillis + slackMillis)
+                .isEmpty()
+            ? Math.min(slackMillis, LARGE_KEY_LAG_MILLIS)
+            : slackMillis;
     long toTime = payment.request.eventTime();
     long fromTime = toTime - windowHours * HOUR_MILLIS;
     long earliestTime = fromTime - (slackMillis > 0 ? windowHours * HOUR_MILLIS / 30 : 0);
@@ -197,7 +217,7 @@ final class AggregateTraffic {
             .filter(
                 other ->
                     other.acknowledgedMillis < lastQuietMillis
-                        || (other.acknowledgedMillis < payment.sentMillis - slackMillis
+                        || (other.acknowledgedMillis < payment.sentMillis - lagMillis
                             && hasValues(other, name.substring(0, name.indexOf('_')))));
     double min = function.applyAsDouble(required);
     double max = function.applyAsDouble(optional.stream());

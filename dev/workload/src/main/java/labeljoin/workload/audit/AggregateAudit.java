@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class AggregateAudit {
   static final int MAX_SMALL_KEY_COUNT = 256;
   static final long LARGE_KEY_SLACK_WALL_MILLIS = 1000;
+
+  /** What a large key may lack while no node has failed. */
+  static final long LARGE_KEY_LAG_WALL_MILLIS = 100;
+
   static final int LARGE_KEY_WINDOW_DIVISOR = 30;
   static final int MAX_EXACT_DISTINCT_COUNT = 64;
   static final double DISTINCT_COUNT_ERROR = 0.05;
@@ -54,6 +60,7 @@ final class AggregateAudit {
   private final Map<String, Set<String>> valuedKeysById = new HashMap<>();
 
   private final Map<Set<String>, Set<String>> keySets = new HashMap<>();
+  private final NavigableSet<Long> failureTimes = new TreeSet<>();
   private int readCount;
   private int missingCount;
 
@@ -107,6 +114,14 @@ final class AggregateAudit {
   }
 
   private void indexHistory(History history) {
+    for (History.ScoreCall call : history.getScoreCalls()) {
+      if (call.mayHaveFailureAtSend) {
+        failureTimes.add(call.sendTime);
+      }
+      if (call.mayHaveFailureAtReply) {
+        failureTimes.add(call.replyTime);
+      }
+    }
     for (History.ScoreCall call : history.getScoreCalls()) {
       if (!call.isRefused) {
         callsById.computeIfAbsent(call.request.requestId(), _ -> new ArrayList<>(1)).add(call);
@@ -216,6 +231,15 @@ final class AggregateAudit {
     long toTime = call.request.eventTime();
     long fromTime = toTime - aggregate.windowMillis();
     long slackMillis = isLarge ? (long) (LARGE_KEY_SLACK_WALL_MILLIS * options.clockSpeed()) : 0;
+    // A retry that is later than the slack lacks nothing from before the first call.
+    boolean mayHaveFailure =
+        !failureTimes
+            .subSet(call.sendTime - slackMillis, true, call.sendTime + slackMillis, true)
+            .isEmpty();
+    long lagMillis =
+        isLarge && !mayHaveFailure
+            ? (long) (LARGE_KEY_LAG_WALL_MILLIS * options.clockSpeed())
+            : slackMillis;
     long earliestTime =
         fromTime - (isLarge ? aggregate.windowMillis() / LARGE_KEY_WINDOW_DIVISOR : 0);
     Window window = new Window(new ArrayList<>(), new ArrayList<>());
@@ -232,7 +256,7 @@ final class AggregateAudit {
         boolean isRequired =
             row.time > fromTime
                 && row.time <= toTime
-                && mustCount(row, aggregate.key(), call, slackMillis);
+                && mustCount(row, aggregate.key(), call, lagMillis);
         (isRequired ? window.required : window.optional).add(row);
       }
     }
@@ -240,13 +264,13 @@ final class AggregateAudit {
   }
 
   /** The history does not say which call logged the example's record, so each must have ended. */
-  private boolean mustCount(Row row, String key, History.ScoreCall reader, long slackMillis) {
+  private boolean mustCount(Row row, String key, History.ScoreCall reader, long lagMillis) {
     return valuedKeysById.getOrDefault(row.request.requestId(), Set.of()).contains(key)
         && row.calls.stream()
             .allMatch(
                 call ->
                     call.acknowledgeTick < reader.sendTick
-                        && call.replyTime + slackMillis <= reader.sendTime)
+                        && call.replyTime + lagMillis <= reader.sendTime)
         && hasOneRequest(row.calls);
   }
 

@@ -13,7 +13,8 @@ import java.util.function.Supplier;
 
 /** The result of an audit: how often each check ran, and how it failed. Thread-safe. */
 public final class AuditReport {
-  private static final int MAX_MESSAGES_PER_CHECK = 5;
+  private static final int MAX_MESSAGES_PER_CHECK = 200;
+  private static final int MAX_PRINTED_MESSAGES_PER_CHECK = 5;
 
   private static final class Tally {
     final LongAdder checkedCount = new LongAdder();
@@ -53,6 +54,11 @@ public final class AuditReport {
     return tallies.keySet().stream().filter(c -> getTally(c).violationCount.get() > 0).toList();
   }
 
+  /** Returns the messages of each check's first violations. */
+  public List<String> listViolations() {
+    return tallies.values().stream().flatMap(tally -> tally.messages.stream()).toList();
+  }
+
   public long getCheckedCount(Check check) {
     return getTally(check).checkedCount.sum();
   }
@@ -74,7 +80,9 @@ public final class AuditReport {
                     getCheckedCount(check),
                     verdict));
           }
-          tally.messages.forEach(message -> text.append("      ").append(message).append('\n'));
+          tally.messages.stream()
+              .limit(MAX_PRINTED_MESSAGES_PER_CHECK)
+              .forEach(message -> text.append("      ").append(message).append('\n'));
         });
     notes.forEach(note -> text.append("  note: ").append(note).append('\n'));
     return text.toString();

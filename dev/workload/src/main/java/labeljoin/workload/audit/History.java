@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import labeljoin.workload.api.CutInfo;
 import labeljoin.workload.api.Label;
@@ -37,6 +38,7 @@ public final class History {
   private final Queue<FlushCall> flushCalls = new ConcurrentLinkedQueue<>();
   private final Set<CutInfo> observedCuts = ConcurrentHashMap.newKeySet();
   private final Set<ModelManifest> observedManifests = ConcurrentHashMap.newKeySet();
+  private volatile BooleanSupplier failureDetector = () -> true;
   private volatile boolean hasErasures;
 
   /** {@code clusterClock} is the client's estimate of the cluster's time. */
@@ -77,6 +79,8 @@ public final class History {
 
     volatile @Nullable ScoreReply reply;
     volatile long replyTime;
+    final boolean mayHaveFailureAtSend = failureDetector.getAsBoolean();
+    volatile boolean mayHaveFailureAtReply;
 
     private ScoreCall(
         ScoreRequest request,
@@ -90,6 +94,7 @@ public final class History {
     public void acknowledge(ScoreReply reply) {
       this.reply = reply;
       replyTime = clusterClock.getAsLong();
+      mayHaveFailureAtReply = failureDetector.getAsBoolean();
       acknowledgeTick = ticks.incrementAndGet();
     }
   }
@@ -154,6 +159,14 @@ public final class History {
   /** Records a manifest as it was seen during the run; the audit checks that it has not changed. */
   public void observeManifest(ModelManifest manifest) {
     observedManifests.add(manifest);
+  }
+
+  /**
+   * Sets what tells whether a node is down, which widens the bounds of large keys. Without it, a
+   * node may be down at any time.
+   */
+  public void setFailureDetector(BooleanSupplier hasFailedNode) {
+    failureDetector = hasFailedNode;
   }
 
   long getSampleStride() {

@@ -3,11 +3,16 @@ package labeljoin.workload.audit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.shorts.ShortArrays;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.workload.traffic.CardNetwork;
 import labeljoin.workload.traffic.CardNetwork.KeyKind;
 
@@ -18,7 +23,6 @@ import labeljoin.workload.traffic.CardNetwork.KeyKind;
  */
 final class KeyAudit {
   private static final int SCAN_CHUNK_SIZE = 1 << 20;
-  private static final int LARGE_KEY_LAG_MILLIS = 100;
   private static final double SMALL_KEY_ERROR = 1e-5;
 
   /** Below this rank, one merchant in each doubling is sampled, since each has many payments. */
@@ -27,6 +31,13 @@ final class KeyAudit {
   // A key's samples are thinned until they read this many rows, but no further than to the minimum.
   private static final long MAX_ROW_READS_PER_KEY = 100_000_000;
   private static final int MIN_SAMPLES_PER_KEY = 8;
+
+  // A key changes its form at 256 rows, so each payment with this many earlier ones is checked.
+  private static final int MIN_BOUNDARY_ROW_COUNT = 224;
+  private static final int MAX_BOUNDARY_ROW_COUNT = 320;
+
+  /** Beyond this many of one kind of key, they are thinned. A sample takes about 500 bytes. */
+  private static final int MAX_BOUNDARY_SAMPLE_COUNT = 500_000;
 
   /** A payment's aggregates, in the order of {@link CardNetwork#AGGREGATES}. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -76,11 +87,39 @@ final class KeyAudit {
   private final AuditOptions options;
   private final AuditReport report;
 
+  /** By kind of key: the indexes in the reply log of the payments whose key is near 256 rows. */
+  private final List<BitSet> boundaryIndexes;
+
   KeyAudit(NetworkRun run, ValuePresence presence, AuditOptions options, AuditReport report) {
     this.run = run;
     this.presence = presence;
     this.options = options;
     this.report = report;
+    boundaryIndexes =
+        Stream.of(KeyKind.values()).parallel().map(this::findBoundaryIndexes).toList();
+  }
+
+  private BitSet findBoundaryIndexes(KeyKind key) {
+    BitSet indexes = new BitSet();
+    short[] rowCounts = {};
+    for (long sequence = 0; sequence < run.paymentCount(); sequence++) {
+      int value = Math.toIntExact(run.getValue(key, sequence));
+      rowCounts = ShortArrays.grow(rowCounts, value + 1);
+      if (rowCounts[value] <= MAX_BOUNDARY_ROW_COUNT
+          && rowCounts[value]++ >= MIN_BOUNDARY_ROW_COUNT
+          && run.replies().ownsSequence(sequence)) {
+        indexes.set(run.replies().getIndex(sequence));
+      }
+    }
+    int stride = Math.ceilDiv(indexes.cardinality(), MAX_BOUNDARY_SAMPLE_COUNT);
+    BitSet selected = new BitSet();
+    indexes.stream().filter(index -> index % stride == 0).forEach(selected::set);
+    return selected;
+  }
+
+  /** Returns whether a key of the payment at {@code index} of the reply log is near 256 rows. */
+  boolean isAtBoundary(int index) {
+    return boundaryIndexes.stream().anyMatch(indexes -> indexes.get(index));
   }
 
   void checkSamples(List<Sample> samples) {
@@ -89,7 +128,11 @@ final class KeyAudit {
       for (Sample sample : samples) {
         long value = run.getValue(key, sample.sequence);
         if (!Double.isNaN(sample.values[key.getAggregateIndex(0, 0)])
-            && (key != KeyKind.MERCHANT || isSampledMerchant(value))) {
+            && (key != KeyKind.MERCHANT
+                || isSampledMerchant(value)
+                || boundaryIndexes
+                    .get(key.ordinal())
+                    .get(run.replies().getIndex(sample.sequence)))) {
           seriesByValue
               .computeIfAbsent(value, _ -> new Series(new ArrayList<>(), new IntArrayList()))
               .samples
@@ -100,12 +143,15 @@ final class KeyAudit {
       List.copyOf(seriesByValue.values()).parallelStream().forEach(each -> checkSeries(key, each));
     }
     long burstCount = samples.stream().filter(s -> run.network().isInBurst(s.sequence)).count();
+    long boundaryCount =
+        samples.stream().filter(s -> isAtBoundary(run.replies().getIndex(s.sequence))).count();
     report.addNote(
         String.format(
             Locale.ROOT,
-            "the aggregates are those of %,d sampled payments, and of all %,d in bursts",
-            samples.size() - burstCount,
-            burstCount));
+            "the aggregates are those of %,d payments: %,d in bursts, %,d of keys near 256 rows",
+            samples.size(),
+            burstCount,
+            boundaryCount));
     if (options.allowsOtherClients()) {
       report.addNote("the aggregates had no upper bound: they may count other runs' payments");
     }
@@ -147,7 +193,9 @@ final class KeyAudit {
     long time = run.getEventTime(sample.sequence);
     boolean mayBeLarge = sequences.size() > AggregateAudit.MAX_SMALL_KEY_COUNT;
     long lagMillis =
-        run.mayHaveFailures() ? AggregateAudit.LARGE_KEY_SLACK_WALL_MILLIS : LARGE_KEY_LAG_MILLIS;
+        run.mayHaveFailures()
+            ? AggregateAudit.LARGE_KEY_SLACK_WALL_MILLIS
+            : AggregateAudit.LARGE_KEY_LAG_WALL_MILLIS;
     // A value that is read later than that has all that was acknowledged before the payment anyway.
     boolean mayLag = countUntil(sequences, time + lagMillis) > AggregateAudit.MAX_SMALL_KEY_COUNT;
     long acknowledgedTime = time - (mayLag ? lagMillis : 0);
@@ -158,6 +206,16 @@ final class KeyAudit {
     int requiredEnd = countUntil(sequences, time);
     int possibleEnd =
         countUntil(sequences, time + (mayBeLarge ? AggregateAudit.LARGE_KEY_SLACK_WALL_MILLIS : 0));
+    Supplier<String> describePayment =
+        () ->
+            String.format(
+                Locale.ROOT,
+                "event_time %s, %.3f s after the first live payment; %s %d, with %d earlier rows",
+                Instant.ofEpochMilli(time),
+                (time - run.getEventTime(run.network().getPastCount())) / 1000.0,
+                key.name().toLowerCase(Locale.ROOT),
+                run.getValue(key, sample.sequence),
+                sequences.indexOf((int) sample.sequence));
     for (int window = 0; window < CardNetwork.WINDOW_MILLIS.size(); window++) {
       long millis = CardNetwork.WINDOW_MILLIS.get(window);
       for (int start = countUntil(sequences, time - millis); requiredEnd > start; ) {
@@ -173,7 +231,13 @@ final class KeyAudit {
           addPayment(possible, key, sequence);
         }
       }
-      checkWindow(sample, key.getAggregateIndex(window, 0), required, possible, mayBeLarge);
+      checkWindow(
+          sample,
+          key.getAggregateIndex(window, 0),
+          required,
+          possible,
+          mayBeLarge,
+          describePayment);
     }
   }
 
@@ -219,7 +283,8 @@ final class KeyAudit {
       int firstIndex,
       Accumulator required,
       Accumulator possible,
-      boolean mayBeLarge) {
+      boolean mayBeLarge,
+      Supplier<String> describePayment) {
     for (int function = 0; function < CardNetwork.FUNCTIONS.size(); function++) {
       int index = firstIndex + function;
       double highest =
@@ -240,13 +305,14 @@ final class KeyAudit {
           Check.AGGREGATES,
           value >= min && value <= max,
           () ->
-              "%s: %s is %s, expected %s to %s"
+              "%s: %s is %s, expected %s to %s (%s)"
                   .formatted(
                       run.generator().getRequestId(sample.sequence),
                       CardNetwork.AGGREGATES.get(index).name(),
                       sample.values[index],
                       min,
-                      max));
+                      max,
+                      describePayment.get()));
     }
   }
 }

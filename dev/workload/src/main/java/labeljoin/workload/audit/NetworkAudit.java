@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.Prediction;
@@ -19,7 +20,8 @@ import labeljoin.workload.traffic.CardNetwork.KeyKind;
 /**
  * Reads the record of each live payment of one client. It checks that each exists once, with the
  * reply's score and the imported model, and learns which lack aggregates. {@link KeyAudit} then
- * checks the values of a sample, and of all payments in bursts.
+ * checks the values of a sample, of all payments in bursts, and of those whose key is near 256
+ * rows.
  */
 public final class NetworkAudit {
   private static final int THREAD_COUNT = 8;
@@ -44,6 +46,7 @@ public final class NetworkAudit {
 
   private final Queue<KeyAudit.Sample> samples = new ConcurrentLinkedQueue<>();
   private final AtomicInteger otherAttemptCount = new AtomicInteger();
+  private IntPredicate isAtBoundary = _ -> false;
 
   /** {@code aggregates} is empty or {@link CardNetwork#AGGREGATES}. */
   public NetworkAudit(
@@ -63,9 +66,13 @@ public final class NetworkAudit {
   public void checkRecords(RecordReader reader, long cut, AuditOptions options) {
     // Parallel streams that start in a pool stay in it.
     try (ForkJoinPool pool = new ForkJoinPool(THREAD_COUNT)) {
+      KeyAudit keys =
+          aggregates.isEmpty()
+              ? null
+              : pool.submit(() -> new KeyAudit(run, this::hasValues, options, report)).join();
+      isAtBoundary = index -> keys != null && keys.isAtBoundary(index);
       pool.submit(() -> readRecords(reader, cut, options)).join();
-      if (!aggregates.isEmpty()) {
-        KeyAudit keys = new KeyAudit(run, this::hasValues, options, report);
+      if (keys != null) {
         pool.submit(() -> keys.checkSamples(List.copyOf(samples))).join();
       }
     }
@@ -138,7 +145,9 @@ public final class NetworkAudit {
             : lookUpValuedKeys(requestId, index);
     flags[index] = (byte) (IS_STORED | valuedKeys);
     long sampleStride = Math.max(1, flags.length / SAMPLE_SIZE);
-    if (run.network().isInBurst(sequence) || run.generator().getKey(sequence) % sampleStride == 0) {
+    if (run.network().isInBurst(sequence)
+        || isAtBoundary.test(index)
+        || run.generator().getKey(sequence) % sampleStride == 0) {
       samples.add(new KeyAudit.Sample(sequence, values.clone()));
     }
   }

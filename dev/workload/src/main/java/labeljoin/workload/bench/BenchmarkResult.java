@@ -71,6 +71,7 @@ public final class BenchmarkResult {
       HEADLINE_FIELDS.forEach(voided::putNull);
       ArrayNode checks = voided.put("audit_passed", false).putArray("failed_checks");
       audit.getFailedChecks().forEach(check -> checks.add(check.name().toLowerCase(Locale.ROOT)));
+      audit.listViolations().forEach(voided.putArray("violations")::add);
       return voided.set("seed", json.get("seed")).toString();
     }
     return json.toString();

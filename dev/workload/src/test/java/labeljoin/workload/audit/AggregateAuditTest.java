@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.Pipeline;
@@ -59,6 +60,33 @@ class AggregateAuditTest {
             List.of(
                 new ServedRecord(
                     request, REPLY, logged == null ? Map.of() : Map.of("value", logged))));
+    assertThat(report.isPassed()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99, false, true", "100, false, false", "999, true, true", "1000, true, false"})
+  void aLargeKeyMayLack100MillisOrASecondAfterAFailure(
+      long ageMillis, boolean hasFailedNode, boolean expected) {
+    Pipeline pipeline =
+        TrafficGenerator.createPipeline(40, 1)
+            .withAggregates(
+                List.of(new Pipeline.Aggregate("value", "merchant_id", "count", null, HOUR)));
+    AuditReport report = new AuditReport();
+    AggregateAudit audit = new AggregateAudit(pipeline, AuditOptions.createStrict(1), report);
+    AtomicLong clock = new AtomicLong(NOW - ageMillis);
+    History history = new History(clock::get);
+    history.setFailureDetector(() -> hasFailedNode);
+    for (int amount = 1; amount <= 300; amount++) {
+      ScoreRequest request = createRequest(amount, clock.get());
+      history.beginScore(request).acknowledge(REPLY);
+      audit.addExample(new ServedRecord(request, REPLY, Map.of("value", 0)));
+    }
+    clock.set(NOW);
+    ScoreRequest request = createRequest(0, NOW);
+    history.beginScore(request).acknowledge(REPLY);
+
+    audit.checkRecords(history, List.of(new ServedRecord(request, REPLY, Map.of("value", 299L))));
+
     assertThat(report.isPassed()).isEqualTo(expected);
   }
 

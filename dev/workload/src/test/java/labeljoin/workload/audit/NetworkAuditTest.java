@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.Prediction;
 import labeljoin.workload.api.RecordReader;
@@ -85,6 +86,35 @@ class NetworkAuditTest {
 
     assertThat(report.getFailedChecks()).containsExactly(Check.AGGREGATES);
     assertThat(report.toString()).contains(GENERATOR.getRequestId(EARLY_IN_BURST) + ": " + name);
+  }
+
+  @Test
+  void violationNamesItsTimeKeyAndRowCount() {
+    changeValue(EARLY_IN_BURST, "device_count_1m", -1);
+
+    runAudit();
+
+    assertThat(report.listViolations())
+        .singleElement()
+        .asString()
+        .containsPattern(
+            "event_time 1970-01-29T.*, 1.600 s after .*; device \\d+, with 1\\d\\d earlier rows");
+  }
+
+  @Test
+  void selectsEveryPaymentOfAKeyNear256Rows() {
+    NetworkRun run = new NetworkRun(GENERATOR, NETWORK, PAYMENT_COUNT, replies, 1, false);
+    KeyAudit audit = new KeyAudit(run, (_, _) -> true, AuditOptions.createStrict(1), report);
+
+    for (int index = 0; index < PAYMENT_COUNT - PAST_COUNT; index++) {
+      double[] values = EXACT_VALUES.get(index);
+      assertThat(audit.isAtBoundary(index))
+          .isEqualTo(
+              Stream.of(CardNetwork.KeyKind.values())
+                  .mapToDouble(key -> values[key.getAggregateIndex(3, 0)])
+                  .anyMatch(rowCount -> rowCount >= 224 && rowCount <= 320));
+    }
+    assertThat(audit.isAtBoundary(LATE_IN_BURST - PAST_COUNT)).isTrue();
   }
 
   /** The burst has a payment every 16 ms, and ends 200 ms after the changed one. */
