@@ -18,6 +18,9 @@ import labeljoin.core.record.PredictionRecord;
  *       | 1 (u8) | the values of a large key or of a series of frauds, by that copy alone (f64)
  *       | 2 (u8): omitted, since the other copy's answer suffices
  * </pre>
+ *
+ * <p>Two copies may answer one key in different forms: a list becomes a tree only when a read or a
+ * compaction finds it too long, and a cut may make a large key small.
  */
 public final class AnswerMerger {
   static final int PARTS = 0;
@@ -74,14 +77,19 @@ public final class AnswerMerger {
     query = Query.readQuery(queries, requests);
     int newerStart = skipAnswer(newer);
     int olderStart = skipAnswer(older);
-    if (newer.getArray()[newerStart] == VALUES) {
+    int newerKind = newer.getArray()[newerStart];
+    if (newerKind == VALUES) {
       readValues(newer.getArray(), newerStart);
+      return query.values;
     } else if (older.getArray()[olderStart] == VALUES) {
+      // The key has been large, so one copy suffices. But only the newer one has every cut.
       readValues(older.getArray(), olderStart);
-    } else {
-      mergeRows(readRows(newer, newerStart, newerLists), readRows(older, olderStart, olderLists));
-      computeValues();
+      if (newerKind == OMITTED || areValuesMissing()) {
+        return query.values;
+      }
     }
+    mergeRows(readRows(newer, newerStart, newerLists), readRows(older, olderStart, olderLists));
+    computeValues();
     return query.values;
   }
 
@@ -117,8 +125,18 @@ public final class AnswerMerger {
     }
   }
 
+  /** A copy answers so for a request whose rows it may have deleted, whatever the key's size. */
+  private boolean areValuesMissing() {
+    for (double value : query.values) {
+      if (!Double.isNaN(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private Rows readRows(ByteReader answers, int start, RowList[] lists) {
-    if (answers.getArray()[start] == OMITTED) {
+    if (answers.getArray()[start] != PARTS) {
       return noRows;
     }
     ByteReader reader =

@@ -73,7 +73,7 @@ final class AnswerWriter implements Query.DistinctSource {
     tree.totalsViews.computeWindows(tree, sum, scratch);
     long rowCount = query.totalsByWindow[series.getWindowCount() - 1].rowCount;
     if (rowCount > storage.rules.shape().maxSmallKeyRowCount()) {
-      tree.hasBeenLarge = true;
+      tree.firstLargeTime = Math.min(tree.firstLargeTime, query.getTime());
       currentTree = tree;
       query.computeValues(this);
       writeValues(answers);

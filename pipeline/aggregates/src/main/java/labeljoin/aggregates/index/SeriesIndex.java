@@ -124,12 +124,17 @@ public final class SeriesIndex {
     }
   }
 
+  /** Requests with later times may have made a key large while this one was on its way. */
   private boolean needsOnlyOneCopy(byte[] requests, int start) {
+    int offset = start + KeyRows.KEY_BYTES;
     CachedTree cached =
         trees.findTree(
             ByteReader.getLong(requests, start), ByteReader.getLong(requests, start + Long.BYTES));
-    return (cached != null && cached.tree.hasBeenLarge)
-        || queries[requests[start + KeyRows.KEY_BYTES]].series.isFraud();
+    return queries[requests[offset]].series.isFraud()
+        || (cached != null
+            && cached.tree.firstLargeTime
+                <= RowCodec.readFirstTime(
+                    new ByteReader(requests, offset + 1, requests.length - offset - 1)));
   }
 
   /** Stores requests that need no answer. */

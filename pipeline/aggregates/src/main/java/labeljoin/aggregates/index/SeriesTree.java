@@ -23,8 +23,8 @@ final class SeriesTree extends RowTable {
   /** Whether pages or views may have been added since it was last cleared. */
   boolean hasGrown = true;
 
-  /** Whether a request has found too many rows in its longest window to list them. */
-  boolean hasBeenLarge;
+  /** The earliest time of a request that found too many rows in its longest window to list them. */
+  long firstLargeTime = Long.MAX_VALUE;
 
   private final TreeStorage storage;
   private final LongArrayList deletedNumbers = new LongArrayList(0);

@@ -1,6 +1,7 @@
 package labeljoin.aggregates.index;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import labeljoin.aggregates.copy.ManualLoop;
 import labeljoin.aggregates.store.HashStore;
@@ -13,6 +14,7 @@ import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Disk;
 import labeljoin.testkit.SimulatedDisk;
+import org.jspecify.annotations.Nullable;
 
 /** An index on a simulated disk, some of whose reads are cold. */
 final class IndexFixture {
@@ -48,15 +50,24 @@ final class IndexFixture {
 
   /** Stores the requests, and returns the values of each. */
   List<double[]> answerRequests(List<KeyRows> requests) {
-    byte[] batch = encodeBatch(requests);
+    byte[] answers = writeAnswers(requests, null);
+    return mergeAnswers(requests, answers, answers);
+  }
+
+  /** Stores the requests, and returns this copy's answers: as a witness, if any are selected. */
+  byte[] writeAnswers(List<KeyRows> requests, @Nullable BitSet selected) {
     List<byte[]> answers = new ArrayList<>();
-    index.answerBatch(batch, loop, answers::add);
+    index.answerBatch(encodeBatch(requests), selected, loop, answers::add);
     while (answers.isEmpty()) {
       loop.runForMillis(1);
     }
-    ByteReader reader = new ByteReader(batch);
-    ByteReader newer = new ByteReader(answers.getFirst());
-    ByteReader older = new ByteReader(answers.getFirst());
+    return answers.getFirst();
+  }
+
+  List<double[]> mergeAnswers(List<KeyRows> requests, byte[] newerAnswers, byte[] olderAnswers) {
+    ByteReader reader = new ByteReader(encodeBatch(requests));
+    ByteReader newer = new ByteReader(newerAnswers);
+    ByteReader older = new ByteReader(olderAnswers);
     return requests.stream().map(_ -> merger.mergeNext(reader, newer, older).clone()).toList();
   }
 

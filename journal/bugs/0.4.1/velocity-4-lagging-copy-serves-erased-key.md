@@ -1,0 +1,7 @@
+# velocity-4: a lagging copy served an erased card's count and sum
+
+- **Found by** a model tester. With one scorer cut off from the joiners, a card of 300 payments was erased, and that scorer kept answering 300.
+- **Cause.** The erasure made the key small on the current copies, which then answered with rows. `AnswerMerger` preferred the lagging copy's values to those. It is the cause of [network-1](network-1-lagging-copy-outvotes-newer.md).
+- **Fix.** The copy with the newer cut decides.
+- **Test.** `TwoCopiesTest.aCopyThatLagsAnErasureDoesNotOverrideANewerOne` gave 300 before.
+- **Cost.** None.
