@@ -150,5 +150,6 @@ and any two such answers suffice. The late copy is then the standby for at least
 
 A scorer sends one call for each slot and tick, for all of its threads. A copy divides its keys among *shards*, each with an index, a store and a thread: 2 for each 5 cores, and at most 8.
 
-Each thread of a scorer has at most 512 requests in progress, and down to 16 while calls are slow. If more have waited for 200 ms without a break, or for 1 s if their caller set `wait_on_overload`, the excess gets no values and reaches the copies through the join.
+Each thread of a scorer has at most 512 requests in progress, and down to 16 while calls are slow; the limit [doubles every 500 ms](../bugs/0.4.1/volume-5-window-stays-at-its-minimum.md) once they are not.
+Every request leaves [200 ms after its arrival](../bugs/0.4.1/volume-3-slow-copies-fail-scores.md), with the values that it has. If more have waited for 200 ms without a break, or for 1 s if their caller set `wait_on_overload`, the excess gets no values and reaches the copies through the join.
 A copy refuses batches while one has waited for 200 ms, so an overloaded copy delays no append of the log.

@@ -70,6 +70,11 @@ abstract class BatchSender implements Aggregates {
   }
 
   @Override
+  public final CompletableFuture<?> createDelay(long delayMillis) {
+    return loop.createDelay(delayMillis);
+  }
+
+  @Override
   public final Batch createBatch() {
     return new RequestBatch(this);
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides one thread's requests by slot, and merges the copies' answers. If the epoch rises before
  * the copies have answered, it starts again, which counts nothing twice.
+ *
+ * <p>The monitor orders {@link #stopWaiting} with the sender's use of the records and the answers.
  */
 final class RequestBatch implements Aggregates.Batch {
   /** The requests that go to one slot. It is a section of a {@link AggregateProtocol.Batch}. */
@@ -46,14 +48,16 @@ final class RequestBatch implements Aggregates.Batch {
 
     /** Takes two copies' answers, or none, of which this is the section {@code sectionIndex}. */
     void setAnswers(List<Answers> answers, int sectionIndex) {
-      isAnswered = !answers.isEmpty();
-      if (isAnswered && routing.isRead(slotIndex)) {
-        int newerIndex = answers.get(1).appliedCut() > answers.get(0).appliedCut() ? 1 : 0;
-        newerAnswers = createReaders(answers.get(newerIndex), sectionIndex);
-        olderAnswers = createReaders(answers.get(1 - newerIndex), sectionIndex);
-      }
-      if (--pendingSectionCount == 0) {
-        finishCalls();
+      synchronized (RequestBatch.this) {
+        isAnswered = !answers.isEmpty() && !isExpired;
+        if (isAnswered && routing.isRead(slotIndex)) {
+          int newerIndex = answers.get(1).appliedCut() > answers.get(0).appliedCut() ? 1 : 0;
+          newerAnswers = createReaders(answers.get(newerIndex), sectionIndex);
+          olderAnswers = createReaders(answers.get(1 - newerIndex), sectionIndex);
+        }
+        if (--pendingSectionCount == 0) {
+          finishCalls();
+        }
       }
     }
   }
@@ -80,6 +84,7 @@ final class RequestBatch implements Aggregates.Batch {
   private Routing routing;
   private int pendingSectionCount;
   private int nextIndex;
+  private boolean isExpired;
 
   RequestBatch(BatchSender sender) {
     this.sender = sender;
@@ -132,8 +137,18 @@ final class RequestBatch implements Aggregates.Batch {
     return result;
   }
 
+  @Override
+  public synchronized Lease stopWaiting() {
+    isExpired = true;
+    return lease;
+  }
+
   /** Returns the sections under {@code current}. The sender sets the answers of each. */
-  List<Section> startCalls(Routing current) {
+  synchronized List<Section> startCalls(Routing current) {
+    if (isExpired) {
+      finishCalls();
+      return List.of();
+    }
     if (routing.placement().epoch() != current.placement().epoch()) {
       routing = current;
       sectionsBySlot = new Section[routing.slots().size()];
@@ -163,7 +178,8 @@ final class RequestBatch implements Aggregates.Batch {
         }
       }
     }
-    if (routing.placement().epoch() != sender.getRouting().placement().epoch()
+    if (!isExpired
+        && routing.placement().epoch() != sender.getRouting().placement().epoch()
         && !sections.stream().allMatch(section -> section.isAnswered)) {
       sender.queueBatch(this);
       sender.scheduleRound();

@@ -7,9 +7,10 @@ import labeljoin.core.runtime.Clock;
 /**
  * Encoded requests that wait for room in the window of an {@link AggregateQueue}. Not thread-safe.
  *
- * <p>A backlog is first taken for a burst or a stall. If it does not empty in that time, the copies
- * are overloaded, and it takes no new call while it is more than a few milliseconds old. The age
- * alone would not tell, since a client that limits its calls in progress keeps the rest itself.
+ * <p>A backlog is first taken for a burst or a stall. If it does not empty in that time, or a
+ * request reaches its deadline in it, the copies are overloaded, and it takes no new call while it
+ * is more than a few milliseconds old. The age alone would not tell, since a client that limits its
+ * calls in progress keeps the rest itself.
  */
 final class AggregateBacklog {
   private static final long OVERLOAD_WAIT_MILLIS = 5;
@@ -49,6 +50,11 @@ final class AggregateBacklog {
     return true;
   }
 
+  /** Returns the monotonic time at which the oldest request arrived. There must be one. */
+  long getOldestArrivalMillis() {
+    return requests.getFirst().startMillis;
+  }
+
   void addRequest(Supplier<AggregateQueue.Request> decoder) {
     long nowMillis = clock.getMonotonicMillis();
     lastEmptyMillis = requests.isEmpty() ? nowMillis : lastEmptyMillis;
@@ -57,5 +63,11 @@ final class AggregateBacklog {
 
   AggregateQueue.Request removeRequest() {
     return requests.removeFirst().decoder.get();
+  }
+
+  /** Removes the oldest request, which has reached its deadline. */
+  AggregateQueue.Request removeExpiredRequest() {
+    overloadEndMillis = clock.getMonotonicMillis() + RECOVERY_MILLIS;
+    return removeRequest();
   }
 }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>If the model schedule is stale, as after a pause, requests wait for one refresh. If no peer
  *       answers it they fail, as their append would.
  *   <li>If an old request's version is not in memory, it waits with the others of that version.
- *   <li>If the cluster has aggregates, a current request waits for their values.
+ *   <li>If the cluster has aggregates, a current request waits for their values, up to a deadline.
  * </ul>
  */
 public final class BatchScorer {
@@ -343,13 +343,17 @@ public final class BatchScorer {
   }
 
   private void finishAggregates(
-      List<AggregateQueue.Request> requests, Aggregates.Batch values, Lease lease) {
+      List<AggregateQueue.Request> requests,
+      Aggregates.@Nullable Batch values,
+      @Nullable Lease lease) {
     refreshFeatures();
     appender.setAggregateLease(lease);
     for (AggregateQueue.Request request : requests) {
       unloggedMemory.release(estimateWaitingBytes(request.record()));
       PredictionRecord record = unscored.restoreNextRecord(request.record());
-      values.setNextValues(record);
+      if (values != null) {
+        values.setNextValues(record);
+      }
       features.dropRetired(record, record.eventTime);
       unscored.addNextRecord(request.version(), request.listener(), request.row());
     }

@@ -3,9 +3,13 @@ package labeljoin.scoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.model.ServedModels.Version;
@@ -16,12 +20,13 @@ import labeljoin.learning.model.Artifacts;
 import labeljoin.testkit.ManualClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open-loop caller, and copies that answer {@link #CAPACITY} requests a millisecond. */
 final class AggregateQueueTest {
   private static final int CAPACITY = 100;
-  private static final int BULK_ROW = -1;
+  private static final int DEADLINE_MILLIS = 200;
   private static final PredictionRecord RECORD = new PredictionRecord(new FeatureType[0]);
   private static final Version VERSION =
       new Version(0, 0, 0, Artifacts.load(Artifacts.createPrior(), List.of()));
@@ -37,11 +42,19 @@ final class AggregateQueueTest {
   private final ManualClock clock = new ManualClock();
   private final Copies copies = new Copies();
   private final AggregateQueue queue =
-      new AggregateQueue(copies, clock, Runnable::run, (requests, _, _) -> countAnswers(requests));
+      new AggregateQueue(
+          copies,
+          clock,
+          Runnable::run,
+          (requests, values, _) ->
+              countResults(requests, values instanceof SentBatch batch && batch.result.isDone()));
   private int nowMillis;
   private int answeredCount;
   private int answeredBulkCount;
   private int maxWaitMillis;
+  private int maxBulkWaitMillis;
+  private int unansweredCount;
+  private int waitingCount;
 
   @ParameterizedTest
   @ValueSource(ints = {150, 300, 1000})
@@ -78,13 +91,66 @@ final class AggregateQueueTest {
     assertThat(copies.shedCount).isZero();
   }
 
-  @Test
-  void oneLargeCallIsNotShed() {
-    addCall(false, 1000 * CAPACITY);
-    runForMillis(1010, 0);
+  @ParameterizedTest
+  @ValueSource(ints = {150, 1000})
+  void oneLargeCallGetsAllValuesThatTheCopiesGiveWithinTheDeadline(int workMillis) {
+    addCall(false, workMillis * CAPACITY);
+    runForMillis(DEADLINE_MILLIS, 0);
 
-    assertThat(answeredCount).isEqualTo(1000 * CAPACITY);
+    assertThat(answeredCount)
+        .isGreaterThanOrEqualTo(Math.min(workMillis, DEADLINE_MILLIS - 2) * CAPACITY);
+    assertThat(answeredCount + unansweredCount).isEqualTo(workMillis * CAPACITY);
     assertThat(queue.isEmpty()).isTrue();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 200);
+  }
+
+  /**
+   * The usual load takes up to two thirds of the largest window, at any latency below the hedge.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noRequestWaitsBeyondTheDeadlineAndValuesReturnWithin5Seconds(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int usualDelayMillis = random.nextInt(DEADLINE_MILLIS / 2 - 10);
+    int usualCallSize = random.nextInt(1, 100);
+    int usualPeriodMillis = Math.ceilDiv(usualCallSize * (usualDelayMillis + 10), 340);
+    boolean isBulk = random.nextBoolean();
+    for (int phase = 0; phase < 4; phase++) {
+      copies.delayMillis = random.nextInt(2 * DEADLINE_MILLIS);
+      copies.capacity = random.nextInt(4) == 0 ? 1 : CAPACITY;
+      int callSize = 1 << random.nextInt(14);
+      int periodMillis = Math.ceilDiv(callSize, 1 << random.nextInt(9));
+      sendCalls(random.nextInt(2000), periodMillis, callSize, random.nextBoolean());
+    }
+    copies.delayMillis = usualDelayMillis;
+    copies.capacity = CAPACITY;
+    sendCalls(5000, usualPeriodMillis, usualCallSize, isBulk);
+    unansweredCount = 0;
+    sendCalls(1000, usualPeriodMillis, usualCallSize, isBulk);
+    runForMillis(DEADLINE_MILLIS, 0);
+
+    assertThat(Math.max(maxWaitMillis, maxBulkWaitMillis)).isLessThanOrEqualTo(DEADLINE_MILLIS);
+    assertThat(unansweredCount).isZero();
+    assertThat(waitingCount).isZero();
+  }
+
+  @Test
+  void promptCopiesCostOneTimerForEachDeadline() {
+    runForMillis(10 * DEADLINE_MILLIS, CAPACITY / 2);
+
+    assertThat(copies.timerCount).isLessThanOrEqualTo(11);
+  }
+
+  private void sendCalls(int durationMillis, int periodMillis, int callSize, boolean isBulk) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      if (millis % periodMillis == 0) {
+        addCall(isBulk, callSize);
+      }
+      runForMillis(1, 0);
+    }
   }
 
   @Test
@@ -104,12 +170,12 @@ final class AggregateQueueTest {
   @Test
   void aBulkLoadWaitsAndDelaysOthersByAtMostTheWindow() {
     for (int count = 0; count < 30; count++) {
-      addCall(true, 10 * CAPACITY);
+      addCall(true, 5 * CAPACITY);
       runForMillis(5, CAPACITY / 2);
     }
     runForMillis(2000, CAPACITY / 2);
 
-    assertThat(answeredBulkCount).isEqualTo(300 * CAPACITY);
+    assertThat(answeredBulkCount).isEqualTo(150 * CAPACITY);
     assertThat(copies.shedCount).isZero();
     assertThat(maxWaitMillis).isLessThan(2 * AggregateWindow.MAX_REQUEST_COUNT / CAPACITY);
   }
@@ -118,8 +184,7 @@ final class AggregateQueueTest {
   void aLastingOverloadShedsTheExcessOfABulkLoadWithFewCallsInProgress() {
     int sentCount = 0;
     for (int millis = 0; millis < 10_000; millis++) {
-      while (sentCount < 2 * CAPACITY * millis
-          && sentCount - answeredBulkCount - copies.shedCount < 100 * CAPACITY) {
+      while (sentCount < 2 * CAPACITY * millis && waitingCount < 100 * CAPACITY) {
         addCall(true, CAPACITY);
         sentCount += CAPACITY;
         queue.sendBatches();
@@ -145,37 +210,52 @@ final class AggregateQueueTest {
       queue.sendBatches();
       clock.nowNanos = 1_000_000L * ++nowMillis;
       copies.answerBatches();
+      copies.runTimers();
     }
   }
 
-  /** A request's row is its arrival time, unless it is of a bulk load. */
+  /** A request's row is its arrival time, or the complement of that in a bulk load. */
   private void addCall(boolean isBulk, int rowCount) {
     queue.startCall(isBulk, /* isMemoryShort= */ false);
     var request =
-        new AggregateQueue.Request(RECORD, VERSION, LISTENER, isBulk ? BULK_ROW : nowMillis);
+        new AggregateQueue.Request(RECORD, VERSION, LISTENER, isBulk ? ~nowMillis : nowMillis);
     for (int row = 0; row < rowCount; row++) {
-      if (!queue.isWindowFull()) {
-        queue.addRequest(request);
-      } else if (!queue.tryShedRequest()) {
+      if (queue.tryShedRequest()) {
+        unansweredCount++;
+        continue;
+      }
+      waitingCount++;
+      if (queue.isWindowFull()) {
         queue.addToBacklog(() -> request);
+      } else {
+        queue.addRequest(request);
       }
     }
   }
 
-  private void countAnswers(List<AggregateQueue.Request> requests) {
+  private void countResults(List<AggregateQueue.Request> requests, boolean isAnswered) {
+    waitingCount -= requests.size();
+    unansweredCount += isAnswered ? 0 : requests.size();
     for (AggregateQueue.Request request : requests) {
-      if (request.row() == BULK_ROW) {
-        answeredBulkCount++;
+      if (request.row() < 0) {
+        answeredBulkCount += isAnswered ? 1 : 0;
+        maxBulkWaitMillis = Math.max(maxBulkWaitMillis, nowMillis - ~request.row());
       } else {
-        answeredCount++;
+        answeredCount += isAnswered ? 1 : 0;
         maxWaitMillis = Math.max(maxWaitMillis, nowMillis - request.row());
       }
     }
   }
 
+  private record Timer(long dueMillis, Runnable task) {}
+
   private final class Copies implements Aggregates {
     private final Queue<SentBatch> sentBatches = new ArrayDeque<>();
+    private final Queue<Timer> timers =
+        new PriorityQueue<>(Comparator.comparingLong(Timer::dueMillis));
     private int credit;
+    int delayMillis;
+    int timerCount;
     int capacity = CAPACITY;
     int shedCount;
 
@@ -183,13 +263,33 @@ final class AggregateQueueTest {
       credit = sentBatches.isEmpty() ? 0 : credit + capacity;
       while (!sentBatches.isEmpty() && sentBatches.element().requestCount <= credit) {
         credit -= sentBatches.element().requestCount;
-        sentBatches.remove().result.complete(new Lease(clock, 0));
+        SentBatch batch = sentBatches.remove();
+        Runnable answer = () -> batch.result.complete(new Lease(clock, 0));
+        if (delayMillis == 0) {
+          answer.run();
+        } else {
+          timers.add(new Timer(nowMillis + delayMillis, answer));
+        }
+      }
+    }
+
+    void runTimers() {
+      while (!timers.isEmpty() && timers.element().dueMillis <= nowMillis) {
+        timers.remove().task.run();
       }
     }
 
     @Override
+    public CompletableFuture<?> createDelay(long timerDelayMillis) {
+      timerCount++;
+      CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+      timers.add(new Timer(nowMillis + timerDelayMillis, () -> elapsed.complete(true)));
+      return elapsed;
+    }
+
+    @Override
     public long getDeadlineMillis() {
-      return 200;
+      return DEADLINE_MILLIS;
     }
 
     @Override
@@ -246,6 +346,11 @@ final class AggregateQueueTest {
     public CompletableFuture<Lease> submit() {
       copies.sentBatches.add(this);
       return result;
+    }
+
+    @Override
+    public Lease stopWaiting() {
+      return new Lease(clock, 0);
     }
 
     @Override

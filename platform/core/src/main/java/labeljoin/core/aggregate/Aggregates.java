@@ -8,16 +8,22 @@ import labeljoin.core.runtime.Lease;
 public interface Aggregates {
   /** Requests that are sent together. One thread uses it at a time. */
   interface Batch {
-    /** {@code record} must not change until the batch has been answered. */
+    /** {@code record} must not change until {@link #submit} completes, or {@link #stopWaiting}. */
     void addRecord(PredictionRecord record);
 
     /**
      * Queues the batch until the next {@linkplain #createFlusher flush} at the latest. Completes on
-     * any thread, within a deadline, and never fails. A request that has values may be acknowledged
-     * only if its record is durable before the returned lease ends: a copy that has restarted
-     * relies on finding it in a cut from then on.
+     * any thread, once each call has been answered or has timed out, and never fails. A request
+     * that has values may be acknowledged only if its record is durable before the returned lease
+     * ends: a copy that has restarted relies on finding it in a cut from then on.
      */
     CompletableFuture<Lease> submit();
+
+    /**
+     * Ignores all later answers and starts no further call, so that {@link #setNextValues} may be
+     * called before {@link #submit} completes. Returns the same lease.
+     */
+    Lease stopWaiting();
 
     /** Sets the aggregates that could be had. Call it for each request, in their order. */
     void setNextValues(PredictionRecord record);
@@ -29,8 +35,11 @@ public interface Aggregates {
   /** Returns whether requests get the aggregate at {@code featureIndex} of the schema. */
   boolean isComputed(int featureIndex);
 
-  /** Returns the time for which a batch waits for the copies. */
+  /** Returns the longest time for which a request waits for its values, from its arrival. */
   long getDeadlineMillis();
+
+  /** Returns a future that completes on any thread after {@code delayMillis}. */
+  CompletableFuture<?> createDelay(long delayMillis);
 
   Batch createBatch();
 
