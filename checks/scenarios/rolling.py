@@ -6,14 +6,16 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from checks.client import get_lookup_path, require_success
 from checks.cluster import Node
 from checks.grpc_transport import create_balanced_url
 from checks.history import Payment, ScoreCall
 from checks.reply import NO_REPLY
+from checks.scenarios.aggregates import AggregateRun
 from checks.scenarios.faults import expect_progress, expect_refusal, restart, wait_until_replicated
 from checks.scenarios.operations import call_admin
 from checks.session import Session
@@ -41,17 +43,63 @@ def restart_node_by_node(session: Session, _: random.Random) -> None:
 
 
 def upgrade_node_by_node(session: Session, _: random.Random) -> None:
-    """Upgrades every node to the next protocol version, rolls every node back, upgrades again and finalizes."""
+    """Rolls from this build to itself, acting as a release with the next protocol version."""
+    old_version = session.client.get_status()["protocol_version"]
+
+    def select_release(node: Node, is_new: bool) -> None:
+        option = f"-Dlabeljoin.protocol.maxVersion={old_version + is_new}"
+        session.cluster.environments[node.id] = {"JAVA_TOOL_OPTIONS": option}
+
+    roll_and_finalize(session, select_release)
+
+
+def upgrade_from_previous_release(session: Session, _: random.Random) -> None:
+    """Rolls from the build that created the cluster to this one."""
+    previous_commands = {node.id: node.command for node in session.cluster.nodes}
+
+    def select_release(node: Node, is_new: bool) -> None:
+        node.command = previous_commands[node.id]
+        if is_new:
+            session.cluster.replace_launcher([node], session.launcher)
+
+    roll_and_finalize(session, select_release)
+
+
+def upgrade_with_aggregates(session: Session) -> None:
+    """Checks every aggregate through that upgrade, on a cluster that has a policy and an erasure."""
+    client, run = session.client, AggregateRun(session)
+    call_admin(session, "/policy", {"threshold": 0.5})
+    erased = Payment("erased", client.get_now())
+    require_success("/v1/score", client.score(erased, client.choose_url()))
+    id_file = session.directory / "erased-ids"
+    id_file.write_text(f"{erased.request_id}\n")
+    session.cluster.run_command("erase", f"--request-ids={id_file}", f"--url={session.cluster.nodes[0].http_url}")
+    with run.send_traffic():
+        upgrade_from_previous_release(session, random.Random(session.seed))
+        run.apply_cuts()
+    run.check_calls()
+    require_success("/v1/score", client.score(erased, client.choose_url()))
+    client.flush()
+    session.expect_error("an erased id stays erased", client.call("GET", get_lookup_path(erased.request_id)), 404)
+    session.expect("the policy stays", "decision" in client.score(Payment("decided", client.get_now())).parse_json())
+
+
+def roll_and_finalize(session: Session, select_release: Callable[[Node, bool], None]) -> None:
+    """
+    Upgrades every node, rolls every node back, upgrades again and finalizes. `select_release(node, is_new)` chooses
+    the release of the node's next process.
+    """
     cluster, client = session.cluster, session.client
     old_version = client.get_status()["protocol_version"]
     with expect_no_failed_score(session) as downtimes:
-        for max_version in (old_version + 1, old_version, old_version + 1):
+        for is_new in (True, False, True):
             for node in cluster.nodes:
-                set_max_protocol_version(session, node, max_version)
+                select_release(node, is_new)
                 restart_gracefully(session, node, downtimes)
                 if node is cluster.nodes[0]:
                     reply = client.call("POST", "/v1/admin/upgrade/finalize")
                     session.expect_error("mixed releases are not finalized", reply, 409, "runs an earlier release")
+                if node in (cluster.nodes[0], cluster.nodes[-1]):
                     expect_progress(session, [])
             session.expect_equal("a restart keeps the version", client.get_status()["protocol_version"], old_version)
         finalized_version = call_admin(session, "/upgrade/finalize")["protocol_version"]
@@ -62,9 +110,9 @@ def upgrade_node_by_node(session: Session, _: random.Random) -> None:
         cluster.kill([node], signal.SIGTERM)
         if is_wiped:
             cluster.wipe([node])
-        set_max_protocol_version(session, node, old_version)
+        select_release(node, False)
         expect_refusal(session, node, "labeljoin upgrade finalize")
-    set_max_protocol_version(session, node, old_version + 1)
+    select_release(node, True)
     restart(session, [node])
 
 
@@ -110,8 +158,3 @@ def expect_no_failed_score(session: Session) -> Iterator[list[Downtime]]:
     session.report.log(
         f"{stock_count} of {len(calls)} calls were the stock client's; {len(failed_calls)} failed in all"
     )
-
-
-def set_max_protocol_version(session: Session, node: Node, version: int) -> None:
-    """Makes the node's next process act as a release whose highest protocol version is `version`."""
-    session.cluster.environments[node.id] = {"JAVA_TOOL_OPTIONS": f"-Dlabeljoin.protocol.maxVersion={version}"}

@@ -110,6 +110,7 @@ public final class BatchScorer {
     record.requestIdLength = 0;
     record.merchantIdLength = 0;
     record.attempt = 0;
+    record.resendNumber = 0;
     record.modelVersion = NO_VERSION;
     record.decision = Decisions.NONE;
     return record;

@@ -50,7 +50,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "labeljoin",
     description = "Scores payments, joins them to delayed labels and retrains.",
-    version = "labeljoin 0.4.0",
+    version = "labeljoin 0.4.1",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true)

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>New batches rotate over the scorers whose delay is below the hedge threshold. A silent one
  *       is excluded within that time, and is used again as soon as it has caught up.
  *   <li>A scorer whose {@link ScorerLatency} is far above another's gets few new batches.
- *   <li>A batch older than the threshold is also sent to a scorer with a low delay, and the first
- *       reply wins. Scoring is idempotent, so both log the same record.
+ *   <li>A batch older than the threshold is also sent to a scorer with a low delay. Only the newest
+ *       send's reply is used, as {@link PendingBatch} explains. A reply to an earlier send shows
+ *       how long to wait for it, so that hedges cannot supersede every reply.
  *   <li>A scorer that has reconnected may have a cold JVM. Its batches are hedged at once until it
  *       answers promptly, so it warms up on real requests without delaying them.
  *   <li>The threshold is the {@link HedgeDelay}. If the whole cluster is slow, the threshold rises
@@ -123,7 +124,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
       PendingBatch batch = batches.get(index);
       if (nowNanos - batch.deadlineNanos >= 0) {
         failBatch(batch, createTimeout(batch));
-      } else if (batch.outstandingCount == 0) {
+      } else if (!batch.isNewestSendOutstanding()) {
         retryBatch(batch, nowNanos);
       }
     }
@@ -131,8 +132,9 @@ final class BatchDispatcher implements ScorerStream.Listener {
     for (PendingBatch batch : List.copyOf(pending)) {
       long ageNanos = nowNanos - batch.lastSendNanos;
       hasBacklog |= batch.sendCount == 0;
-      if (batch.outstandingCount > 0
+      if (batch.isNewestSendOutstanding()
           && ageNanos > thresholdNanos * getHedgeDelayFactor(batch)
+          && ageNanos > 2 * batch.supersededLatencyNanos
           && sendToBestStream(batch, nowNanos, Math.max(thresholdNanos, ageNanos / 2))) {
         countHedge(batch);
       }
@@ -151,13 +153,16 @@ final class BatchDispatcher implements ScorerStream.Listener {
 
   @Override
   public void onFinalReply(
-      ScorerStream stream, PendingBatch batch, ScoreBatch reply, long latencyNanos) {
+      ScorerStream stream, PendingBatch.Send send, ScoreBatch reply, long latencyNanos) {
+    PendingBatch batch = send.batch;
     if (!stream.coldStart.isCold()) {
       stream.latency.recordReply(nanoClock.getAsLong(), latencyNanos);
     }
     stream.coldStart.recordReply(latencyNanos <= hedgeDelay.getNanos());
-    batch.outstandingCount--;
-    if (pending.remove(batch)) {
+    send.finish(reply);
+    if (!send.isNewest()) {
+      batch.supersededLatencyNanos = Math.max(batch.supersededLatencyNanos, latencyNanos);
+    } else if (pending.remove(batch)) {
       hedgeDelay.recordReply(latencyNanos);
       List<PendingBatch.Row> retryableRows = batch.listRetryableRows(reply);
       counters.pendingSlots.release(batch.getRowCount() - retryableRows.size());
@@ -173,8 +178,9 @@ final class BatchDispatcher implements ScorerStream.Listener {
       if (batch.hasRefusedRows()) {
         refused.add(batch);
       }
-    } else if (refused.contains(batch)) {
-      batch.completeRefusedRows(reply);
+    }
+    if (refused.contains(batch)) {
+      batch.completeRefusedRows();
     }
     settleRefusals(batch, nanoClock.getAsLong());
   }
@@ -187,12 +193,12 @@ final class BatchDispatcher implements ScorerStream.Listener {
   }
 
   @Override
-  public void onSendFailed(PendingBatch batch, LabeljoinException failure) {
+  public void onSendFailed(PendingBatch.Send send, LabeljoinException failure) {
+    PendingBatch batch = send.batch;
+    send.finish(null);
     batch.lastFailure = failure;
     long nowNanos = nanoClock.getAsLong();
-    if (--batch.outstandingCount == 0
-        && pending.contains(batch)
-        && nowNanos - batch.deadlineNanos < 0) {
+    if (send.isNewest() && pending.contains(batch) && nowNanos - batch.deadlineNanos < 0) {
       retryBatch(batch, nowNanos);
     }
     settleRefusals(batch, nowNanos);
@@ -255,7 +261,7 @@ final class BatchDispatcher implements ScorerStream.Listener {
     if (best == null) {
       return false;
     }
-    send(best, batch, nowNanos);
+    best.send(batch, nowNanos);
     if (best.coldStart.isCold() || best.latency.isSlow()) {
       hedgeToWarmStream(batch, nowNanos);
     }
@@ -281,18 +287,11 @@ final class BatchDispatcher implements ScorerStream.Listener {
           && !stream.latency.isSlow()
           && stream.canSend(batch)
           && stream.getDelayNanos(nowNanos) <= hedgeDelay.getNanos()) {
-        send(stream, batch, nowNanos);
+        stream.send(batch, nowNanos);
         countHedge(batch);
         return;
       }
     }
-  }
-
-  private static void send(ScorerStream stream, PendingBatch batch, long nowNanos) {
-    batch.outstandingCount++;
-    batch.sendCount++;
-    batch.lastSendNanos = nowNanos;
-    stream.send(batch, nowNanos);
   }
 
   private void countHedge(PendingBatch batch) {

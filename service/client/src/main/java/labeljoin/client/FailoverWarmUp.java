@@ -39,10 +39,10 @@ final class FailoverWarmUp implements ScorerStream.Listener {
 
   @Override
   public void onFinalReply(
-      ScorerStream source, PendingBatch batch, ScoreBatch reply, long latencyNanos) {}
+      ScorerStream source, PendingBatch.Send send, ScoreBatch reply, long latencyNanos) {}
 
   @Override
-  public void onSendFailed(PendingBatch batch, LabeljoinException failure) {}
+  public void onSendFailed(PendingBatch.Send send, LabeljoinException failure) {}
 
   /** The name resolver's thread may call this. */
   private synchronized Channel createSocket() {

@@ -1,8 +1,10 @@
 package labeljoin.client;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,10 +24,50 @@ import labeljoin.client.column.FeatureColumnWriter;
 import labeljoin.client.column.StringColumnWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Requests that are sent, hedged and retried together. Used by one event loop. */
+/**
+ * Requests that are sent, hedged and retried together. Used by one event loop.
+ *
+ * <p>Two sends may get different aggregates, and so different scores. Each has a higher {@code
+ * resend_number} than the one before, and the examples carry the highest that was logged. So a
+ * row's result comes from the newest send that has not certainly refused it.
+ */
 final class PendingBatch {
   /** A submitted request. */
   record Row(ScoreRequest request, long deadlineNanos, CompletableFuture<ScoreResult> result) {}
+
+  /** One transmission of {@link #batch}. */
+  static final class Send {
+    final PendingBatch batch;
+    final long startNanos;
+    private final int resendNumber;
+    private boolean outstanding = true;
+
+    /** Null while it is outstanding, or if it has failed. */
+    private @Nullable ScoreBatch reply;
+
+    private Send(PendingBatch batch, long startNanos, int resendNumber) {
+      this.batch = batch;
+      this.startNanos = startNanos;
+      this.resendNumber = resendNumber;
+    }
+
+    PaymentBatch createMessage() {
+      return resendNumber == 0
+          ? batch.message
+          : batch.message.toBuilder().setResendNumber(resendNumber).build();
+    }
+
+    /** {@code finalReply} is null if the send has failed, and so may have been logged. */
+    void finish(@Nullable ScoreBatch finalReply) {
+      outstanding = false;
+      reply = finalReply;
+      batch.outstandingCount--;
+    }
+
+    boolean isNewest() {
+      return resendNumber == batch.sendCount - 1;
+    }
+  }
 
   final PaymentBatch message;
   final long deadlineNanos;
@@ -35,6 +77,10 @@ final class PendingBatch {
 
   int sendCount;
   long lastSendNanos;
+
+  /** The longest latency of a reply that could not be used, since a later send was outstanding. */
+  long supersededLatencyNanos;
+
   boolean hedged;
   @Nullable LabeljoinException lastFailure;
 
@@ -44,6 +90,7 @@ final class PendingBatch {
   /** When the newest of those replies arrived. */
   long lastRowRefusalNanos;
 
+  private final List<Send> sends = new ArrayList<>(1);
   private final List<Row> rows;
   private final List<CompletableFuture<ScoreResult>> results;
   private final Map<Integer, LabeljoinException> refusalsByRow = new HashMap<>();
@@ -57,6 +104,18 @@ final class PendingBatch {
 
   int getRowCount() {
     return results.size();
+  }
+
+  Send startSend(long nowNanos) {
+    Send send = new Send(this, nowNanos, sendCount++);
+    sends.add(send);
+    outstandingCount++;
+    lastSendNanos = nowNanos;
+    return send;
+  }
+
+  boolean isNewestSendOutstanding() {
+    return !sends.isEmpty() && sends.get(sends.size() - 1).outstanding;
   }
 
   /**
@@ -86,7 +145,7 @@ final class PendingBatch {
   }
 
   /**
-   * Takes the first final reply. It completes the accepted rows, and keeps the refused ones, but
+   * Takes the newest send's reply. It completes the accepted rows, and keeps the refused ones, but
    * not those of {@link #listRetryableRows}, until {@link #failRefusedRows}.
    */
   void complete(ScoreBatch reply) {
@@ -101,16 +160,25 @@ final class PendingBatch {
     }
   }
 
-  /** Takes the reply to another send, which may have accepted a refused row. */
-  void completeRefusedRows(ScoreBatch reply) {
-    Map<Integer, LabeljoinException> failures = mapFailures(reply);
-    for (int row : List.copyOf(refusalsByRow.keySet())) {
-      LabeljoinException failure = failures.get(row);
-      if (failure == null) {
-        refusalsByRow.remove(row);
-        completeRow(row, reply);
-      } else if (failure.isRetryable()) {
-        lastFailure = failure;
+  /** Completes each refused row that a send has accepted, if all later sends have refused it. */
+  void completeRefusedRows() {
+    Set<Integer> undecidedRows = new HashSet<>(refusalsByRow.keySet());
+    for (int index = sends.size() - 1; index >= 0; index--) {
+      ScoreBatch reply = sends.get(index).reply;
+      if (reply == null) {
+        return;
+      }
+      Map<Integer, LabeljoinException> failures = mapFailures(reply);
+      for (int row : List.copyOf(undecidedRows)) {
+        LabeljoinException failure = failures.get(row);
+        if (failure == null) {
+          undecidedRows.remove(row);
+          refusalsByRow.remove(row);
+          completeRow(row, reply);
+        } else if (failure.isRetryable()) {
+          undecidedRows.remove(row);
+          lastFailure = failure;
+        }
       }
     }
   }

@@ -28,14 +28,13 @@ final class ScorerStream {
   /** Learns the outcome of each send, exactly once. */
   interface Listener {
     /** The reply is final for at least one row. */
-    void onFinalReply(ScorerStream stream, PendingBatch batch, ScoreBatch reply, long latencyNanos);
+    void onFinalReply(
+        ScorerStream stream, PendingBatch.Send send, ScoreBatch reply, long latencyNanos);
 
-    void onSendFailed(PendingBatch batch, LabeljoinException failure);
+    void onSendFailed(PendingBatch.Send send, LabeljoinException failure);
 
     void onReady();
   }
-
-  private record Send(PendingBatch batch, long startNanos) {}
 
   private static final PaymentBatch PROBE = PaymentBatch.getDefaultInstance();
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -56,7 +55,7 @@ final class ScorerStream {
   private final ManagedChannel channel;
   private final Listener listener;
   private final LongSupplier nanoClock;
-  private final LinkedHashMap<Long, Send> outstanding = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, PendingBatch.Send> outstanding = new LinkedHashMap<>();
 
   private @Nullable Call call;
   private boolean ready;
@@ -96,18 +95,17 @@ final class ScorerStream {
 
   /** Returns the age of the oldest unanswered batch, or 0. */
   long getDelayNanos(long nowNanos) {
-    return outstanding.isEmpty()
-        ? 0
-        : nowNanos - outstanding.values().iterator().next().startNanos();
+    return outstanding.isEmpty() ? 0 : nowNanos - outstanding.values().iterator().next().startNanos;
   }
 
   void send(PendingBatch batch, long nowNanos) {
     if (outstanding.isEmpty()) {
       silenceStartNanos = nowNanos;
     }
-    outstanding.put(batch.message.getBatchId(), new Send(batch, nowNanos));
+    PendingBatch.Send send = batch.startSend(nowNanos);
+    outstanding.put(batch.message.getBatchId(), send);
     outstandingBytes += batch.message.getSerializedSize();
-    Objects.requireNonNull(call).getRequests().onNext(batch.message);
+    Objects.requireNonNull(call).getRequests().onNext(send.createMessage());
   }
 
   /** Connects, probes or replaces the connection, as its state and the time require. */
@@ -141,7 +139,7 @@ final class ScorerStream {
     long nowNanos = nanoClock.getAsLong();
     silenceStartNanos = nowNanos;
     LabeljoinException failure = PendingBatch.findRetryableFailure(reply);
-    Send send = outstanding.remove(reply.getBatchId());
+    PendingBatch.Send send = outstanding.remove(reply.getBatchId());
     if (send == null) {
       probing = false;
       ready = failure == null;
@@ -151,12 +149,12 @@ final class ScorerStream {
       }
       return;
     }
-    PendingBatch batch = send.batch();
+    PendingBatch batch = send.batch;
     updateWindow(batch, nowNanos);
     if (failure == null
         || (!reply.hasBatchError()
             && batch.listRetryableRows(reply).size() < batch.getRowCount())) {
-      listener.onFinalReply(this, batch, reply, nowNanos - send.startNanos());
+      listener.onFinalReply(this, send, reply, nowNanos - send.startNanos);
       return;
     }
     // Rows that were refused before say nothing about this scorer: every scorer may refuse them.
@@ -168,7 +166,7 @@ final class ScorerStream {
       batch.rowRefusalCount++;
       batch.lastRowRefusalNanos = nowNanos;
     }
-    listener.onSendFailed(batch, failure);
+    listener.onSendFailed(send, failure);
   }
 
   private void updateWindow(PendingBatch answered, long nowNanos) {
@@ -191,10 +189,10 @@ final class ScorerStream {
     coldStart.markCold();
     lastFailure = failure;
     nextAttemptNanos = nanoClock.getAsLong() + RECONNECT_INTERVAL_NANOS;
-    List<Send> lost = List.copyOf(outstanding.values());
+    List<PendingBatch.Send> lost = List.copyOf(outstanding.values());
     outstanding.clear();
     outstandingBytes = 0;
-    lost.forEach(send -> listener.onSendFailed(send.batch(), failure));
+    lost.forEach(send -> listener.onSendFailed(send, failure));
   }
 
   /** One RPC. The events of a replaced one are ignored. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -248,6 +249,65 @@ class BatchDispatcherTest {
     assertThat(dispatcher.hasPendingBatches()).isFalse();
   }
 
+  /** Each reply's score is its resend number. Sends are answered, lost or left in any order. */
+  @Test
+  void returnsOnlyTheReplyOfTheHighestSend() {
+    int resentCount = 0;
+    for (int seed = 0; seed < 500; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      BatchDispatcher dispatcher = createDispatcherWithThreeScorers();
+      PendingBatch.Row row = createRows(1, 60_000).getFirst();
+      dispatcher.dispatch(new PendingBatch(++lastBatchId, List.of(row)), nowNanos);
+      while (!row.result().isDone()) {
+        nowNanos += random.nextInt(15) * MILLISECOND_NANOS;
+        dispatcher.maintainConnections(nowNanos);
+        dispatcher.checkPendingBatches(nowNanos);
+        if (random.nextInt(10) == 0) {
+          String address = receivers.get(random.nextInt(receivers.size()));
+          callsByAddress.get(address).onClose(Status.UNAVAILABLE, new Metadata());
+        } else if (random.nextBoolean() && !pendingReplies.isEmpty()) {
+          pendingReplies.remove(random.nextInt(pendingReplies.size())).run();
+        }
+      }
+
+      assertThat(row.result().join().score()).as("seed %d", seed).isEqualTo(receivers.size() - 1);
+      resentCount += receivers.size() > 1 ? 1 : 0;
+    }
+    assertThat(resentCount).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 25, 40, 200, 1000})
+  void hedgesDoNotSupersedeEveryReplyOfSlowScorers(int latencyMillis) {
+    BatchDispatcher dispatcher = createDispatcherWithThreeScorers();
+    PendingBatch.Row row = createRows(1, 2 * latencyMillis + 25).getFirst();
+    dispatcher.dispatch(new PendingBatch(++lastBatchId, List.of(row)), nowNanos);
+    List<Integer> sendMillis = new ArrayList<>();
+    for (int millis = 0, replyCount = 0; !row.result().isDone(); millis++) {
+      dispatcher.checkPendingBatches(nowNanos);
+      while (sendMillis.size() < receivers.size()) {
+        sendMillis.add(millis);
+      }
+      if (replyCount < sendMillis.size() && sendMillis.get(replyCount) + latencyMillis <= millis) {
+        pendingReplies.get(replyCount++).run();
+      }
+      nowNanos += MILLISECOND_NANOS;
+    }
+
+    assertThat(row.result()).isCompleted();
+    assertThat(receivers).hasSizeLessThan(4);
+  }
+
+  private BatchDispatcher createDispatcherWithThreeScorers() {
+    receivers.clear();
+    pendingReplies.clear();
+    BatchDispatcher dispatcher =
+        new BatchDispatcher(Duration.ofMillis(10), counters, () -> nowNanos);
+    dispatcher.setScorers(List.of("a", "b", "c"), FakeChannel::new);
+    dispatcher.maintainConnections(nowNanos);
+    return dispatcher;
+  }
+
   private BatchDispatcher createConnectedDispatcher(String address) {
     BatchDispatcher dispatcher =
         new BatchDispatcher(Duration.ofSeconds(60), counters, () -> nowNanos);
@@ -303,7 +363,7 @@ class BatchDispatcherTest {
     int rowCount = batch.getEventTimesMsCount();
     sentRowCount += rowCount;
     for (int row = 0; row < rowCount; row++) {
-      reply.addScores(0).addModelVersions(0);
+      reply.addScores((float) batch.getResendNumber()).addModelVersions(0);
     }
     if (unavailableRow < rowCount) {
       reply

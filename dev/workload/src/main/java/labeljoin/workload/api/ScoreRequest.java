@@ -13,4 +13,8 @@ public record ScoreRequest(
     long eventTime,
     String merchantId,
     Map<String, Object> features,
-    int attempt) {}
+    int attempt) {
+  public ScoreRequest withAttempt(int newAttempt) {
+    return new ScoreRequest(requestId, eventTime, merchantId, features, newAttempt);
+  }
+}

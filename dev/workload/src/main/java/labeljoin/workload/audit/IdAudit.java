@@ -13,6 +13,7 @@ import labeljoin.workload.api.Outcome;
 import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.Prediction;
 import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.api.SourcedLabel;
 import labeljoin.workload.audit.IdHistory.ExampleSummary;
@@ -50,12 +51,13 @@ final class IdAudit {
   IntSummaryStatistics check(AuditReport report) {
     resolveRecords(report);
     resolveLabels(report);
-    if (records.size() > MAX_RECORD_COUNT) {
+    List<LoggedRecord> deciding = records.stream().filter(this::mayDecideExample).toList();
+    if (deciding.size() > MAX_RECORD_COUNT) {
       throw new IllegalStateException(
           "request_id " + id.requestId + " has more than " + MAX_RECORD_COUNT + " records");
     }
     List<NavigableMap<Long, LoggedRecord>> candidates = new ArrayList<>();
-    addGroupings(new ArrayList<>(), records, candidates);
+    addGroupings(new ArrayList<>(), deciding, candidates);
     List<NavigableMap<Long, LoggedRecord>> consistent =
         candidates.stream()
             .filter(predictions -> candidates.size() > 1 && isConsistent(predictions))
@@ -64,6 +66,25 @@ final class IdAudit {
         consistent.isEmpty() ? candidates.subList(0, 1) : consistent;
     checkExamples(possible.getFirst(), report);
     return possible.stream().mapToInt(this::countHeldLabels).summaryStatistics();
+  }
+
+  /**
+   * Rule 3: of one call's records, only the one with its reply may be carried. And of a request's
+   * transmissions, only the lowest attempt may fix the event time, and only the highest be carried.
+   */
+  private boolean mayDecideExample(LoggedRecord record) {
+    SentRequest sent = record.sent();
+    if (sent.callCount == 1 && !sent.replies.isEmpty() && !sent.replies.contains(record.reply())) {
+      return false;
+    }
+    int attempt = sent.request.attempt();
+    IntSummaryStatistics attempts =
+        records.stream()
+            .map(other -> other.sent().request)
+            .filter(other -> other.withAttempt(attempt).equals(sent.request))
+            .mapToInt(ScoreRequest::attempt)
+            .summaryStatistics();
+    return attempt == attempts.getMin() || attempt == attempts.getMax();
   }
 
   private int countHeldLabels(NavigableMap<Long, LoggedRecord> predictions) {

@@ -22,6 +22,7 @@ final class IdHistory {
   static final class SentRequest {
     final ScoreRequest request;
     final List<ScoreReply> replies = new ArrayList<>(1);
+    int callCount;
     long firstSendTick = History.NEVER;
     long firstAcknowledgeTick = History.NEVER;
     long firstSendTime = Long.MAX_VALUE;
@@ -82,6 +83,7 @@ final class IdHistory {
       sent = new SentRequest(call.request);
       requests.add(sent);
     }
+    sent.callCount++;
     sent.firstSendTick = Math.min(sent.firstSendTick, call.sendTick);
     sent.firstAcknowledgeTick = Math.min(sent.firstAcknowledgeTick, call.acknowledgeTick);
     sent.firstSendTime = Math.min(sent.firstSendTime, call.sendTime);

@@ -232,9 +232,14 @@ public final class StreamingAuditor {
         () -> request.requestId() + ": no stored record has the acknowledged " + sample.reply());
     report.expect(
         Check.FEATURES_AS_SERVED,
-        stored.records().stream().allMatch(record -> request.equals(record.request()))
+        stored.records().stream()
+                .allMatch(record -> request.equals(record.request().withAttempt(0)))
             && stored.examples().stream().allMatch(e -> stored.records().contains(e.record())),
         () -> request.requestId() + ": the stored features differ from those that were sent");
+    report.expect(
+        Check.FEATURES_AS_SERVED,
+        stored.examples().stream().allMatch(e -> e.record().reply().equals(sample.reply())),
+        () -> request.requestId() + ": an example does not carry the reply " + sample.reply());
     List<SourcedLabel> labels = run.getDeliveredLabels(payment);
     report.expect(
         Check.NO_LOST_LABEL,

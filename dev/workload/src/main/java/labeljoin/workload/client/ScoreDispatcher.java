@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * transmission fails, or once more if it has no reply after the hedge delay. Hedges are limited to
  * a share of the requests, so that they cannot double the load on a cluster that is slow
  * everywhere. A scorer that is far slower than another skips most of its turns.
+ *
+ * <p>As rule 3 asks, each further transmission raises {@code attempt}, and only the reply to the
+ * newest one is used.
  */
 final class ScoreDispatcher {
   private static final double HEDGE_CREDIT_PER_REQUEST = 0.1;
@@ -30,15 +33,19 @@ final class ScoreDispatcher {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
   private static final long RETRY_DELAY_MILLIS = 20;
 
-  /** A request, until its first reply. */
+  /** A request, until it has a result. */
   private static final class Pending {
     final ScoreRequest request;
     final @Nullable Integer modelVersion;
     final CompletableFuture<ScoreReply> result = new CompletableFuture<>();
     final long startNanos = System.nanoTime();
-    byte @Nullable [] body;
     @Nullable ScorerPool lastScorer;
-    int outstandingCount;
+    int transmissionCount;
+    long lastSentNanos;
+
+    /** Whether the newest transmission has failed. */
+    boolean hasFailed;
+
     int failureCount;
     String lastFailure = "no scorer was available";
 
@@ -48,7 +55,15 @@ final class ScoreDispatcher {
     }
   }
 
-  private record HedgeTimer(Pending pending, long sentNanos) {}
+  private record HedgeTimer(Pending pending, int transmissionCount, long sentNanos) {
+    HedgeTimer(Pending pending) {
+      this(pending, pending.transmissionCount, pending.lastSentNanos);
+    }
+
+    boolean isObsolete() {
+      return pending.result.isDone() || pending.transmissionCount > transmissionCount;
+    }
+  }
 
   final LongAdder requestCount = new LongAdder();
   final LongAdder hedgedCount = new LongAdder();
@@ -124,7 +139,8 @@ final class ScoreDispatcher {
           return;
         }
         boolean isFirst = pending.lastScorer == null;
-        hedgeTimers.add(new HedgeTimer(pending, transmit(pending, scorer)));
+        transmit(pending, scorer);
+        hedgeTimers.add(new HedgeTimer(pending));
         if (isFirst && scorer.latency.isSlow()) {
           tryHedge(pending);
         } else if (isFirst
@@ -162,9 +178,9 @@ final class ScoreDispatcher {
     }
     while (!hedgeTimers.isEmpty()
         && (now - hedgeTimers.element().sentNanos() >= hedgeDelay.getNanos()
-            || hedgeTimers.element().pending().result.isDone())) {
-      Pending pending = hedgeTimers.element().pending();
-      if (!pending.result.isDone() && pending.outstandingCount == 1 && !tryHedge(pending)) {
+            || hedgeTimers.element().isObsolete())) {
+      HedgeTimer timer = hedgeTimers.element();
+      if (!timer.isObsolete() && !timer.pending().hasFailed && !tryHedge(timer.pending())) {
         break;
       }
       hedgeTimers.remove();
@@ -197,54 +213,66 @@ final class ScoreDispatcher {
     return slowScorer;
   }
 
-  /** Returns the time of the transmission. */
-  private long transmit(Pending pending, ScorerPool scorer) {
-    if (pending.body == null) {
-      pending.body = encoder.encodeRequest(pending.request, pending.modelVersion);
-    }
+  private void transmit(Pending pending, ScorerPool scorer) {
+    int index = pending.transmissionCount++;
+    ScoreRequest request =
+        index == 0
+            ? pending.request
+            : pending.request.withAttempt(pending.request.attempt() + index);
+    byte[] body = encoder.encodeRequest(request, pending.modelVersion);
     pending.lastScorer = scorer;
-    pending.outstandingCount++;
+    pending.hasFailed = false;
     History.ScoreCall call =
-        history == null ? null : history.beginScore(pending.request, pending.modelVersion);
+        history == null ? null : history.beginScore(request, pending.modelVersion);
     long sentNanos = System.nanoTime();
+    pending.lastSentNanos = sentNanos;
     scorer.send(
-        pending.body,
+        body,
         (status, reply, failure) -> {
+          long now = System.nanoTime();
           if (reply != null) {
-            long now = System.nanoTime();
             scorer.latency.recordReply(now, now - sentNanos);
             if (!pending.result.isDone()) {
               hedgeDelay.recordReply(now - sentNanos);
             }
           }
-          handleResponse(pending, call, status, reply, failure);
+          if (call != null && reply != null) {
+            call.acknowledge(reply);
+          } else if (call != null && isRefusal(status)) {
+            call.refuse();
+          }
+          if (index == pending.transmissionCount - 1) {
+            handleResponse(pending, status, reply, failure);
+          } else if (!pending.result.isDone()) {
+            scheduleFurtherHedge(pending, reply == null ? 0 : now - sentNanos);
+          }
         });
-    return sentNanos;
+  }
+
+  /** Waits twice the superseded reply's latency, so that hedges cannot supersede every reply. */
+  private void scheduleFurtherHedge(Pending pending, long latencyNanos) {
+    HedgeTimer timer = new HedgeTimer(pending);
+    long delayNanos = timer.sentNanos() + 2 * latencyNanos - System.nanoTime();
+    loop.schedule(() -> hedgeTimers.add(timer), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private static boolean isRefusal(int status) {
+    return status >= 400 && status < 500;
   }
 
   private void handleResponse(
-      Pending pending,
-      History.@Nullable ScoreCall call,
-      int status,
-      @Nullable ScoreReply reply,
-      String failure) {
-    pending.outstandingCount--;
+      Pending pending, int status, @Nullable ScoreReply reply, String failure) {
     if (reply != null) {
-      if (call != null) {
-        call.acknowledge(reply);
-      }
       pending.result.complete(reply);
       sendWaiting();
       return;
     }
     pending.lastFailure = status + " " + failure;
-    if (status >= 400 && status < 500) {
-      if (call != null) {
-        call.refuse();
-      }
+    pending.hasFailed = true;
+    if (isRefusal(status)) {
       pending.result.completeExceptionally(
           new ClusterException(status, "scoring failed: " + pending.lastFailure));
-    } else if (!pending.result.isDone() && pending.outstandingCount == 0) {
+    } else if (!pending.result.isDone()) {
       retriedCount.increment();
       long delayMillis = pending.failureCount++ * RETRY_DELAY_MILLIS;
       loop.schedule(() -> waiting.addFirst(pending), delayMillis, TimeUnit.MILLISECONDS);

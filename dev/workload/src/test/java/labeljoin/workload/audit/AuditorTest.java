@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs generated traffic through a correct fake cluster, and then plants one fault at a time. */
 class AuditorTest {
@@ -179,6 +180,32 @@ class AuditorTest {
     history.beginLabels(createFraudBatch(getRequest(2).requestId(), START + 5 * DAY));
     cluster.addLabels(createFraudBatch(getRequest(2).requestId(), START + 5 * DAY));
     sendLabels(createFraudBatch("held", START));
+    AuditReport report = audit();
+    assertThat(report.isPassed()).as(report.toString()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExampleMustCarryTheReplyOfItsOnlyCall(boolean carriesReply) {
+    runTraffic();
+    score(createRequest("id", START, 1, 0));
+    List<ServedRecord> records = cluster.records.get("id");
+    ServedRecord replied = records.getFirst();
+    ScoreReply otherReply = new ScoreReply(0.5f, replied.reply().modelVersion());
+    records.add(
+        carriesReply ? 1 : 0,
+        new ServedRecord(replied.request(), otherReply, replied.derivedFeatures()));
+
+    assertThat(audit().getFailedChecks().contains(Check.FEATURES_AS_SERVED))
+        .isEqualTo(!carriesReply);
+  }
+
+  @Test
+  void auditsARequestThatWasSentWithManyAttempts() {
+    runTraffic();
+    for (int attempt = 0; attempt < 30; attempt++) {
+      score(createRequest("id", START, 1, 0).withAttempt(attempt));
+    }
     AuditReport report = audit();
     assertThat(report.isPassed()).as(report.toString()).isTrue();
   }

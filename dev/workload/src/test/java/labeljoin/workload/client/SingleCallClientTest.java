@@ -35,6 +35,7 @@ class SingleCallClientTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<URI> urls = new ArrayList<>();
+  private volatile String lastRequest = "";
 
   /**
    * Starts a scorer that is ready, and answers each score with {@code status}. Returns its request
@@ -59,11 +60,14 @@ class SingleCallClientTest {
     return requestCount;
   }
 
-  private static void respond(HttpExchange exchange, int status) throws IOException {
+  private void respond(HttpExchange exchange, int status) throws IOException {
     byte[] body =
         "{\"request_id\":\"id\",\"score\":0.1,\"model_version\":7}"
             .getBytes(StandardCharsets.UTF_8);
-    exchange.getRequestBody().readAllBytes();
+    byte[] request = exchange.getRequestBody().readAllBytes();
+    if (request.length > 0) {
+      lastRequest = new String(request, StandardCharsets.UTF_8);
+    }
     exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);
     exchange.close();
@@ -103,6 +107,7 @@ class SingleCallClientTest {
         assertThat(client.score(REQUEST).join()).isEqualTo(REPLY);
       }
       assertThat(client.getStatistics().retriedCount()).isEqualTo(overloadedCount.get());
+      assertThat(lastRequest).contains("\"attempt\":1");
     }
   }
 

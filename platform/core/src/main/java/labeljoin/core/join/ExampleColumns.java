@@ -39,7 +39,7 @@ public final class ExampleColumns {
     SOURCE_INDEX(1),
     REVISION(Integer.BYTES),
     CUT(Long.BYTES),
-    /** {@link PredictionRecord#decision}, absent in a row without one. */
+    /** {@link PredictionRecord#decision}, absent or NaN in a row without one. */
     DECISION(Float.BYTES);
 
     private final int width;

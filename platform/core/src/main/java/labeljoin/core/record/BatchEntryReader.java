@@ -54,6 +54,7 @@ public final class BatchEntryReader {
 
   private int stringCount;
   private int attemptColumn;
+  private boolean hasResendNumbers;
   private int firstFeatureColumn;
 
   /** Whether every feature up to the last is present in every row. */
@@ -84,7 +85,7 @@ public final class BatchEntryReader {
     if (columnCount == 0) {
       readColumns();
     }
-    boolean isAttempt = columns[attemptColumn].readNumber(array, row) != 0;
+    boolean isAttempt = hasResendNumbers || columns[attemptColumn].readNumber(array, row) != 0;
     int entryOffset =
         LogEntries.beginEntry(
             output, isAttempt ? LogEntries.ATTEMPT : LogEntries.PREDICTION, getIdHash(row));
@@ -120,6 +121,7 @@ public final class BatchEntryReader {
     readNumbers(Float.BYTES, allRows);
     Column derivedCount = addColumn(1, allRows, 0);
     derivedCount.base = input.readUnsignedByte();
+    hasResendNumbers = derivedCount.base > PredictionRecord.RESEND_INDEX;
     for (int index = 0; index < derivedCount.base; index++) {
       readNumbers(Float.BYTES, allRows);
     }

@@ -24,9 +24,9 @@ public final class BatchEntryWriter {
 
   /**
    * Writes one entry with the first records from {@code start} before {@code end}, which share a
-   * schema, and returns the index after its last. Either all of its rows have a decision, or none.
+   * schema, and returns the index after its last. Its rows have one derived count.
    *
-   * @param scoredTime the cluster time, which the join uses for an {@code attempt} above 0
+   * @param scoredTime the cluster time, which the join uses for an attempt or a resend
    */
   public int writeEntry(PredictionRecord[] records, int start, int end, long scoredTime) {
     rowCount = 0;

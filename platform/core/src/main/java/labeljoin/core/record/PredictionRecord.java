@@ -12,13 +12,13 @@ import labeljoin.core.format.CorruptDataException;
  *
  * <pre>
  * request id (u8 length, UTF-8) | event time (i64) | attempt (i32) | model version (i32) | score (f32)
- * | derived count (u8) | derived features (f32 each) | decision (f32, if present)
- * | merchant id (u8 length, UTF-8)
+ * | derived count (u8) | derived features (f32 each) | decision (f32, if counted)
+ * | resend number (f32, if counted) | merchant id (u8 length, UTF-8)
  * | feature count (u16: the last present index + 1) | presence bitmap | present values, by index
  * </pre>
  *
  * <p>A value is an f32, an f64, an i64, a u8, or a u16 length and UTF-8. The derived count includes
- * the decision, so a record without one spends no byte on it.
+ * the decision and the resend number, so a record without them spends no byte on them.
  */
 public final class PredictionRecord {
   public static final int MAX_ID_BYTES = 128;
@@ -26,6 +26,10 @@ public final class PredictionRecord {
   /** The position of {@link #decision} among the floats that follow the derived count. */
   public static final int DECISION_INDEX = DerivedFeatures.NAMES.size();
 
+  /** Every number up to this is exact as a float. */
+  public static final int MAX_RESEND_NUMBER = 1 << 24;
+
+  static final int RESEND_INDEX = DECISION_INDEX + 1;
   static final int STRING_PREFIX_BYTES = Short.BYTES;
   static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
 
@@ -35,6 +39,13 @@ public final class PredictionRecord {
   public int merchantIdLength;
   public long eventTime;
   public int attempt;
+
+  /**
+   * How often a client had sent this attempt before. It ranks the records of one attempt, and no
+   * call shows it. Above 0 only from {@code ProtocolVersions.RELEASE_0_4_1} on.
+   */
+  public int resendNumber;
+
   public int modelVersion;
   public float score;
 
@@ -170,11 +181,17 @@ public final class PredictionRecord {
   }
 
   int getDerivedCount() {
+    if (resendNumber > 0) {
+      return RESEND_INDEX + 1;
+    }
     return Decisions.isPresent(decision) ? DECISION_INDEX + 1 : DECISION_INDEX;
   }
 
   float getDerivedValue(int index) {
-    return index == DECISION_INDEX ? decision : derivedFeatures[index];
+    if (index < DECISION_INDEX) {
+      return derivedFeatures[index];
+    }
+    return index == DECISION_INDEX ? decision : (float) resendNumber;
   }
 
   public byte[] encode() {
@@ -250,20 +267,42 @@ public final class PredictionRecord {
 
   /** Returns the {@link #decision} of {@code encoded}, without decoding the rest. */
   public static float readDecision(byte[] encoded) {
-    int countOffset = findDerivedCount(encoded);
-    return encoded[countOffset] > DECISION_INDEX
-        ? Float.intBitsToFloat(
-            ByteReader.getInt(encoded, countOffset + 1 + DECISION_INDEX * Float.BYTES))
-        : Decisions.NONE;
+    return readDerivedValue(encoded, DECISION_INDEX, Decisions.NONE);
   }
 
-  /** Returns a copy of {@code encoded}, which has a decision, without it. */
+  /** Returns the {@link #resendNumber} of {@code encoded}, without decoding the rest. */
+  public static int readResendNumber(byte[] encoded) {
+    return (int) readDerivedValue(encoded, RESEND_INDEX, 0);
+  }
+
+  /** Returns {@code encoded} without its decision and its resend number. */
   public static byte[] removeDecision(byte[] encoded) {
+    return truncateDerivedValues(encoded, DECISION_INDEX);
+  }
+
+  /** Returns {@code encoded} as it would be with the resend number 0. */
+  public static byte[] removeResendNumber(byte[] encoded) {
+    return truncateDerivedValues(
+        encoded, Decisions.isPresent(readDecision(encoded)) ? RESEND_INDEX : DECISION_INDEX);
+  }
+
+  private static float readDerivedValue(byte[] encoded, int index, float defaultValue) {
     int countOffset = findDerivedCount(encoded);
-    int offset = countOffset + 1 + DECISION_INDEX * Float.BYTES;
-    byte[] result = Arrays.copyOf(encoded, encoded.length - Float.BYTES);
-    System.arraycopy(encoded, offset + Float.BYTES, result, offset, result.length - offset);
-    result[countOffset] = (byte) DECISION_INDEX;
+    return encoded[countOffset] > index
+        ? Float.intBitsToFloat(ByteReader.getInt(encoded, countOffset + 1 + index * Float.BYTES))
+        : defaultValue;
+  }
+
+  private static byte[] truncateDerivedValues(byte[] encoded, int maxCount) {
+    int countOffset = findDerivedCount(encoded);
+    int removedBytes = (encoded[countOffset] - maxCount) * Float.BYTES;
+    if (removedBytes <= 0) {
+      return encoded;
+    }
+    int offset = countOffset + 1 + maxCount * Float.BYTES;
+    byte[] result = Arrays.copyOf(encoded, encoded.length - removedBytes);
+    System.arraycopy(encoded, offset + removedBytes, result, offset, result.length - offset);
+    result[countOffset] = (byte) maxCount;
     return result;
   }
 
@@ -277,11 +316,12 @@ public final class PredictionRecord {
     attempt = reader.readInt();
     modelVersion = reader.readInt();
     score = reader.readFloat();
-    int derivedCount = checkLimit("derived count", reader.readUnsignedByte(), DECISION_INDEX + 1);
+    int derivedCount = checkLimit("derived count", reader.readUnsignedByte(), RESEND_INDEX + 1);
     for (int index = 0; index < derivedFeatures.length; index++) {
       derivedFeatures[index] = index < derivedCount ? reader.readFloat() : Float.NaN;
     }
     decision = derivedCount > DECISION_INDEX ? reader.readFloat() : Decisions.NONE;
+    resendNumber = derivedCount > RESEND_INDEX ? (int) reader.readFloat() : 0;
     merchantIdLength = readId(reader, merchantId);
   }
 

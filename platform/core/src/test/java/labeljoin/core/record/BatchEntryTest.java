@@ -70,12 +70,13 @@ class BatchEntryTest {
     byte[] entry = output.toByteArray();
     ByteWriter expected = new ByteWriter(0);
     record.encode(expected);
-    if (record.attempt > 0) {
+    boolean isAttempt = record.attempt > 0 || record.resendNumber > 0;
+    if (isAttempt) {
       expected.writeLong(SCORED_TIME);
     }
     assertThat(LogEntries.getEntryLength(entry, 0)).isEqualTo(entry.length);
     assertThat(LogEntries.getKind(entry, 0))
-        .isEqualTo(record.attempt > 0 ? LogEntries.ATTEMPT : LogEntries.PREDICTION);
+        .isEqualTo(isAttempt ? LogEntries.ATTEMPT : LogEntries.PREDICTION);
     assertThat(LogEntries.getIdHash(entry, 0)).isEqualTo(HASHER.hash(record.getRequestId()));
     assertThat(
             Arrays.mismatch(
@@ -101,6 +102,9 @@ class BatchEntryTest {
       setFixedFields(record, random, random.nextDouble() < irregularShare);
       if (random.nextDouble() < decisionShare) {
         record.decision = new float[] {1, 1, 1, 0.05f, -0.05f, -0.0f}[random.nextInt(6)];
+      }
+      if (random.nextDouble() < irregularShare) {
+        record.resendNumber = PredictionRecord.MAX_RESEND_NUMBER >> random.nextInt(25);
       }
       for (int index = 0; index <= types.length; index++) {
         long number = bases[index] + (random.nextLong() & BatchFormat.getLowBits(bitCounts[index]));

@@ -60,12 +60,14 @@ public final class Explanations {
     }
   }
 
-  /** Of equal attempts it returns the first, as rule 3 does. */
+  /** Of equal attempts it returns the highest resend, and then the first, as rule 3 does. */
   private PredictionRecord chooseRecord(List<PredictionRecord> records) {
     long newestTime = records.stream().mapToLong(record -> record.eventTime).max().orElseThrow();
     return records.stream()
         .filter(record -> newestTime - record.eventTime <= api.getConfig().dedupeWindowMillis())
-        .max(Comparator.comparingInt(record -> record.attempt))
+        .max(
+            Comparator.<PredictionRecord>comparingInt(record -> record.attempt)
+                .thenComparingInt(record -> record.resendNumber))
         .orElseThrow();
   }
 }

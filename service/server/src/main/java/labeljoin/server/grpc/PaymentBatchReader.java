@@ -10,6 +10,7 @@ import static labeljoin.server.grpc.BatchTags.MERCHANT_IDS;
 import static labeljoin.server.grpc.BatchTags.MISSING;
 import static labeljoin.server.grpc.BatchTags.NAME;
 import static labeljoin.server.grpc.BatchTags.REQUEST_IDS;
+import static labeljoin.server.grpc.BatchTags.RESEND_NUMBER;
 import static labeljoin.server.grpc.BatchTags.RETURN_DERIVED_FEATURES;
 import static labeljoin.server.grpc.BatchTags.STRINGS;
 import static labeljoin.server.grpc.BatchTags.WAIT_ON_OVERLOAD;
@@ -69,6 +70,7 @@ final class PaymentBatchReader {
   private int messageStart;
   private int messageEnd;
   private long batchId;
+  private long resendNumber;
   private boolean waitsOnOverload;
   private boolean returnsDerivedFeatures;
   private boolean hasAggregates;
@@ -79,6 +81,7 @@ final class PaymentBatchReader {
     messageStart = offset;
     messageEnd = offset + length;
     batchId = 0;
+    resendNumber = 0;
     waitsOnOverload = false;
     returnsDerivedFeatures = false;
     hasAggregates = false;
@@ -86,6 +89,7 @@ final class PaymentBatchReader {
       int tag = input.readTag();
       switch (tag) {
         case BATCH_ID -> batchId = input.readVarint();
+        case RESEND_NUMBER -> resendNumber = input.readVarint();
         case RETURN_DERIVED_FEATURES -> returnsDerivedFeatures = input.readVarint() != 0;
         case IMPORTED_AGGREGATE -> {
           hasAggregates = true;
@@ -115,6 +119,11 @@ final class PaymentBatchReader {
 
   long getBatchId() {
     return batchId;
+  }
+
+  /** Valid after {@link #readColumns}. */
+  int getResendNumber() {
+    return (int) resendNumber;
   }
 
   boolean waitsOnOverload() {
@@ -150,6 +159,10 @@ final class PaymentBatchReader {
     if (getRowCount() > MAX_ROW_COUNT) {
       throw new ServiceException(
           ErrorCode.TOO_LARGE, "event_times_ms has more than " + MAX_ROW_COUNT + " rows");
+    }
+    if (Long.compareUnsigned(resendNumber, PredictionRecord.MAX_RESEND_NUMBER) > 0) {
+      throw ServiceException.invalid(
+          "resend_number must be at most " + PredictionRecord.MAX_RESEND_NUMBER);
     }
     checkColumns();
   }

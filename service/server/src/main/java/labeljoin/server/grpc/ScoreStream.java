@@ -10,6 +10,7 @@ import labeljoin.api.v1.Refusal;
 import labeljoin.api.v1.RowError;
 import labeljoin.api.v1.ScoreBatch;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.scoring.Admission;
@@ -241,7 +242,13 @@ final class ScoreStream implements GrpcCall {
 
   private void submitRow(PaymentBatchReader reader, int row, PendingReply reply) {
     try {
-      reader.readRow(row, batchScorer.resetRecord());
+      PredictionRecord record = batchScorer.resetRecord();
+      reader.readRow(row, record);
+      // A 409 would fail the scores of a new client during a rolling upgrade.
+      if (reader.getResendNumber() > 0
+          && calls.api.services.state().getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+        record.resendNumber = reader.getResendNumber();
+      }
       batchScorer.submit(reply, row);
     } catch (RuntimeException failure) {
       reply.onFailed(row, GrpcErrors.toServiceException(failure));

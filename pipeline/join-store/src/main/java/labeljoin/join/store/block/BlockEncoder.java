@@ -12,8 +12,8 @@ import labeljoin.join.store.column.Slices;
  *
  * <pre>
  * keys:    event time | arrival cut | request id
- * payload: attempt | model version | score | derived count | derived features | decision | merchant id
- *          | shape (feature count and presence bitmap) | features | remainder
+ * payload: attempt | model version | score | derived count | derived features | decision | resend number
+ *          | merchant id | shape (feature count and presence bitmap) | features | remainder
  * </pre>
  *
  * <p>The remainder holds the features that have no column: those that the schema does not have yet,

@@ -1,11 +1,14 @@
 package labeljoin.join.store.state;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import labeljoin.core.ErrorCode;
@@ -14,6 +17,7 @@ import labeljoin.core.join.Example;
 import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.IdUses;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.block.BlockReads;
 
 /** Answers the queries by request id. */
@@ -58,7 +62,7 @@ public final class HistoryReader {
       return new History(List.of(), List.of(), List.of());
     }
     SizeLimit size = new SizeLimit(maxBytes);
-    List<byte[]> records = new ArrayList<>();
+    Map<ByteBuffer, byte[]> records = new LinkedHashMap<>();
     List<Example> examples = new ArrayList<>();
     Map<LabelEvent, LabelEvent> labels = new LinkedHashMap<>();
     int labelBytes = LABEL_BYTES + requestId.getBytes(StandardCharsets.UTF_8).length;
@@ -73,7 +77,10 @@ public final class HistoryReader {
           row,
           cut,
           record -> {
-            records.add(record);
+            records.merge(
+                ByteBuffer.wrap(PredictionRecord.removeResendNumber(record)),
+                record,
+                BinaryOperator.maxBy(Comparator.comparingInt(PredictionRecord::readResendNumber)));
             size.addBytes(record.length + RECORD_OVERHEAD_BYTES);
           });
       if (row.eventTime() < state.getExpiryTime()) {
@@ -92,7 +99,7 @@ public final class HistoryReader {
         requestId,
         state.expiry.getLabelLimits(state.getAppliedCut()),
         held -> addLabel.accept(held.event(), held.arrivalCut()));
-    return new History(records, List.copyOf(labels.values()), examples);
+    return new History(List.copyOf(records.values()), List.copyOf(labels.values()), examples);
   }
 
   public IdUses readUses(String requestId, long cut) {

@@ -1,10 +1,12 @@
 package labeljoin.join.store.state;
 
+import java.util.Arrays;
 import java.util.function.Predicate;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.block.BlockInfo;
@@ -51,20 +53,58 @@ final class PredictionUpdater {
     recordDelta(row);
   }
 
-  /** Adds a further record. No example carries a {@code late} one. */
+  /**
+   * Adds a further record. The examples carry the highest attempt, and of its records with one
+   * event time the highest resend. No example carries a {@code late} one.
+   */
   void addAttempt(Row row, byte[] record, boolean late) {
     Prediction prediction = state.deltas.loadPrediction(row, cut);
-    RowDelta.Attempt current = prediction.highestAttempt;
-    int currentAttempt =
-        current == null
-            ? RecordFields.getAttempt(state.finder.readFirstRecord(row))
-            : current.number();
-    boolean highest = !late && RecordFields.getAttempt(record) > currentAttempt;
+    boolean highest = false;
+    if (!late) {
+      RowDelta.Attempt current = prediction.highestAttempt;
+      byte[] carried =
+          current == null ? state.finder.readFirstRecord(row) : state.attempts.readRecord(current);
+      int resendNumber = PredictionRecord.readResendNumber(record);
+      int carriedResendNumber = PredictionRecord.readResendNumber(carried);
+      if (!Arrays.equals(
+          PredictionRecord.removeResendNumber(record),
+          PredictionRecord.removeResendNumber(carried))) {
+        highest =
+            RecordFields.getAttempt(record) > RecordFields.getAttempt(carried)
+                || (resendNumber > carriedResendNumber
+                    && isSameAttempt(record, carried)
+                    && !hasResendFrom(row, record, resendNumber));
+      } else if (resendNumber <= carriedResendNumber + 1) {
+        // An equal record is needed only to outrank the resends in between.
+        return;
+      }
+    }
     state.deltas.addAttempt(row, prediction, state.attempts.addRecord(row, record, cut, highest));
     recordDelta(row);
     if (highest) {
       recordRevision(row, prediction);
     }
+  }
+
+  private static boolean isSameAttempt(byte[] first, byte[] second) {
+    return RecordFields.getAttempt(first) == RecordFields.getAttempt(second)
+        && RecordFields.getEventTime(first, 0) == RecordFields.getEventTime(second, 0);
+  }
+
+  /** Returns whether the row has {@code record}'s attempt with at least {@code minResendNumber}. */
+  private boolean hasResendFrom(Row row, byte[] record, int minResendNumber) {
+    boolean[] found = {false};
+    state.deltas.visitAttempts(
+        row,
+        attempt -> {
+          found[0] =
+              attempt.number() == RecordFields.getAttempt(record)
+                  && attempt.eventTime() == RecordFields.getEventTime(record, 0)
+                  && PredictionRecord.readResendNumber(state.attempts.readRecord(attempt))
+                      >= minResendNumber;
+          return !found[0];
+        });
+    return found[0];
   }
 
   /**
