@@ -1,6 +1,6 @@
 # Hedging in the Java client
 
-**In release 0.4.** The client hedges as described. It also sends fewer batches to a scorer that is slow but not silent: see [hedge-delay.md](hedge-delay.md).
+**In release 0.4.1.** The client hedges as described, but uses only its last send's reply: see [record-1](../bugs/0.4.1/record-1-example-has-another-reply.md). It also sends fewer batches to a scorer that is slow but not silent: see [hedge-delay.md](hedge-delay.md).
 
 ## Problem
 

@@ -57,7 +57,7 @@ they omit those that would have expired since. The change feed answers 503 for a
 |---|---|
 | A frontier has not passed a prediction that is older than `retention` | The prediction stays, and takes labels. `status` names the window; send the missing watermarks |
 | The frontier then passes it | It expires once its last example has been readable for 15 s of wall time, or a quarter of `retention` if that is shorter. A read that has begun by then gets all of them, or 410 |
-| A backfilled payment passes `retention` before a cut holds it, behind every frontier | It arrives expired, and gets no example |
+| A backfilled payment passes `retention` before a cut holds it, behind every frontier | It got no example. Since 0.4.1, [expiry waits for its cut](../bugs/0.4.1/record-4-backfill-expires-before-its-cut.md) |
 
 With a `retention` below 1.5 times the longest window, the learner has at worst the predictions of 3/64 of `retention` with that window's label.
 

@@ -25,6 +25,16 @@ Three checks keep an earlier release out afterwards, because each misses a case:
 
 ## What is tested
 
-No later release exists. `-Dlabeljoin.protocol.maxVersion=6` makes this one act as one, with the same formats. So the checks cover the negotiation, the command, the rollback
-and the refusals, and not that a later release keeps the earlier formats until it is finalized. Its own tests must show that. `RollingUpgradeTest` runs on three processes, and the check
-`rolling-upgrade` restarts every node three times under audited load, beside a stock gRPC client that must see no failure.
+`-Dlabeljoin.protocol.maxVersion=7` makes this release act as a later one with the same formats. `RollingUpgradeTest` and the check `rolling-upgrade` use it for the negotiation, the command and the refusals.
+
+That cannot show that a release keeps the earlier formats until it is finalized. So `upgrade-rolling-*` start from a real build of 0.4.0. Under audited load, and beside a stock gRPC client that must
+see no failure, they upgrade every node, roll every node back, upgrade again and finalize. Rolling all back, instead of one, makes 0.4.0 run every role on what 0.4.1 wrote.
+
+## Version 6, of release 0.4.1
+
+A writer asks `getProtocolVersion`, which is a lower bound: a peer may have learned of the finalization first. So a reader accepts both forms at all times.
+
+| Change | Before `upgrade finalize` |
+|---|---|
+| A record's resend number | The scorer drops it. A 409 would fail the scores of a client that was upgraded first |
+| `lastOverdueCut` in the join's manifest, `clockLagMillis` in a backup | Written. 0.4.0 ignores both, and their absence gives its behaviour |

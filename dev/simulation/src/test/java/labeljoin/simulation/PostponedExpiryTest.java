@@ -1,6 +1,7 @@
 package labeljoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -18,10 +19,14 @@ import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A source that is silent for longer than the retention, which lasts 80 s of wall time. */
 class PostponedExpiryTest {
   private static final long TIMEOUT_MILLIS = 60_000;
+  private static final long DAY = 86_400_000;
+  private static final long SPEED = 4320;
   private static final String CONFIG_YAML =
       """
       clock: {origin: 2026-01-01T00:00:00Z, speed: 4320}
@@ -63,17 +68,65 @@ class PostponedExpiryTest {
 
   @Test
   void anExampleThatIsEmittedWhileEveryJoinerIsDownCanBeReadAfterwards() {
-    List<SimulatedMachine> joiners =
-        simulator.getCluster().initialNodes().stream()
-            .filter(node -> node.hasRole(Role.JOINER))
-            .map(node -> simulator.getMachine(node.id()))
-            .toList();
+    List<SimulatedMachine> joiners = listMachines(Role.JOINER);
     joiners.forEach(SimulatedMachine::kill);
     resumeSource();
     simulator.runForMillis(60_000);
     joiners.forEach(machine -> cluster.start(machine.getId()));
 
     assertThat(readChangedLabels()).containsExactly(1);
+  }
+
+  @Test
+  void aLongerRetentionKeepsThePrediction() {
+    cluster.callUntilAvailable(
+        scorer -> scorer.admin().setRetention(30 * DAY).thenApply(_ -> true));
+    resumeSource();
+    simulator.runForMillis(60_000);
+
+    assertThat(countExamples()).isOne();
+    assertThat(readChangedLabels()).containsExactly(1);
+    assertThat(listWaitCodes()).doesNotContain(WaitReason.Code.EXPIRY_POSTPONED);
+  }
+
+  @Test
+  void aConsumerThatHasMissedTheExampleGetsAnError() {
+    long afterCut = reader.flush();
+    resumeSource();
+    long emissionCut = reader.flush();
+    assertThat(readChangedLabels(afterCut)).containsExactly(1);
+    simulator.runForMillis(25_000);
+
+    assertThatThrownBy(() -> readChangedLabels(afterCut))
+        .hasMessageContaining("which have since expired");
+    assertThat(readChangedLabels(emissionCut)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "100, 2000", "3000, 6000", "3000, 40000", "30000, 60000"})
+  void aBackfilledPaymentThatPassesTheRetentionBeforeItsCutGetsItsExample(
+      long remainingMillis, long outageMillis) {
+    resumeSource();
+    simulator.runForMillis(25_000);
+    long afterCut = reader.flush();
+    List<SimulatedMachine> coordinators = listMachines(Role.COORDINATOR);
+    coordinators.forEach(machine -> machine.setPaused(true));
+    long backfillTime = simulator.getEventTime() - 4 * DAY + remainingMillis * SPEED;
+    var request = new ScoreRequest("backfill", backfillTime, "m", Map.of(), 0);
+    simulator.await(cluster.score(cluster.chooseScorer(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+    simulator.runForMillis(outageMillis);
+    coordinators.forEach(machine -> machine.setPaused(false));
+
+    assertThat(readChangedLabels(afterCut)).containsExactly(0);
+    simulator.runForMillis(30_000);
+    assertThat(readChangedLabels()).isEmpty();
+  }
+
+  private List<SimulatedMachine> listMachines(Role role) {
+    return simulator.getCluster().initialNodes().stream()
+        .filter(node -> node.hasRole(role))
+        .map(node -> simulator.getMachine(node.id()))
+        .toList();
   }
 
   private void resumeSource() {
@@ -84,8 +137,13 @@ class PostponedExpiryTest {
   }
 
   private List<Integer> readChangedLabels() {
+    return readChangedLabels(0);
+  }
+
+  private List<Integer> readChangedLabels(long afterCut) {
     List<Integer> labels = new ArrayList<>();
-    reader.readExampleChanges(0, reader.flush(), change -> labels.add(change.outcome().label()));
+    reader.readExampleChanges(
+        afterCut, reader.flush(), change -> labels.add(change.outcome().label()));
     return labels;
   }
 

@@ -128,6 +128,6 @@ final class RecordAppender {
     service.loggedCount.addAndGet(rows.getCount());
     service.metrics.batchSeconds().accept((service.clock.getMonotonicNanos() - startNanos) / 1e9);
     service.metrics.scoredCount().accept(rows.getCount());
-    rows.complete(service.metrics.servedScores());
+    rows.complete(service.metrics.servedScores(), service.rules.getRetainedTime());
   }
 }

@@ -19,6 +19,7 @@ final class ScoredRows {
 
   private ScoreListener[] listeners;
   private int[] rows;
+  private long[] eventTimes;
   private float[] scores;
   private int[] modelVersions;
   private float[] decisions;
@@ -28,6 +29,7 @@ final class ScoredRows {
   ScoredRows(int capacity) {
     listeners = new ScoreListener[capacity];
     rows = new int[capacity];
+    eventTimes = new long[capacity];
     scores = new float[capacity];
     modelVersions = new int[capacity];
     decisions = new float[capacity];
@@ -53,22 +55,33 @@ final class ScoredRows {
     if (count == rows.length) {
       listeners = Arrays.copyOf(listeners, count * 2);
       rows = Arrays.copyOf(rows, count * 2);
+      eventTimes = Arrays.copyOf(eventTimes, count * 2);
       scores = Arrays.copyOf(scores, count * 2);
       modelVersions = Arrays.copyOf(modelVersions, count * 2);
       decisions = Arrays.copyOf(decisions, count * 2);
     }
     listeners[count] = listener;
     rows[count] = row;
+    eventTimes[count] = record.eventTime;
     scores[count] = record.score;
     modelVersions[count] = record.modelVersion;
     decisions[count] = record.decision;
     count++;
   }
 
-  void complete(ServedScores servedScores) {
+  /** A row before {@code retainedTime} fails, since its time may expire before a cut holds it. */
+  void complete(ServedScores servedScores, long retainedTime) {
     servedScores.addScores(scores, count);
     for (int index = 0; index < count; index++) {
-      listeners[index].onScored(rows[index], scores[index], modelVersions[index], decisions[index]);
+      if (eventTimes[index] < retainedTime) {
+        listeners[index].onFailed(
+            rows[index],
+            ServiceException.unavailable(
+                "event_time passed the retention while the record was logged"));
+      } else {
+        listeners[index].onScored(
+            rows[index], scores[index], modelVersions[index], decisions[index]);
+      }
     }
   }
 

@@ -43,7 +43,7 @@ public final class ScoreRequest {
     values = new byte[bits.length][];
   }
 
-  /** Raise it when a retry of the payment changes its features. */
+  /** Raise it whenever you submit the payment again, so that the examples carry the new reply. */
   public ScoreRequest setAttempt(int attempt) {
     this.attempt = attempt;
     return this;

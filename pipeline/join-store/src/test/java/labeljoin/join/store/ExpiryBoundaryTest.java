@@ -160,7 +160,7 @@ class ExpiryBoundaryTest {
     assertThat(fixture.readExamples(1)).hasSize(1);
     fixture.advanceTime(fixture.time + 30_000);
     assertThat(fixture.readExamples(1)).isEmpty();
-    assertThat(fixture.readChanges(getStore(), afterCut, fixture.cut)).isEmpty();
+    assertOverdueExampleIsReportedAsExpired(afterCut, fixture.cut);
   }
 
   @Test
@@ -375,7 +375,15 @@ class ExpiryBoundaryTest {
     fixture.reopenStore(0);
     assertThat(fixture.readChanges(getStore(), cut - 1, cut)).hasSize(1);
     fixture.advanceTime(fixture.time + RETENTION);
-    assertThat(fixture.readChanges(getStore(), cut - 1, cut)).isEmpty();
+    assertOverdueExampleIsReportedAsExpired(cut - 1, cut);
+  }
+
+  private void assertOverdueExampleIsReportedAsExpired(long afterCut, long cut) {
+    assertThat(fixture.readChanges(getStore(), 0, cut)).isEmpty();
+    assertThatThrownBy(() -> fixture.readChanges(getStore(), afterCut, cut))
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.EXPIRED));
   }
 
   @Test

@@ -99,6 +99,9 @@ final class NaiveJoin {
   /** Events that were held under an alias, each with the cut that resolved it. */
   private final List<Arrival> forwarded = new ArrayList<>();
 
+  private final List<Long> expirableTimes = new ArrayList<>(List.of(Long.MIN_VALUE));
+  private final List<long[]> frontiersByCut = new ArrayList<>(List.of(new long[0]));
+  private long lastOverdueCut;
   private CutSummary summary;
 
   NaiveJoin(PipelineConfig config, IdHasher hasher) {
@@ -119,6 +122,14 @@ final class NaiveJoin {
   void applyCut(CutSummary cut, List<Object> entries) {
 
     summary = cut;
+    expirableTimes.add(cut.time() - config.retentionMillis());
+    frontiersByCut.add(cut.frontiers());
+    for (int window = 0; window < cut.frontiers().length; window++) {
+      long previous = getFrontier(cut.number() - 1, window);
+      if (previous < Math.min(cut.frontiers()[window], expirableTimes.getLast())) {
+        lastOverdueCut = cut.number();
+      }
+    }
     retainedTimes.add(Math.max(retainedTimes.getLast(), cut.time() - config.retentionMillis()));
     listedTimes.add(
         Math.max(listedTimes.getLast(), retainedTimes.getLast() - config.retentionMillis()));
@@ -216,6 +227,28 @@ final class NaiveJoin {
         .filter(example -> example.cut() > afterCut && example.cut() <= cut)
         .map(Descriptions::describeAsExported)
         .toList();
+  }
+
+  /** Returns the last cut that moved a frontier over an event time past the retention, or 0. */
+  long getLastOverdueCut() {
+    return lastOverdueCut;
+  }
+
+  /** Returns whether a frontier of these cuts emitted a now expired example past the retention. */
+  boolean hasExpiredOverdueExample(long afterCut, long cut) {
+    return payments.stream()
+        .flatMap(payment -> payment.history.stream())
+        .filter(example -> example.revision() == 1 && !isLive(example.eventTime()))
+        .filter(example -> example.cut() > afterCut && example.cut() <= cut)
+        .anyMatch(
+            example ->
+                example.eventTime() < expirableTimes.get((int) example.cut())
+                    && example.eventTime() > getFrontier(example.cut() - 1, example.windowIndex()));
+  }
+
+  private long getFrontier(long cut, int window) {
+    long[] frontiers = frontiersByCut.get((int) cut);
+    return window < frontiers.length ? frontiers[window] : Long.MIN_VALUE;
   }
 
   List<String> listUnmatched(long cut) {

@@ -338,10 +338,25 @@ class PartitionStorePropertyTest {
       long cut = pickReadableCut();
       long afterCut = random.nextBoolean() ? 0 : random.nextLong(cut + 1);
       List<Example> changes = new ArrayList<>();
+      boolean hasFailed = false;
       for (PartitionStore store : fixture.stores) {
-        List<Example> own = fixture.readChanges(store, afterCut, cut);
+        List<Example> own;
+        try {
+          own = fixture.readChanges(store, afterCut, cut);
+        } catch (ServiceException e) {
+          assertThat(e.getCode()).isEqualTo(ErrorCode.EXPIRED);
+          assertThat(afterCut).isBetween(1L, naive.getLastOverdueCut() - 1);
+          hasFailed = true;
+          own =
+              fixture.readChanges(store, 0, cut).stream()
+                  .filter(change -> change.cut() > afterCut)
+                  .toList();
+        }
         assertThat(own).isSortedAccordingTo(Comparator.comparingLong(Example::cut));
         changes.addAll(own);
+      }
+      if (afterCut > 0 && naive.hasExpiredOverdueExample(afterCut, cut)) {
+        assertThat(hasFailed).isTrue();
       }
       assertSameItems(
           changes.stream().map(Descriptions::describe), naive.listChanges(afterCut, cut));

@@ -180,7 +180,7 @@ public final class CutLoop {
       return;
     }
     round++;
-    snapshots.addSnapshot(round, sources.takeSnapshot(getMaxWatermark()));
+    snapshots.addSnapshot(round, term.getEventTime(), sources.takeSnapshot(getMaxWatermark()));
     term.getLoop()
         .onComplete(
             collector.collect(round, store.getNextNumber()),
@@ -234,7 +234,8 @@ public final class CutLoop {
               watermarks,
               0,
               progress,
-              expiryPlanner.planExpiry(previous, time),
+              expiryPlanner.planExpiry(
+                  previous, time, snapshots.getReleasedTime(), !proposal.segments().isEmpty()),
               config.version());
       commit =
           store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));

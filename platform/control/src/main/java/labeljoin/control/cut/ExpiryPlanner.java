@@ -12,6 +12,10 @@ import labeljoin.core.cut.Expiry;
  * Decides each cut's {@link Expiry}. A prediction expires once it is older than the retention, and
  * its last example has been readable for a grace period. That period passes only while the join
  * advances, so no outage lets an example expire before a consumer could read it.
+ *
+ * <p>A backfilled payment may pass the retention before a cut holds it. So expiry follows the time
+ * up to which the cuts hold every acknowledged record, and a cut with new entries stops it for as
+ * long as those may have waited, up to the grace period.
  */
 final class ExpiryPlanner {
   /** Half of the time within which an expired prediction must leave the example calls. */
@@ -24,10 +28,19 @@ final class ExpiryPlanner {
 
   private record JoinedCut(long releaseMillis, long completeTime) {}
 
+  /** Until a cut is later than {@code endTime}, nothing from {@code expirableTime} on expires. */
+  private record Hold(long expirableTime, long endTime) {}
+
   private final Supplier<PipelineConfig> configSupplier;
+  private final ArrayDeque<Hold> holds = new ArrayDeque<>();
   private final ArrayDeque<UnjoinedCut> unjoinedCuts = new ArrayDeque<>();
   private final ArrayDeque<JoinedCut> joinedCuts = new ArrayDeque<>();
   private long completeTime = Times.NONE;
+
+  /** No acknowledged record that the previous cut lacks has an earlier event time. */
+  private long minUncoveredTime = Times.NONE;
+
+  private long lastCoveredTime = Times.NONE;
   private long lastJoinedCut;
   private long lastAdvanceMillis;
 
@@ -38,16 +51,40 @@ final class ExpiryPlanner {
     this.configSupplier = configSupplier;
   }
 
-  /** Returns the expiry of the cut after {@code previous}. */
-  Expiry planExpiry(CutSummary previous, long time) {
+  /**
+   * Returns the expiry of the cut after {@code previous}.
+   *
+   * @param coveredTime that cut or an earlier one holds all that was acknowledged before this event
+   *     time; {@link Times#NONE} if that is unknown
+   */
+  Expiry planExpiry(CutSummary previous, long time, long coveredTime, boolean hasEntries) {
     PipelineConfig config = configSupplier.get();
     if (unjoinedCuts.size() < MAX_UNJOINED_COUNT) {
       unjoinedCuts.add(
           new UnjoinedCut(
               previous.number(), Expiry.computeCompleteTime(config, previous.frontiers())));
     }
+    if (hasEntries) {
+      long waitMillis = time - (lastCoveredTime == Times.NONE ? previous.time() : lastCoveredTime);
+      long maxHoldMillis = (long) (computeGraceMillis(config) * config.clockSpeed());
+      holds.add(new Hold(minUncoveredTime, time + Math.clamp(waitMillis, 0, maxHoldMillis)));
+    }
+    while (!holds.isEmpty() && holds.getFirst().endTime < time) {
+      holds.removeFirst();
+    }
+    lastCoveredTime = coveredTime;
+    minUncoveredTime = config.getExpirableTime(coveredTime);
+    long expirableTime =
+        holds.isEmpty()
+            ? minUncoveredTime
+            : Math.min(minUncoveredTime, holds.getFirst().expirableTime);
     return Objects.requireNonNullElse(previous.expiry(), Expiry.NONE)
-        .advance(config.getRetainedTime(time), completeTime);
+        .advance(expirableTime, completeTime);
+  }
+
+  private static long computeGraceMillis(PipelineConfig config) {
+    return Math.min(
+        MAX_GRACE_WALL_MILLIS, (long) (config.retentionMillis() / 4.0 / config.clockSpeed()));
   }
 
   /** Call it only while the join is current, since reads may fail otherwise. */
@@ -55,10 +92,7 @@ final class ExpiryPlanner {
     if (cut <= lastJoinedCut) {
       return;
     }
-    PipelineConfig config = configSupplier.get();
-    long graceMillis =
-        Math.min(
-            MAX_GRACE_WALL_MILLIS, (long) (config.retentionMillis() / 4.0 / config.clockSpeed()));
+    long graceMillis = computeGraceMillis(configSupplier.get());
     // An outage between two advances takes at most half of the grace period.
     readableMillis += Math.clamp(monotonicMillis - lastAdvanceMillis, 0, (graceMillis + 1) / 2);
     lastAdvanceMillis = monotonicMillis;

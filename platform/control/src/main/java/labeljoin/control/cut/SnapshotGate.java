@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import labeljoin.control.source.SourceRegistry.Snapshot;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
 
@@ -15,11 +16,12 @@ import labeljoin.core.cut.SourceProgress;
 final class SnapshotGate {
   private static final int MAX_PENDING_COUNT = 16;
 
-  private record Pending(long round, Snapshot snapshot) {}
+  private record Pending(long round, long startTime, Snapshot snapshot) {}
 
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
   private Snapshot released;
   private long releasedRound;
+  private long releasedTime = Times.NONE;
 
   /** Creates a gate that has released what {@code cut} has. */
   SnapshotGate(CutSummary cut) {
@@ -27,11 +29,11 @@ final class SnapshotGate {
         new Snapshot(new long[0], limitProgress(cut.sourceProgress(), cut.time(), List.of()));
   }
 
-  void addSnapshot(long round, Snapshot snapshot) {
+  void addSnapshot(long round, long startTime, Snapshot snapshot) {
     if (pending.size() == MAX_PENDING_COUNT) {
       pending.removeLast();
     }
-    pending.add(new Pending(round, snapshot));
+    pending.add(new Pending(round, startTime, snapshot));
   }
 
   /** Returns the newest snapshot that {@code coveredRound} or an earlier one has released. */
@@ -40,6 +42,7 @@ final class SnapshotGate {
       Pending passed = pending.removeFirst();
       released = passed.snapshot;
       releasedRound = passed.round;
+      releasedTime = passed.startTime;
     }
     return released;
   }
@@ -47,6 +50,11 @@ final class SnapshotGate {
   /** Returns the round of the released snapshot, which may precede the covered one. */
   long getReleasedRound() {
     return releasedRound;
+  }
+
+  /** Returns the event time at which that round began, or {@link Times#NONE}. */
+  long getReleasedTime() {
+    return releasedTime;
   }
 
   /** Returns {@code progress} as a cut at {@code time} shows it. */

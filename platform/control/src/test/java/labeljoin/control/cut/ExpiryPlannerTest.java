@@ -2,10 +2,12 @@ package labeljoin.control.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.record.ConfigChange;
 import org.junit.jupiter.api.Test;
 
 class ExpiryPlannerTest {
@@ -15,7 +17,8 @@ class ExpiryPlannerTest {
       ConfigParser.parse(
           "{features: [{name: a, type: bool}], label_sources: [{name: s}], windows: [1h, 1d], retention: 10d}");
 
-  private ExpiryPlanner planner = new ExpiryPlanner(() -> CONFIG);
+  private PipelineConfig config = CONFIG;
+  private ExpiryPlanner planner = new ExpiryPlanner(() -> config);
   private long time = 100 * DAY;
   private long frontier = Times.NONE;
   private CutSummary cut = createCut(0);
@@ -63,11 +66,64 @@ class ExpiryPlannerTest {
     assertThat(cut.expiry().time()).isEqualTo(frontier + 1);
   }
 
+  @Test
+  void aLongerRetentionKeepsThePredictionsWhoseExpiryWasPostponed() {
+    frontier = time - 2 * RETENTION;
+    runSeconds(20, true);
+    long expiryTime = cut.expiry().time();
+    config = CONFIG.applyChange(ConfigChange.setRetention(5 * RETENTION, time));
+    frontier = time - DAY;
+    runSeconds(60, true);
+    assertThat(cut.expiry().time()).isEqualTo(expiryTime);
+    time += 4 * RETENTION;
+    runSeconds(1, true);
+    assertThat(cut.expiry().time()).isEqualTo(time - 5 * RETENTION);
+  }
+
+  /** Rounds are late or uncovered, and controllers change, while records wait at the boundary. */
+  @Test
+  void anAcknowledgedRecordIsLiveInItsCutAndForAsLongAsItWaited() {
+    Random random = new Random(1);
+    frontier = time - DAY;
+    runSeconds(20, true);
+    long coveredTime = time;
+    long acknowledgeTime = Times.NONE;
+    long liveTime = Long.MAX_VALUE;
+    long liveUntil = 0;
+    for (int step = 0; step < 5000; step++) {
+      long waitMillis = 1 + random.nextInt(random.nextInt(20) == 0 ? 60_000 : 1000);
+      if (acknowledgeTime == Times.NONE && random.nextInt(4) == 0) {
+        acknowledgeTime = time + random.nextLong(waitMillis);
+      }
+      time += waitMillis;
+      if (time > liveUntil && random.nextInt(50) == 0) {
+        planner = new ExpiryPlanner(() -> config);
+        coveredTime = Times.NONE;
+      }
+      boolean isCovered = random.nextInt(5) > 0;
+      boolean hasEntries = isCovered && acknowledgeTime != Times.NONE;
+      coveredTime = isCovered ? time : coveredTime;
+      cut =
+          createCut(cut.number() + 1)
+              .withExpiry(planner.planExpiry(cut, time, coveredTime, hasEntries));
+      if (hasEntries) {
+        liveTime = acknowledgeTime - RETENTION;
+        liveUntil = time + Math.min(15_000, waitMillis);
+        acknowledgeTime = Times.NONE;
+      }
+      if (time <= liveUntil) {
+        assertThat(cut.expiry().time()).as("step %d", step).isLessThanOrEqualTo(liveTime);
+      }
+    }
+    runSeconds(16, true);
+    assertThat(cut.expiry().time()).isEqualTo(time - RETENTION);
+  }
+
   /** Makes one cut a second. */
   private void runSeconds(int count, boolean joinsCuts) {
     for (int index = 0; index < count; index++) {
       time += 1000;
-      cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time));
+      cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, time, false));
       if (joinsCuts) {
         planner.recordJoinedCut(cut.number(), time);
       }

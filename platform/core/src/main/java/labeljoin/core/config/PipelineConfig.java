@@ -176,6 +176,14 @@ public record PipelineConfig(
     return time == Times.NONE ? Times.NONE : Math.max(minRetainedTime, time - retentionMillis);
   }
 
+  /**
+   * Returns the event time before which predictions may expire at {@code time}. Unlike {@link
+   * #getRetainedTime}, a longer retention lowers it, and so keeps those whose expiry was postponed.
+   */
+  public long getExpirableTime(long time) {
+    return time == Times.NONE ? Times.NONE : time - retentionMillis;
+  }
+
   /** Returns the index of the source {@code name}, or -1. */
   public int findSourceIndex(String name) {
     return labelSources.stream().map(LabelSource::name).toList().indexOf(name);

@@ -6,6 +6,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.config.Times;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
 
@@ -49,7 +50,11 @@ public interface JoinReader {
     }
   }
 
-  /** Identifies one use of a request id. */
+  /**
+   * Identifies one use of a request id.
+   *
+   * @param eventTime {@link Times#NONE} for a match whose records may be of several payments
+   */
   record PredictionKey(String requestId, long eventTime) {}
 
   /**

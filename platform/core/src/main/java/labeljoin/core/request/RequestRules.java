@@ -161,6 +161,11 @@ public final class RequestRules {
     }
   }
 
+  /** Returns the earliest event time that is within the retention now. */
+  public long getRetainedTime() {
+    return getConfig().getRetainedTime(clock.getEventTime());
+  }
+
   /** A longer retention, which this node may have missed, returns nothing that a cut expired. */
   private boolean isExpiryCertain(long eventTime, @Nullable CutSummary cut) {
     long time;

@@ -22,6 +22,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
@@ -239,6 +240,14 @@ public final class BackupCoordinator implements LogCollector {
     }
 
     private void listArchive(CutSummary summary, Map<String, byte[]> metadata) {
+      ClusterClock clock = term.getContext().getClusterClock();
+      long clockLagMillis =
+          clock.isHeld()
+              ? Math.max(
+                  0,
+                  clock.toWallMillis(clock.getLatestPossibleTime())
+                      - clock.toWallMillis(summary.time()))
+              : 0;
       // A later term could have deleted files before they were listed.
       continueAfter(
           ArchiveListing.listFiles(term.getContext(), term.getLoop())
@@ -252,6 +261,7 @@ public final class BackupCoordinator implements LogCollector {
                                 cut,
                                 summary.time(),
                                 term.getContext().getClusterClock().toWallMillis(summary.time()),
+                                clockLagMillis,
                                 TrainingRestore.getNewestVersion(metadata),
                                 getMembership().members().stream()
                                     .map(Membership.Member::spec)

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import labeljoin.core.config.Times;
 import labeljoin.core.join.JoinReader.IdUses;
 import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.join.Pages;
@@ -100,14 +101,17 @@ final class IdSelector {
     return filterIds(
             requestIds,
             cut,
-            (requestId, uses) ->
-                !timesById.getOrDefault(requestId, Set.of()).containsAll(uses.eventTimes()))
+            (requestId, uses) -> {
+              Set<Long> matchedTimes = timesById.getOrDefault(requestId, Set.of());
+              return matchedTimes.contains(Times.NONE)
+                  || !matchedTimes.containsAll(uses.eventTimes());
+            })
         .thenApply(
             reusedIds -> {
               if (action == ReusedIdAction.REFUSE && !reusedIds.isEmpty()) {
                 return new Outcome(
                     new Result(List.of(), reusedIds, List.of(), null),
-                    "%d of the request ids also have a prediction without the value, so this job erased nothing; pass --reused-ids=erase to erase all predictions of those ids, or --reused-ids=keep to erase only the other ids"
+                    "%d of the request ids also have a payment without the value, so this job erased nothing; pass --reused-ids=erase to erase all predictions of those ids, or --reused-ids=keep to erase only the other ids"
                         .formatted(reusedIds.size()));
               }
               Set<String> keptIds =

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import labeljoin.core.config.Times;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinReader.IdUses;
 import labeljoin.core.join.JoinReader.PredictionKey;
@@ -61,6 +62,16 @@ class IdSelectorTest {
 
     assertThat(outcome.refusal()).contains("--reused-ids");
     assertThat(outcome.result().reusedIds()).containsExactly("b");
+    assertThat(outcome.result().matchedIds()).isEmpty();
+  }
+
+  @Test
+  void refusesAnIdWithAMatchOfSeveralPayments() {
+    IdSelector.Outcome outcome =
+        selectIds(
+            List.of(new PredictionKey("a", LIVE_TIME), new PredictionKey("a", Times.NONE)), null);
+
+    assertThat(outcome.result().reusedIds()).containsExactly("a");
     assertThat(outcome.result().matchedIds()).isEmpty();
   }
 

@@ -147,12 +147,13 @@ public final class BackupReader implements AutoCloseable {
           "the backup was made at "
               + Times.formatTime(snapshot.wallMillis())
               + ", which is after this machine's time; correct its clock");
-    } else if (ageMillis > BackupManifest.getRetentionWallMillis(manifest.constants())) {
+    } else if (ageMillis - snapshot.clockLagMillis()
+        > BackupManifest.getRetentionWallMillis(manifest.constants())) {
       throw ServiceException.invalid(
           "the backup of cut "
               + snapshot.cut()
               + " has expired: it was made at "
-              + Times.formatTime(snapshot.wallMillis())
+              + Times.formatTime(snapshot.getLatestWallMillis())
               + ", more than the cluster's retention ago");
     } else if (nowWallMillis - manifest.constants().clockAnchorWallMillis()
         > MetadataImport.MAX_CLUSTER_AGE.toMillis()) {

@@ -186,7 +186,7 @@ public final class BackupWriter {
         new BackupManifest(constants, encodedSnapshot, localFiles, copyColdFiles(snapshot));
     // With the lease, no other backup has pruned the files that this one reuses.
     session.sendUpdate(BackupProtocol.Step.RENEW);
-    String key = catalog.writeManifest(manifest, snapshot.wallMillis(), snapshot.cut());
+    String key = catalog.writeManifest(manifest, snapshot.getLatestWallMillis(), snapshot.cut());
     try {
       session.sendUpdate(BackupProtocol.Step.RENEW);
     } catch (RuntimeException failure) {

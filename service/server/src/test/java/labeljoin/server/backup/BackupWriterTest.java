@@ -34,6 +34,8 @@ import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.storage.FileRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a mock cluster to a mock location. Each snapshot has one join file of its own. */
 class BackupWriterTest {
@@ -52,6 +54,7 @@ class BackupWriterTest {
   private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private final Set<String> damagedNodeIds = new HashSet<>();
   private Predicate<String> isUnlisted = _ -> false;
+  private long clockLagMillis;
   private long capacityBytes = Long.MAX_VALUE;
   private BackupLocation location = BackupLocation.parse("s3://test/backups", null, null);
 
@@ -59,6 +62,17 @@ class BackupWriterTest {
   private Function<String, ErrorCode> findReadError = _ -> null;
 
   private BooleanSupplier hasLease = () -> true;
+
+  @ParameterizedTest
+  @ValueSource(longs = {8 * DAY, RETENTION_MILLIS + DAY})
+  void aBackupUnderAHeldClockIsKeptForAsLongAsAnyOther(long outageMillis) {
+    backUp(1, -outageMillis - DAY);
+    clockLagMillis = outageMillis;
+    assertThat(backUp(2, -outageMillis).deletedBackupCount()).isZero();
+    clockLagMillis = 0;
+    assertThat(backUp(3, 0).deletedBackupCount()).isOne();
+    assertThat(listIntactCuts()).containsExactly(2L, 3L);
+  }
 
   @Test
   void aManifestThatTheListingOmitsKeepsItsFiles() {
@@ -355,7 +369,15 @@ class BackupWriterTest {
     JoinBackup.restorePartitions(metadata, partitions, MEMBERS);
     byte[] snapshot =
         new ClusterSnapshot(
-                cut, 0, nowMillis + offsetMillis, 0, MEMBERS, metadata, List.of(), partitions)
+                cut,
+                0,
+                nowMillis + offsetMillis,
+                clockLagMillis,
+                0,
+                MEMBERS,
+                metadata,
+                List.of(),
+                partitions)
             .encode();
     return BackupWriter.writeBackup(
         (path, body) ->

@@ -127,8 +127,8 @@ public interface PartitionStore extends AutoCloseable {
 
   /**
    * Returns the event time before which predictions are past the retention at {@code clockTime} and
-   * have all examples, or {@link Times#NONE} if the applied cut's deletion time has reached that
-   * time.
+   * have all examples. If the applied cut has reached that time, it omits those whose last example
+   * is in its grace period.
    */
   long findOverdueTime(long clockTime);
 
@@ -195,7 +195,7 @@ public interface PartitionStore extends AutoCloseable {
   /**
    * Returns batches like {@link #readExamples}, in cut order. The rows of one have the same cut.
    *
-   * @param minClockTime what has expired by this time is hidden, even if the applied cut is earlier
+   * @param minClockTime what has expired by this time is hidden in the cuts before it
    * @param maxClockTime a change of another prediction that is {@link #findOverdueTime overdue}
    *     then fails the scan with {@code UNAVAILABLE}
    */

@@ -69,6 +69,13 @@ final class CutRange {
     }
   }
 
+  /** Returns whether the window's frontier passes a live event time before {@code endTime}. */
+  boolean passesTimesBefore(int window, long endTime) {
+    long fromTime =
+        Math.max(Math.max(startFrontiers[window], startTimes[window]) + 1, startExpiryTime);
+    return fromTime < endTime && fromTime <= endFrontiers[window];
+  }
+
   /** Returns whether training gets no example of a row that {@code erasureCut} has erased. */
   boolean omitsRow(long erasureCut) {
     return erasureCut <= Math.max(cut, state.erasures.getPurgeCut());

@@ -1,7 +1,9 @@
 package labeljoin.join.store.query;
 
 import java.util.List;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.Times;
 import labeljoin.core.join.ChangeFilter;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.join.store.Cursor;
@@ -17,12 +19,15 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   private static final int MAX_CUTS_PER_PAGE = 64;
 
   private final StoreState state;
+  private final boolean startsAtFirstCut;
   private final long lastCut;
   private final ChangeFilter filter;
   private final MiniblockExtents miniblocks;
   private final ExampleCollector collector;
 
   private final ScanExpiry expiry;
+
+  private final long minClockTime;
 
   /** Earlier predictions expire in a cut that is not yet applied. */
   private final long hiddenTime;
@@ -45,9 +50,14 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
       int batchBytes) {
     this.state = state;
     collector = new ExampleCollector(state, layout, batchBytes);
+    startsAtFirstCut = afterCut == 0;
     lastCut = cut;
     hiddenTime = Math.min(state.findOverdueTime(minClockTime), state.expiry.getCompleteTime());
-    overdueTime = state.findOverdueTime(maxClockTime);
+    overdueTime =
+        maxClockTime > state.cuts.getDeletionTime(state.getAppliedCut())
+            ? state.findOverdueTime(maxClockTime)
+            : Times.NONE;
+    this.minClockTime = minClockTime;
     expiry = new ScanExpiry(state);
     this.filter = filter;
     miniblocks = new MiniblockExtents(state);
@@ -56,8 +66,8 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
 
   @Override
   public boolean readPage(List<ExampleColumns> output) {
-
     long minTime = Math.max(hiddenTime, expiry.getMinTime());
+    checkOverdueExamplesAreKept(minTime);
     // An earlier cut can have changed only predictions that have since expired.
     long lastExpiredCut =
         Math.max(state.cuts.getFirstCut(), state.cuts.findFirstCutByClock(minTime) - 1);
@@ -67,7 +77,7 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
     }
     long maxByteCount = collector.getByteCount() + state.options.pageBytes() / 2;
     for (int count = 0; count < MAX_CUTS_PER_PAGE && finishedCut < lastCut; count++) {
-      if (collector.getByteCount() >= maxByteCount || scanCut(minTime, output)) {
+      if (collector.getByteCount() >= maxByteCount || scanCut(output)) {
         return true;
       }
       finishedCut = state.cuts.getNextCut(finishedCut);
@@ -77,9 +87,11 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   }
 
   /** Returns whether rows of the current cut remain. */
-  private boolean scanCut(long minTime, List<ExampleColumns> output) {
+  private boolean scanCut(List<ExampleColumns> output) {
     long cut = state.cuts.getNextCut(finishedCut);
-
+    // A recent cut may hold a backfilled payment that passed the retention while it waited.
+    boolean isRecent = state.cuts.getDeletionTime(cut) >= minClockTime;
+    long minTime = Math.max(isRecent ? Times.NONE : hiddenTime, expiry.getMinTime());
     if (scanner == null || range == null) {
       range = new CutRange(state, finishedCut, cut);
       scanner = new ChangeScanner(state, range, false, minTime, Long.MAX_VALUE, miniblocks);
@@ -95,6 +107,25 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
                 }));
     collector.drainBatches(output);
     return remaining;
+  }
+
+  /**
+   * An example that is emitted past the retention is readable only briefly, so its consumer must
+   * learn that it has missed it. A scan from cut 0 asks only for what is retained.
+   */
+  private void checkOverdueExamplesAreKept(long minTime) {
+    if (startsAtFirstCut || finishedCut >= Math.min(lastCut, state.expiry.getLastOverdueCut())) {
+      return;
+    }
+    CutRange remaining = new CutRange(state, finishedCut, lastCut);
+    for (int window = 0; window < remaining.windowCount; window++) {
+      if (filter.includesWindow(window) && remaining.passesTimesBefore(window, minTime)) {
+        throw new ServiceException(
+            ErrorCode.EXPIRED,
+            "the cuts after %d emitted examples past the retention, which have since expired; after_cut=0 gives all that are retained"
+                .formatted(finishedCut));
+      }
+    }
   }
 
   private void addDeletions(ScannedRow row, CutRange cuts) {

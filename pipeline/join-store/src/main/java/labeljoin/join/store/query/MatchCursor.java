@@ -1,6 +1,7 @@
 package labeljoin.join.store.query;
 
 import java.util.List;
+import java.util.function.Predicate;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinReader.PredictionKey;
@@ -11,7 +12,11 @@ import labeljoin.join.store.state.OverflowLists;
 import labeljoin.join.store.state.RevisionHistory;
 import labeljoin.join.store.state.StoreState;
 
-/** The predictions of which any record has a value of a feature. */
+/**
+ * The predictions of which any record has a value of a feature. Two payments that use one id within
+ * the dedupe window are one prediction. So a record without the value may be another cardholder's,
+ * unless it is a retry of the match: the same event time, with another attempt.
+ */
 public final class MatchCursor implements Cursor<PredictionKey> {
   private final StoreState state;
   private final FeatureMatch match;
@@ -41,8 +46,10 @@ public final class MatchCursor implements Cursor<PredictionKey> {
               && row.eventTime >= minTime
               && row.isOwned()
               && !row.isPurged()
-              && matchesRow(row)) {
-            output.add(new PredictionKey(record.getRequestId(), row.eventTime));
+              && hasRecord(row, this::matchesRecord)) {
+            String requestId = record.getRequestId();
+            output.add(
+                new PredictionKey(requestId, hasOtherPayment(row) ? Times.NONE : row.eventTime));
           }
           return byteCount;
         });
@@ -56,8 +63,19 @@ public final class MatchCursor implements Cursor<PredictionKey> {
         : expiryTime - state.options.config().dedupeWindowMillis();
   }
 
-  private boolean matchesRow(ScannedRow row) {
-    if (matchesRecord(row.block.readRecord(row.getRowIndex()))) {
+  /** {@link #record} must be the row's match. */
+  private boolean hasOtherPayment(ScannedRow row) {
+    long eventTime = record.eventTime;
+    int attempt = record.attempt;
+    return hasRecord(
+        row,
+        other ->
+            !matchesRecord(other) && (record.eventTime != eventTime || record.attempt == attempt));
+  }
+
+  /** Tests no further record after one has passed. */
+  private boolean hasRecord(ScannedRow row, Predicate<byte[]> condition) {
+    if (condition.test(row.block.readRecord(row.getRowIndex()))) {
       return true;
     } else if (!row.hasDeltaAfter(0)
         || (row.eventTime < state.getExpiryTime() && row.eventTime <= state.getDroppedTime())) {
@@ -65,13 +83,13 @@ public final class MatchCursor implements Cursor<PredictionKey> {
     }
     RevisionHistory history = row.createRevisionHistory();
     if (!history.hasOverflowed(cut)) {
-      return state.readAttemptRecords(history, 0, cut).stream().anyMatch(this::matchesRecord);
+      return state.readAttemptRecords(history, 0, cut).stream().anyMatch(condition);
     }
     boolean[] matches = {false};
     OverflowLists.Scan scan =
         state
             .openOverflowLists(row.getRowId(), row.eventTime)
-            .scanAttempts(0, cut, attempt -> matches[0] |= matchesRecord(attempt));
+            .scanAttempts(0, cut, attempt -> matches[0] = matches[0] || condition.test(attempt));
     boolean remaining = true;
     while (remaining && !matches[0]) {
       remaining = scan.readPage();

@@ -19,7 +19,9 @@ final class ScanExpiry {
     this.state = state;
     initialTime = state.getExpiryTime();
     initialDroppedTime = state.getDroppedTime();
-    postponed = initialTime < state.expiry.getRetainedTime(state.getAppliedCut());
+    postponed =
+        initialTime < state.expiry.getExpirableTime(state.getAppliedCut())
+            && initialTime >= state.expiry.getCompleteTime();
   }
 
   /** Returns the earliest event time that the next page may show. */

@@ -17,9 +17,9 @@ import labeljoin.join.store.table.SortedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Expiry#time} of each applied cut. The table has only the cuts in which that is not one
- * retention before the deletion time. Cuts of releases before 0.4 have no {@link Expiry}, so this
- * class computes the time by which those releases applied them.
+ * The {@link Expiry#time} of each applied cut. The table has only the cuts in which that is not
+ * {@link #getRetainedTime}. Cuts of releases before 0.4 have no {@link Expiry}, so this class
+ * computes the time by which those releases applied them.
  */
 public final class ExpiryTable {
   /**
@@ -27,9 +27,10 @@ public final class ExpiryTable {
    *
    * @param firstCut the first one that has an {@link Expiry}
    * @param completeTime the {@link Expiry#completeTime} of the last one
+   * @param lastOverdueCut see {@link #lastOverdueCut}; release 0.4.0 omits it
    */
-  record State(SortedTable.State times, long firstCut, long completeTime) {
-    static final State EMPTY = new State(SortedTable.State.EMPTY, Long.MAX_VALUE, Times.NONE);
+  record State(SortedTable.State times, long firstCut, long completeTime, long lastOverdueCut) {
+    static final State EMPTY = new State(SortedTable.State.EMPTY, Long.MAX_VALUE, Times.NONE, 0);
   }
 
   final SortedTable table;
@@ -39,6 +40,9 @@ public final class ExpiryTable {
    * expired rows. It also keeps the expiry time far enough from {@link Times#NONE} for arithmetic.
    */
   long minRetainedTime;
+
+  /** The last cut that emitted examples of predictions that were past the retention, or 0. */
+  long lastOverdueCut;
 
   private final CutTable cuts;
   private final ConfigHistory configs;
@@ -63,6 +67,7 @@ public final class ExpiryTable {
     this.configs = configs;
     firstCut = state.firstCut;
     completeTime = state.completeTime;
+    lastOverdueCut = state.lastOverdueCut;
     this.minRetainedTime =
         Objects.requireNonNullElse(
             minRetainedTime, Math.max(getRetainedTime(appliedCut), -DeadlineTable.TIME_LIMIT));
@@ -86,6 +91,15 @@ public final class ExpiryTable {
   /** Returns the earliest event time that is within the retention in {@code cut}. */
   public long getRetainedTime(long cut) {
     return configs.getConfigAt(cut).getRetainedTime(cuts.getDeletionTime(cut));
+  }
+
+  /** Returns the {@link PipelineConfig#getExpirableTime} of {@code cut}. */
+  public long getExpirableTime(long cut) {
+    return configs.getConfigAt(cut).getExpirableTime(cuts.getDeletionTime(cut));
+  }
+
+  public long getLastOverdueCut() {
+    return lastOverdueCut;
   }
 
   public HeldLabels.Limits getLabelLimits(long cut) {
@@ -113,7 +127,7 @@ public final class ExpiryTable {
   }
 
   State saveState(List<PagedFile> files) {
-    return new State(table.saveState(files), firstCut, completeTime);
+    return new State(table.saveState(files), firstCut, completeTime, lastOverdueCut);
   }
 
   private long getTime(long cut, long frontierCut) {

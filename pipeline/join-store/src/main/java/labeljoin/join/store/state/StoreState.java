@@ -200,11 +200,14 @@ public final class StoreState {
 
   /** See {@code PartitionStore.findOverdueTime}. */
   public long findOverdueTime(long clockTime) {
-    if (appliedTime == Times.NONE || clockTime <= appliedTime) {
+    if (appliedTime == Times.NONE) {
       return Times.NONE;
     }
-    long completeTime = Expiry.computeCompleteTime(options.config(), cuts.getFrontiers(appliedCut));
-    return Math.min(options.config().getRetainedTime(clockTime), completeTime);
+    long completeTime =
+        clockTime <= appliedTime
+            ? expiry.getCompleteTime()
+            : Expiry.computeCompleteTime(options.config(), cuts.getFrontiers(appliedCut));
+    return Math.min(options.config().getExpirableTime(clockTime), completeTime);
   }
 
   /** See {@code PartitionStore.findPostponingWindow}. */
@@ -216,7 +219,7 @@ public final class StoreState {
     long fromTime =
         Math.max(Expiry.computeCompleteTime(options.config(), frontiers), appliedExpiryTime);
     // A frontier may always trail its watermarks by one training interval.
-    long toTime = expiry.getRetainedTime(appliedCut) - options.config().trainingIntervalMillis();
+    long toTime = expiry.getExpirableTime(appliedCut) - options.config().trainingIntervalMillis();
     if (fromTime >= toTime || !blocks.mayHaveRecords(fromTime, toTime)) {
       return null;
     }
@@ -330,6 +333,9 @@ public final class StoreState {
   }
 
   void finishCut(long cut, long time) {
+    if (emitsOverdueExamples(cut)) {
+      expiry.lastOverdueCut = cut;
+    }
     appliedCut = cut;
     appliedTime = time;
     appliedExpiryTime = expiry.getTimeAfter(cut);
@@ -338,6 +344,22 @@ public final class StoreState {
       ids.moveIdleRuns(blocks.getMinRowId());
       movableLabels.releaseIdleFilters();
     }
+  }
+
+  /** Returns whether {@code cut}, the next one, moves a frontier over rows past the retention. */
+  private boolean emitsOverdueExamples(long cut) {
+    long[] startFrontiers = cuts.getFrontiers(appliedCut);
+    long[] endFrontiers = cuts.getFrontiers(cut);
+    List<Window> windows = getWindows(cut);
+    for (int window = 0; window < windows.size(); window++) {
+      long lastEmittedTime = Math.max(startFrontiers[window], windows.get(window).startTime());
+      long fromTime = Math.max(lastEmittedTime + 1, expiry.getTime(cut));
+      long toTime = Math.min(endFrontiers[window] + 1, expiry.getExpirableTime(cut));
+      if (fromTime < toTime && blocks.mayHaveRecords(fromTime, toTime)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Expires what only the applying of later cuts would need. */
