@@ -16,13 +16,14 @@ from checks.grpc_transport import create_balanced_url
 from checks.history import Payment, ScoreCall
 from checks.reply import NO_REPLY
 from checks.scenarios.aggregates import AggregateRun
-from checks.scenarios.faults import expect_progress, expect_refusal, restart, wait_until_replicated
+from checks.scenarios.faults import expect_progress, expect_refusal, restart, wait_for_new_model, wait_until_replicated
 from checks.scenarios.operations import call_admin
 from checks.session import Session
 
 STOCK_CLIENT_PERIOD_SECONDS = 0.02
 # A channel to a single scorer fails its calls until it has reconnected.
 RECONNECT_SECONDS = 1
+HEARTBEAT_LAG_MS = 300_000
 
 
 @dataclass
@@ -74,8 +75,20 @@ def upgrade_with_aggregates(session: Session) -> None:
     id_file = session.directory / "erased-ids"
     id_file.write_text(f"{erased.request_id}\n")
     session.cluster.run_command("erase", f"--request-ids={id_file}", f"--url={session.cluster.nodes[0].http_url}")
-    with run.send_traffic():
-        upgrade_from_previous_release(session, random.Random(session.seed))
+    stopped = threading.Event()
+
+    def send_heartbeats() -> None:
+        while not stopped.wait(1):
+            client.send_heartbeats(client.get_now() - HEARTBEAT_LAG_MS)
+
+    with ThreadPoolExecutor(1) as pool, run.send_traffic():
+        heartbeats = pool.submit(send_heartbeats)
+        try:
+            wait_for_new_model(session)
+            upgrade_from_previous_release(session, random.Random(session.seed))
+        finally:
+            stopped.set()
+        heartbeats.result()
         run.apply_cuts()
     run.check_calls()
     require_success("/v1/score", client.score(erased, client.choose_url()))

@@ -91,7 +91,7 @@ class ExpiryPlannerTest {
     long liveTime = Long.MAX_VALUE;
     long liveUntil = 0;
     for (int step = 0; step < 5000; step++) {
-      long waitMillis = 1 + random.nextInt(random.nextInt(20) == 0 ? 60_000 : 1000);
+      long waitMillis = 1L + random.nextInt(random.nextInt(20) == 0 ? 60_000 : 1000);
       if (acknowledgeTime == Times.NONE && random.nextInt(4) == 0) {
         acknowledgeTime = time + random.nextLong(waitMillis);
       }
