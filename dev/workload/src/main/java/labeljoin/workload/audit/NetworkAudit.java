@@ -1,19 +1,14 @@
 package labeljoin.workload.audit;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import labeljoin.workload.api.Pipeline;
-import labeljoin.workload.api.Prediction;
 import labeljoin.workload.api.RecordReader;
 import labeljoin.workload.api.ScoreReply;
-import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.traffic.CardNetwork;
 import labeljoin.workload.traffic.CardNetwork.KeyKind;
 
@@ -28,9 +23,6 @@ public final class NetworkAudit {
   private static final int SLICE_SIZE = 200_000;
   private static final int SAMPLE_SIZE = 20_000;
 
-  /** Beyond this many replies from another attempt than the stored one, they count as missing. */
-  private static final int MAX_LOOKUP_COUNT = 200_000;
-
   // A payment's flags. Each lower bit says that the key of that ordinal has all its values.
   private static final int ALL_KEYS = (1 << KeyKind.values().length) - 1;
   private static final int IS_STORED = ALL_KEYS + 1;
@@ -38,26 +30,19 @@ public final class NetworkAudit {
   private final NetworkRun run;
   private final ReplyLog replies;
   private final List<Pipeline.Aggregate> aggregates;
-  private final Function<String, Prediction> lookUp;
   private final AuditReport report;
 
   /** By index in {@link #replies}. */
   private final byte[] flags;
 
   private final Queue<KeyAudit.Sample> samples = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger otherAttemptCount = new AtomicInteger();
   private IntPredicate isAtBoundary = _ -> false;
 
   /** {@code aggregates} is empty or {@link CardNetwork#AGGREGATES}. */
-  public NetworkAudit(
-      NetworkRun run,
-      List<Pipeline.Aggregate> aggregates,
-      Function<String, Prediction> lookUp,
-      AuditReport report) {
+  public NetworkAudit(NetworkRun run, List<Pipeline.Aggregate> aggregates, AuditReport report) {
     this.run = run;
     replies = run.replies();
     this.aggregates = aggregates;
-    this.lookUp = lookUp;
     this.report = report;
     flags = new byte[replies.getIndex(run.paymentCount())];
   }
@@ -75,13 +60,6 @@ public final class NetworkAudit {
       if (keys != null) {
         pool.submit(() -> keys.checkSamples(List.copyOf(samples))).join();
       }
-    }
-    if (otherAttemptCount.get() > MAX_LOOKUP_COUNT) {
-      report.addNote(
-          String.format(
-              Locale.ROOT,
-              "%,d replies came from another attempt than the stored one, and count as missing",
-              otherAttemptCount.get() - MAX_LOOKUP_COUNT));
     }
   }
 
@@ -139,43 +117,17 @@ public final class NetworkAudit {
         Check.VERSION_RULE,
         reply.modelVersion() >= run.modelVersion(),
         () -> requestId + " got " + reply + ", expected version " + run.modelVersion());
-    int valuedKeys =
-        replies.hasScore(index, reply.score())
-            ? findValuedKeys(values)
-            : lookUpValuedKeys(requestId, index);
-    flags[index] = (byte) (IS_STORED | valuedKeys);
+    report.expect(
+        Check.FEATURES_AS_SERVED,
+        replies.hasScore(index, reply.score()),
+        () -> requestId + " carries " + reply + ", which is not the reply that was used");
+    flags[index] = (byte) (IS_STORED | findValuedKeys(values));
     long sampleStride = Math.max(1, flags.length / SAMPLE_SIZE);
     if (run.network().isInBurst(sequence)
         || isAtBoundary.test(index)
         || run.generator().getKey(sequence) % sampleStride == 0) {
       samples.add(new KeyAudit.Sample(sequence, values.clone()));
     }
-  }
-
-  /** Finds the attempt that the reply came from. */
-  private int lookUpValuedKeys(String requestId, int index) {
-    if (otherAttemptCount.incrementAndGet() > MAX_LOOKUP_COUNT) {
-      return 0;
-    }
-    List<ServedRecord> records =
-        lookUp.apply(requestId).records().stream()
-            .filter(record -> replies.hasScore(index, record.reply().score()))
-            .toList();
-    report.expect(
-        Check.NO_LOST_RECORD,
-        !records.isEmpty(),
-        () -> requestId + ": no stored record has the acknowledged score");
-    return records.stream()
-        .mapToInt(record -> findValuedKeys(toValues(record)))
-        .reduce((first, second) -> first & second)
-        .orElse(0);
-  }
-
-  private double[] toValues(ServedRecord record) {
-    return aggregates.stream()
-        .map(aggregate -> record.derivedFeatures().getOrDefault(aggregate.name(), Double.NaN))
-        .mapToDouble(Number::doubleValue)
-        .toArray();
   }
 
   /** The maximum of a window without payments is missing by definition, which does not count. */

@@ -206,7 +206,7 @@ public final class NetworkBenchmark {
   private void audit(
       NetworkRun run, Measurement measurement, AuditReport report, LabeljoinClient client) {
     steps.report("auditing the live payments' records");
-    NetworkAudit audit = new NetworkAudit(run, aggregates, cluster::getPrediction, report);
+    NetworkAudit audit = new NetworkAudit(run, aggregates, report);
     audit.checkRecords(
         new GrpcRecordReader(client, aggregates.size()),
         cluster.flush(),

@@ -12,11 +12,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.workload.api.Pipeline;
-import labeljoin.workload.api.Prediction;
 import labeljoin.workload.api.RecordReader;
 import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
-import labeljoin.workload.api.ServedRecord;
 import labeljoin.workload.traffic.ArrivalSchedule;
 import labeljoin.workload.traffic.CardNetwork;
 import labeljoin.workload.traffic.ClientShare;
@@ -50,7 +48,6 @@ class NetworkAuditTest {
   private final Map<Integer, double[]> valuesBySequence = new HashMap<>();
   private final ReplyLog replies = new ReplyLog(PAST_COUNT, ClientShare.ALL);
   private final AuditReport report = new AuditReport();
-  private Prediction lookUpResult = Prediction.NOT_FOUND;
 
   NetworkAuditTest() {
     for (int sequence = PAST_COUNT; sequence < PAYMENT_COUNT; sequence++) {
@@ -164,27 +161,12 @@ class NetworkAuditTest {
   }
 
   @Test
-  void replyOfAnotherAttemptHasThatAttemptsValues() {
-    ScoreReply otherReply = new ScoreReply(0.5f, 1);
-    replies.addReply(FIRST_IN_BURST, 2_000_000, otherReply.score());
-    ScoreRequest request = GENERATOR.toScoreRequest(GENERATOR.getPayment(FIRST_IN_BURST));
-    lookUpResult =
-        new Prediction(
-            List.of(new ServedRecord(request, otherReply, Map.of())), List.of(), List.of());
-
-    NetworkAudit audit = runAudit();
-
-    assertThat(report.getFailedChecks()).isEmpty();
-    assertThat(audit.hasAllValues(0)).isFalse();
-  }
-
-  @Test
-  void scoreWithoutARecordFails() {
+  void recordWithAnotherScoreThanTheReplyFails() {
     replies.addReply(FIRST_IN_BURST, 2_000_000, 0.5f);
 
     runAudit();
 
-    assertThat(report.getFailedChecks()).containsExactly(Check.NO_LOST_RECORD);
+    assertThat(report.getFailedChecks()).containsExactly(Check.FEATURES_AS_SERVED);
   }
 
   @Test
@@ -216,7 +198,6 @@ class NetworkAuditTest {
         new NetworkAudit(
             new NetworkRun(GENERATOR, NETWORK, PAYMENT_COUNT, replies, 1, false),
             CardNetwork.AGGREGATES,
-            _ -> lookUpResult,
             report);
     audit.checkRecords(reader, 1, AuditOptions.createStrict(1));
     return audit;
