@@ -40,9 +40,11 @@ public record FeatureMatch(int featureIndex, long valueHash) {
   }
 
   public boolean matchesRecord(PredictionRecord record, IdHasher hasher) {
-    return featureIndex < record.getFeatureCount()
-        && record.isPresent(featureIndex)
-        && hashValue(record, featureIndex, hasher) == valueHash;
+    return hasFeature(record) && hashValue(record, featureIndex, hasher) == valueHash;
+  }
+
+  public boolean hasFeature(PredictionRecord record) {
+    return featureIndex < record.getFeatureCount() && record.isPresent(featureIndex);
   }
 
   private static boolean parseBool(String value) {

@@ -15,7 +15,8 @@ import labeljoin.join.store.state.StoreState;
 /**
  * The predictions of which any record has a value of a feature. Two payments that use one id within
  * the dedupe window are one prediction. So a record without the value may be another cardholder's,
- * unless it is a retry of the match: the same event time, with another attempt.
+ * unless it is a retry of the match: another attempt, with the same event time or without the
+ * feature.
  */
 public final class MatchCursor implements Cursor<PredictionKey> {
   private final StoreState state;
@@ -70,7 +71,9 @@ public final class MatchCursor implements Cursor<PredictionKey> {
     return hasRecord(
         row,
         other ->
-            !matchesRecord(other) && (record.eventTime != eventTime || record.attempt == attempt));
+            !matchesRecord(other)
+                && (record.attempt == attempt
+                    || (record.eventTime != eventTime && match.hasFeature(record))));
   }
 
   /** Tests no further record after one has passed. */
