@@ -435,6 +435,7 @@ paths:
                 host: {type: string}
                 base_port: {type: integer, description: "Default: the node's."}
                 cluster_id: {type: string, description: The call is refused by any other cluster.}
+                generation: {type: integer, description: "That of the machine to retire, from 0. Required once a replacement has started at this address."}
       responses:
         "200":
           description: The content of the new machine's identity.json, which is confidential.

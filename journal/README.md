@@ -22,6 +22,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 - [overload](decisions/overload.md), [request-limits](decisions/request-limits.md), [label-throttle](decisions/label-throttle.md): shedding, memory limits and back-pressure.
 - [api-client-hedging](decisions/api-client-hedging.md), [hedge-delay](decisions/hedge-delay.md), [client-batch-interval](decisions/client-batch-interval.md): how clients batch, and avoid a slow scorer.
 - [state-lease](decisions/state-lease.md): when a scorer may refuse an unknown name.
+- [operator-commands](decisions/operator-commands.md): a command acts once, before its deadline, on the state that it checked.
 - [outside-systems](decisions/outside-systems.md): behaving as proxies, probes and other libraries expect.
 
 ### Aggregates

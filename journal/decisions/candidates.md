@@ -64,7 +64,7 @@ A learned pattern adds odds and not log-odds, so its term depends on the earlier
 
 Without payments or fraud labels there is no evidence, and the model is accepted. In a cluster's first 15 days without history, slow labels look like high scores,
 so too little fraud counts only against a mean score above 0.1, and average precision is not compared. `--force` skips the check, which is also the way to import while the join is down.
-`pin` and `rollback` are never checked.
+`pin` and `rollback` are checked only for retired features. [Operator commands](operator-commands.md) has the steps of a publication.
 
 | Model | The contributions are |
 |---|---|

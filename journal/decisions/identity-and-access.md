@@ -44,4 +44,4 @@ hello in the old version, and exits before any component has opened its data if 
 ## A change of the tokens in release 0.4
 
 Each change has reached the live nodes when the command returns, and others get it when they reach any peer. Until then they check only scoring, the status and the metrics by their old tokens, and answer other calls with 503. A scorer that reached no other scorer for a second fetches the tokens before it scores again. A revocation also ends the calls in progress:
-a request whose body has not arrived, a stream of batches after its pending replies, and a streamed read. A node with an empty disk answers 503 until it has received the tokens.
+a request whose body has not arrived, a stream of batches after its pending replies, any read, and a [command](operator-commands.md) that has not been committed. `AccessCheck` does so for HTTP and gRPC. A node with an empty disk answers 503 until it has received the tokens.

@@ -26,7 +26,9 @@ A replaced node is, to the log, the join and ZooKeeper, a node that has lost its
 - With TLS, ZooKeeper's ports accept only the current generation. Without, the vote gate stops the old machine, since it asks the elected leader over the peer network.
 - Each generation keeps its position files in a directory of its own. Otherwise an old process that runs from the same path would mark the new identity as removed.
 - The command is refused while the old machine is up and any copy is missing, since that disk may be the second copy. A dead machine is replaced at once; its disk can still be used with `recover-copy --newest`.
-- A repetition is recognized by its address. Recognizing it by "the new machine has not started yet" would make a late repetition retire the new machine.
+- A call with the current address is a repetition until that machine has started. From then on it is refused unless it names the generation to retire, since a late repetition must not retire the new machine
+  ([restore-2](../bugs/0.4.1/restore-2-second-replacement-keeps-old-key.md)).
+- A command's checks run only while no change of any member is uncommitted ([restore-4](../bugs/0.4.1/restore-4-two-replacements-at-once.md)).
 
 A scorer outside a log group is in no such quorum, so it may not have heard of a replacement. Its [second round](log-guest-writes.md#replaced-machines) covers that.
 

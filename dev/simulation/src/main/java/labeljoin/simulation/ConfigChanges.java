@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.record.ConfigChange;
@@ -110,7 +111,7 @@ final class ConfigChanges {
             cluster.chooseScorer(),
             timeoutMillis,
             scorer ->
-                sendCommand(scorer.admin().withDeadline(deadline), change)
+                sendCommand(scorer.admin().withGuard(CommandGuard.ofDeadline(deadline)), change)
                     .thenApply(_ -> getConfig(scorer)))
         .whenComplete(
             (config, failure) ->

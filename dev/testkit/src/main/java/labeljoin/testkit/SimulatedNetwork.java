@@ -116,6 +116,15 @@ public final class SimulatedNetwork {
     return Collections.unmodifiableMap(requestCounts);
   }
 
+  /** Returns the names of the endpoints that any running node serves. */
+  public List<String> listServedEndpoints() {
+    return hosts.values().stream()
+        .flatMap(host -> host.services.keySet().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   void moveBlocks(String address, String newAddress) {
     UnaryOperator<String> rename = name -> name.equals(address) ? newAddress : name;
     for (Set<Link> links : List.of(blockedLinks, blockedCalls)) {

@@ -12,6 +12,9 @@ import labeljoin.control.source.SourceProtocol;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.CommandGuard;
+import labeljoin.core.cluster.ProtocolVersions;
+import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.config.NodeSpec;
@@ -41,22 +44,22 @@ public final class AdminClient {
   private final Network network;
   private final ClusterState state;
   private final EventLoop loop;
-  private final long deadline;
+  private final CommandGuard guard;
 
   public AdminClient(NodeContext context, ClusterState state) {
-    this(context.getNetwork(), state, context.createLoop(Loop.ADMIN), TimedCommand.NO_DEADLINE);
+    this(context.getNetwork(), state, context.createLoop(Loop.ADMIN), CommandGuard.NONE);
   }
 
-  private AdminClient(Network network, ClusterState state, EventLoop loop, long deadline) {
+  private AdminClient(Network network, ClusterState state, EventLoop loop, CommandGuard guard) {
     this.network = network;
     this.state = state;
     this.loop = loop;
-    this.deadline = deadline;
+    this.guard = guard;
   }
 
-  /** Returns a client whose commands do not start after {@code time} on the cluster clock. */
-  public AdminClient withDeadline(long time) {
-    return new AdminClient(network, state, loop, time);
+  /** Returns a client whose commands change nothing unless {@code newGuard} allows it. */
+  public AdminClient withGuard(CommandGuard newGuard) {
+    return new AdminClient(network, state, loop, newGuard);
   }
 
   /** Makes a node hand over its work and data. */
@@ -75,17 +78,34 @@ public final class AdminClient {
 
   /** Gives a node's id to another machine, and returns every node that was ever replaced. */
   public CompletableFuture<List<NodeSpec>> replaceNode(AdminService.Replacement replacement) {
+    if (replacement.generation() != null && !isUpgradeFinalized()) {
+      return CompletableFuture.failedFuture(
+          new ServiceException(
+              ErrorCode.CONFLICT, "generation needs `labeljoin upgrade finalize`"));
+    }
     return sendCommand(AdminService.REPLACE_NODE, replacement)
         .thenApply(AdminService.ReplacedNodes::nodes);
   }
 
   /** Tells a node that its disks have not gone back since it last ran. It needs no controller. */
   public CompletableFuture<?> confirmDisk(String nodeId) {
-    return state.getMembership().findMember(nodeId).isEmpty()
-        ? CompletableFuture.failedFuture(
-            new ServiceException(ErrorCode.NOT_FOUND, "node " + nodeId + " is not a member"))
+    if (state.getMembership().findMember(nodeId).isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new ServiceException(ErrorCode.NOT_FOUND, "node " + nodeId + " is not a member"));
+    }
+    return isUpgradeFinalized()
+        ? network.call(
+            nodeId,
+            TimedCommand.wrapEndpoint(AgentProtocol.CONFIRM_DISK),
+            TimedCommand.create(guard, Empty.INSTANCE),
+            NODE_TIMEOUT_MILLIS,
+            loop)
         : network.call(
             nodeId, AgentProtocol.CONFIRM_DISK, Empty.INSTANCE, NODE_TIMEOUT_MILLIS, loop);
+  }
+
+  private boolean isUpgradeFinalized() {
+    return state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
   }
 
   /** Turns on the formats of the release that every node runs, and returns its protocol version. */
@@ -101,7 +121,7 @@ public final class AdminClient {
 
   /** Lets deletion follow the forward steps that the cluster clock has made. */
   public CompletableFuture<CutSummary> confirmTime() {
-    return state.callController(CutService.CONFIRM_TIME, Empty.INSTANCE, TIMEOUT_MILLIS, loop);
+    return sendSupportedForm(CutService.CONFIRM_TIME, Empty.INSTANCE);
   }
 
   /** Adds a feature, or restores a retired one. Completes when the live scorers accept it. */
@@ -135,7 +155,7 @@ public final class AdminClient {
 
   /** Completes once {@code policy}, or for null its absence, is in effect. */
   public CompletableFuture<?> setPolicy(@Nullable Policy policy) {
-    return sendCommand(AdminService.SET_POLICY, new AdminService.PolicyChange(policy));
+    return sendCommand(SchemaProtocol.SET_POLICY, new SchemaProtocol.PolicyChange(policy));
   }
 
   /**
@@ -180,10 +200,15 @@ public final class AdminClient {
     return sendCommand(AdminService.REVOKE_TOKEN, new Target(name));
   }
 
+  /** Sends a command of {@link TimedCommand#serveBothForms}, which may be another module's. */
+  public <Q, R> CompletableFuture<R> sendSupportedForm(Endpoint<Q, R> endpoint, Q request) {
+    return TimedCommand.sendSupportedForm(state, guard, endpoint, request, TIMEOUT_MILLIS, loop);
+  }
+
   private <Q, R> CompletableFuture<R> sendCommand(Endpoint<Q, R> endpoint, Q request) {
     return state.callController(
         TimedCommand.wrapEndpoint(endpoint),
-        TimedCommand.create(deadline, request),
+        TimedCommand.create(guard, request),
         TIMEOUT_MILLIS,
         loop);
   }

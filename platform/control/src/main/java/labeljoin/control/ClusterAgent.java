@@ -29,6 +29,7 @@ import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
@@ -259,13 +260,13 @@ public final class ClusterAgent implements ClusterState {
         AgentProtocol.READ_PROTOCOL_VERSIONS,
         loop,
         (_, _) -> CompletableFuture.completedFuture(ProtocolVersions.SUPPORTED));
+    network.serve(AgentProtocol.CONFIRM_DISK, loop, (_, _) -> confirmDisk());
     network.serve(
-        AgentProtocol.CONFIRM_DISK,
+        TimedCommand.wrapEndpoint(AgentProtocol.CONFIRM_DISK),
         loop,
-        (_, _) -> {
-          LOG.warn("an operator has confirmed that the disks of this node have not gone back");
-          stateEntries.setLocalValue(StateKeys.DISK_CONFIRMED, true);
-          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        (_, command) -> {
+          command.getGuard().checkConditions(context, get(StateKeys.TOKENS));
+          return confirmDisk();
         });
     network.serve(
         AgentProtocol.PROBE,
@@ -273,6 +274,12 @@ public final class ClusterAgent implements ClusterState {
         (sender, request) ->
             CompletableFuture.completedFuture(
                 new Probe(getSilenceMillis(), storage.getPosition())));
+  }
+
+  private CompletableFuture<Empty> confirmDisk() {
+    LOG.warn("an operator has confirmed that the disks of this node have not gone back");
+    stateEntries.setLocalValue(StateKeys.DISK_CONFIRMED, true);
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
   private CompletableFuture<Empty> handleAnnouncement(Announcement announcement) {

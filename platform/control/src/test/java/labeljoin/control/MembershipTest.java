@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import labeljoin.control.admin.AdminService;
 import labeljoin.control.agent.AgentProtocol;
@@ -107,6 +109,57 @@ class MembershipTest {
             cluster.await(
                 admin.replaceNode(new AdminService.Replacement(otherScorerId, "new-host", 9100))))
         .containsExactly(expected.createReplacement("new-host", 9100));
+  }
+
+  @Test
+  void aMachineThatHasStartedIsReplacedAtItsAddressOnlyByItsGeneration() {
+    var command = new AdminService.Replacement(otherScorerId, "new-host", null);
+    NodeSpec first = cluster.await(admin.replaceNode(command)).getFirst();
+    simulator.replaceMachine(first);
+    cluster.startNode(otherScorerId);
+    simulator.runForMillis(2000);
+    simulator.getMachine(otherScorerId).kill();
+    cluster.startNode(cluster.findControllerId());
+    simulator.runForMillis(10_000);
+
+    assertThatThrownBy(() -> cluster.await(admin.replaceNode(command)))
+        .hasMessageContaining("--generation 1");
+    assertThat(
+            cluster.await(
+                admin.replaceNode(
+                    new AdminService.Replacement(otherScorerId, "new-host", null, 0))))
+        .containsExactly(first);
+    var second = new AdminService.Replacement(otherScorerId, "new-host", null, 1);
+    for (int count = 0; count < 2; count++) {
+      assertThat(cluster.await(admin.replaceNode(second)))
+          .containsExactly(first.createReplacement("new-host", first.basePort()));
+    }
+    assertThat(
+            cluster.awaitErrorCode(
+                admin.replaceNode(
+                    new AdminService.Replacement(otherScorerId, "other-host", null, 1))))
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void oneOfSeveralSimultaneousReplacementsOfLiveNodesSucceeds() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int seed = 0; seed < 20; seed++) {
+      ControlCluster other = new ControlCluster(seed, 9);
+      AdminClient otherAdmin = other.getNode(scorerId).admin();
+      List<CompletableFuture<?>> commands = new ArrayList<>();
+      for (String nodeId : other.getNodeIds(seed % 2 == 0 ? Role.COORDINATOR : Role.SCORER)) {
+        if (!nodeId.equals(scorerId) && !nodeId.equals(other.findControllerId())) {
+          commands.add(
+              otherAdmin.replaceNode(new AdminService.Replacement(nodeId, "new-" + nodeId, null)));
+          other.simulator.runForMillis(random.nextInt(4));
+        }
+      }
+
+      assertThat(commands.stream().map(other::awaitErrorCode).toList())
+          .as("seed %d", seed)
+          .containsExactly(null, ErrorCode.CONFLICT);
+    }
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,11 @@ public final class OperatorClient implements AutoCloseable {
         timeout);
   }
 
+  /** Sends a POST that changes nothing, and so needs no deadline. */
+  public JsonNode postQuery(String path, Duration timeout) {
+    return callScorers(url -> calls.fetch(url, path, new byte[0], timeout));
+  }
+
   /** Sends {@code body} unchanged, and extends the command's deadline by the time to upload it. */
   public JsonNode postBytes(String path, byte[] body, Duration timeout) {
     long uploadSeconds = body.length / MIN_UPLOAD_BYTES_PER_SECOND;
@@ -107,19 +114,38 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   private JsonNode callScorers(String path, byte @Nullable [] body, Duration timeout) {
+    return callScorers(
+        url ->
+            body != null && path.startsWith("/v1/admin/")
+                ? sendCommand(url, path, body, timeout)
+                : calls.fetch(url, path, body, timeout));
+  }
+
+  private JsonNode callScorers(Function<URI, byte[]> call) {
     return Retries.call(
-        () ->
-            HttpCalls.parseTree(
-                calls.callOnce(
-                    url ->
-                        calls.fetch(
-                            url,
-                            body != null && path.startsWith("/v1/admin/")
-                                ? addDeadline(url, path, timeout)
-                                : path,
-                            body,
-                            timeout))),
+        () -> HttpCalls.parseTree(calls.callOnce(call)),
         callCount -> callCount < scorerCount,
         Duration.ZERO);
+  }
+
+  /**
+   * A request that got no reply may still arrive. So this fails only after its deadline, and
+   * neither its repetition nor the operator's next command can precede it.
+   */
+  private byte[] sendCommand(URI scorerUrl, String path, byte[] body, Duration timeout) {
+    String timedPath = addDeadline(scorerUrl, path, timeout);
+    long deadlineNanos = System.nanoTime() + timeout.dividedBy(DEADLINE_DIVISOR).toNanos();
+    try {
+      return calls.fetch(scorerUrl, timedPath, body, timeout);
+    } catch (ClusterException failure) {
+      if (failure.getStatus() == 0) {
+        try {
+          TimeUnit.NANOSECONDS.sleep(deadlineNanos - System.nanoTime());
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+        }
+      }
+      throw failure;
+    }
   }
 }

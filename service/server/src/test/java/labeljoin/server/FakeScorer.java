@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
@@ -110,12 +111,19 @@ final class FakeScorer implements AutoCloseable {
   }
 
   FakeScorer(NodeSpec self, Authorizer authorizer, Duration requestTimeout, long memoryBytes) {
-    this(self, authorizer, requestTimeout, memoryBytes, null, 1);
+    this(self, authorizer, requestTimeout, memoryBytes, null, 1, UnaryOperator.identity());
   }
 
   /** Calls the other nodes through {@code network}. */
   FakeScorer(Network network) {
-    this(createSpec(), Authorizer.DISABLED, Duration.ofSeconds(30), TEST_MEMORY_BYTES, network, 1);
+    this(
+        createSpec(),
+        Authorizer.DISABLED,
+        Duration.ofSeconds(30),
+        TEST_MEMORY_BYTES,
+        network,
+        1,
+        UnaryOperator.identity());
   }
 
   FakeScorer(int threadCount) {
@@ -125,7 +133,13 @@ final class FakeScorer implements AutoCloseable {
         Duration.ofSeconds(30),
         TEST_MEMORY_BYTES,
         null,
-        threadCount);
+        threadCount,
+        UnaryOperator.identity());
+  }
+
+  /** The server uses the components that {@code decorator} returns. */
+  FakeScorer(Authorizer authorizer, UnaryOperator<NodeServices> decorator) {
+    this(createSpec(), authorizer, Duration.ofSeconds(30), TEST_MEMORY_BYTES, null, 1, decorator);
   }
 
   private FakeScorer(
@@ -134,7 +148,8 @@ final class FakeScorer implements AutoCloseable {
       Duration requestTimeout,
       long memoryBytes,
       Network network,
-      int threadCount) {
+      int threadCount,
+      UnaryOperator<NodeServices> decorator) {
     this.self = self;
     thread = NettyThreads.createGroup("test-client", threadCount);
     setMembers(List.of(self));
@@ -142,8 +157,16 @@ final class FakeScorer implements AutoCloseable {
     state.setValue(StateKeys.HEALTH, Health.GOOD);
     state.setValue(StateKeys.JOIN_PROGRESS, new JoinProgress(5, 3, 7, 11, 13));
     services =
-        new NodeServices(
-            createContext(self, memoryBytes, network), state, log, cuts, join, models, null, null);
+        decorator.apply(
+            new NodeServices(
+                createContext(self, memoryBytes, network),
+                state,
+                log,
+                cuts,
+                join,
+                models,
+                null,
+                null));
     resources = new ServerResources(thread, registry, null, authorizer, "127.0.0.1");
     server = ApiServer.start(services, resources, requestTimeout, false);
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import labeljoin.core.cluster.TimedCommand;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
 import labeljoin.learning.trainer.ModelAdmin;
@@ -80,9 +80,11 @@ class RepeatedCommandTest {
 
     List<CompletableFuture<?>> lateCommands =
         List.of(
-            fixture.startAdminCommand(admin -> admin.withDeadline(0).pin(2)),
-            fixture.startAdminCommand(admin -> admin.withDeadline(0).rollback(2)),
-            fixture.startAdminCommand(admin -> admin.withDeadline(0).resume()));
+            fixture.startAdminCommand(admin -> admin.withGuard(CommandGuard.ofDeadline(0)).pin(2)),
+            fixture.startAdminCommand(
+                admin -> admin.withGuard(CommandGuard.ofDeadline(0)).rollback(2)),
+            fixture.startAdminCommand(
+                admin -> admin.withGuard(CommandGuard.ofDeadline(0)).resume()));
     fixture.simulator.runForMillis(30_000);
 
     assertThat(lateCommands).allMatch(CompletableFuture::isCompletedExceptionally);
@@ -119,17 +121,17 @@ class RepeatedCommandTest {
   /** The endpoint delays the pin before its candidate is staged, or before it is committed. */
   @ParameterizedTest
   @CsvSource({
-    "publish-chosen, pause",
+    "commit-choice, pause",
     "confirm-staged, pause",
     "confirm-staged, resume",
-    "publish-chosen, rollback",
+    "commit-choice, rollback",
     "confirm-staged, rollback"
   })
   void aPinIsCancelledOnlyByACommandThatChoosesAModel(String delayedEndpoint, String command) {
     TrainingFixture fixture = new TrainingFixture(1, 9);
     fixture.waitForVersions(4, TIMEOUT_MILLIS);
     CompletableFuture<Manifest> pin =
-        startDelayedPin(fixture, delayedEndpoint, TimedCommand.NO_DEADLINE);
+        startDelayedPin(fixture, delayedEndpoint, CommandGuard.NO_DEADLINE);
 
     switch (command) {
       case "pause" -> fixture.runAdminCommand(ModelAdmin::pause);
@@ -141,6 +143,7 @@ class RepeatedCommandTest {
     boolean cancelled = command.equals("rollback");
     assertThat(pin).isDone();
     assertThat(pin.isCompletedExceptionally()).as("%s", pin).isEqualTo(cancelled);
+    assertThat(fixture.getProgress().pinned()).isEqualTo(!cancelled);
     var manifests = fixture.reader.getManifests(0);
     assertThat(manifests.getLast().sha256()).isEqualTo(manifests.get(cancelled ? 1 : 0).sha256());
   }
@@ -150,7 +153,7 @@ class RepeatedCommandTest {
     TrainingFixture fixture = new TrainingFixture(1, 9);
     fixture.waitForVersions(4, TIMEOUT_MILLIS);
     CompletableFuture<Manifest> pin =
-        startDelayedPin(fixture, "publish-chosen", fixture.simulator.getEventTime() + 3_600_000);
+        startDelayedPin(fixture, "commit-choice", fixture.simulator.getEventTime() + 3_600_000);
     fixture.runAdminCommand(ModelAdmin::pause);
     var manifests = fixture.reader.getManifests(0);
 
@@ -165,7 +168,7 @@ class RepeatedCommandTest {
     TrainingFixture fixture = new TrainingFixture(1, 9);
     fixture.waitForVersions(4, TIMEOUT_MILLIS);
     CompletableFuture<Manifest> pin =
-        startDelayedPin(fixture, "publish-chosen", TimedCommand.NO_DEADLINE);
+        startDelayedPin(fixture, "commit-choice", CommandGuard.NO_DEADLINE);
     fixture.runAdminCommand(ModelAdmin::pause);
 
     fixture.simulator.getMachines().stream()
@@ -179,8 +182,41 @@ class RepeatedCommandTest {
     fixture.simulator.runForMillis(25_000);
 
     assertThat(pin).isCompleted();
+    assertThat(fixture.getProgress().pinned()).isTrue();
     var manifests = fixture.reader.getManifests(0);
     assertThat(manifests.getLast().sha256()).isEqualTo(manifests.getFirst().sha256());
+  }
+
+  @Test
+  void noRoundPublishesBetweenTheStepsOfAPinAcrossAControllerFailover() {
+    TrainingFixture fixture = new TrainingFixture(1, 9);
+    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+    CompletableFuture<Manifest> pin =
+        startDelayedPin(fixture, "commit-choice", CommandGuard.NO_DEADLINE);
+    long endMillis = fixture.simulator.getNowMillis() + 12_000;
+    fixture
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (_, _, endpoint, _) ->
+                endpoint.name().endsWith("commit-choice")
+                    && fixture.simulator.getNowMillis() < endMillis);
+
+    fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
+
+    PinTest.assertTrainsWhileServing(fixture, fixture.simulator.await(pin, TIMEOUT_MILLIS));
+  }
+
+  @Test
+  void theRoundsPublishAgainAfterTheScorerOfAPinHasDied() {
+    TrainingFixture fixture = new TrainingFixture(1, 9);
+    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+    var _ = startDelayedPin(fixture, "commit-choice", CommandGuard.NO_DEADLINE);
+
+    fixture.getNodeIds(Role.SCORER).forEach(fixture.cluster::start);
+
+    fixture.waitForVersions(3, TIMEOUT_MILLIS + TrainingProtocol.COMMAND_TIMEOUT_MILLIS);
+    assertThat(fixture.getProgress().pinned()).isFalse();
   }
 
   /** Starts to pin version 1, and drops the calls of {@code endpointName} for a second. */
@@ -195,9 +231,10 @@ class RepeatedCommandTest {
                 endpoint.name().endsWith(endpointName)
                     && fixture.simulator.getNowMillis() < endMillis);
     CompletableFuture<Manifest> pin =
-        fixture.startAdminCommand(admin -> admin.withDeadline(deadline).pin(1));
+        fixture.startAdminCommand(
+            admin -> admin.withGuard(CommandGuard.ofDeadline(deadline)).pin(1));
     fixture.simulator.runForMillis(500);
-    assertThat(fixture.getProgress().pinned()).isTrue();
+    assertThat(fixture.getProgress().pinned()).isFalse();
     assertThat(pin).isNotDone();
     return pin;
   }

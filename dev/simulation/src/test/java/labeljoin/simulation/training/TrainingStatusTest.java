@@ -2,9 +2,11 @@ package labeljoin.simulation.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import labeljoin.control.AdminClient;
 import labeljoin.core.cluster.WaitReason;
+import labeljoin.core.config.Role;
 import labeljoin.node.api.Stages;
 import labeljoin.simulation.SimulatedCluster;
 import org.junit.jupiter.api.Test;
@@ -41,24 +43,44 @@ class TrainingStatusTest {
   }
 
   @Test
-  void everyManifestAfterADeclaredLossSaysThatItsCountsAreInexact() {
+  void aDeclarationThatLosesNothingMarksNoManifest() {
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
-    assertThat(readNewestNotes()).doesNotContainKey("data_lost_until_cut");
+
+    assertThat(declareDataLost(fixture)).isEmpty();
+
+    fixture.waitForVersions(3, TrainingFixture.TIMEOUT_MILLIS);
+    assertThat(readNewestNotes(fixture)).doesNotContainKey("data_lost_until_cut");
+  }
+
+  @Test
+  void everyManifestAfterADeclaredLossSaysThatItsCountsAreInexact() {
+    TrainingFixture fixture = new TrainingFixture(1, 9);
+    fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+    assertThat(readNewestNotes(fixture)).doesNotContainKey("data_lost_until_cut");
     long cut = fixture.cluster.flush().number();
 
-    fixture.cluster.callUntilAvailable(
-        scorer ->
-            new AdminClient(scorer.services().context(), scorer.services().state())
-                .declareDataLost());
+    fixture.simulator.runForMillis(20_000);
+    List<String> joinerIds = fixture.getNodeIds(Role.JOINER);
+    joinerIds.forEach(nodeId -> fixture.simulator.getMachine(nodeId).kill());
+    joinerIds.forEach(
+        nodeId -> fixture.simulator.getMachine(nodeId).getDisk().restoreSnapshot(Map.of()));
+    joinerIds.forEach(fixture.cluster::start);
+    fixture.simulator.runForMillis(10_000);
+
+    assertThat(declareDataLost(fixture)).isNotEmpty();
 
     fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
-    fixture.waitForVersions(
-        fixture.cluster.readStatus().modelVersion() + 3, TrainingFixture.TIMEOUT_MILLIS);
-    assertThat(Long.parseLong(readNewestNotes().get("data_lost_until_cut")))
+    fixture.simulator.runForMillis(5000);
+    fixture.waitForVersions(3, TrainingFixture.TIMEOUT_MILLIS);
+    assertThat(Long.parseLong(readNewestNotes(fixture).get("data_lost_until_cut")))
         .isGreaterThanOrEqualTo(cut);
   }
 
-  private Map<String, String> readNewestNotes() {
+  private static List<String> declareDataLost(TrainingFixture fixture) {
+    return fixture.cluster.callUntilAvailable(scorer -> scorer.admin().declareDataLost());
+  }
+
+  private static Map<String, String> readNewestNotes(TrainingFixture fixture) {
     return fixture
         .cluster
         .callUntilAvailable(

@@ -5,7 +5,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.join.checkpoint.JoinBackup;
 import labeljoin.join.cold.ColdStorageProtocol;
@@ -26,7 +28,7 @@ final class ColdStorageHandler {
     term.serve(
         ColdStorageProtocol.GET_STATUS,
         (_, _) -> term.confirmLeadership().thenApply(_ -> getStatus()));
-    term.serve(ColdStorageProtocol.UPDATE, (_, settings) -> updateSettings(settings));
+    TimedCommand.serveBothForms(term, ColdStorageProtocol.UPDATE, this::updateSettings);
     term.serve(
         ColdStorageProtocol.LIST_PARTITIONS,
         (_, range) ->
@@ -39,7 +41,7 @@ final class ColdStorageHandler {
                     Objects.requireNonNullElse(term.get(JoinBackup.BACKUP_CUT), 0L))));
     ColdStorage initial = term.getContext().getCluster().config().initialColdStorage();
     if (ledger.getColdStorage() == null && initial != null) {
-      term.getLoop().onComplete(updateSettings(initial), _ -> {}, _ -> {});
+      term.getLoop().onComplete(updateSettings(CommandGuard.NONE, initial), _ -> {}, _ -> {});
     }
   }
 
@@ -56,10 +58,12 @@ final class ColdStorageHandler {
    * Commits the settings with a new epoch of every partition. So each store reopens with them, and
    * no upload to the former location is ever committed.
    */
-  private CompletableFuture<ColdStorageProtocol.Status> updateSettings(ColdStorage settings) {
+  private CompletableFuture<ColdStorageProtocol.Status> updateSettings(
+      CommandGuard guard, ColdStorage settings) {
     if (ledger.getPartitions().stream().anyMatch(partition -> partition.writing)) {
-      return ledger.waitForWrites().thenCompose(_ -> updateSettings(settings));
+      return ledger.waitForWrites().thenCompose(_ -> updateSettings(guard, settings));
     }
+    guard.checkConditions(term);
     ColdStorage coldStorage = ledger.getColdStorage();
     if (settings.equals(coldStorage)) {
       return term.confirmLeadership().thenApply(_ -> getStatus());

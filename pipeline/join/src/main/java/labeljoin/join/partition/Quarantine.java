@@ -16,6 +16,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.format.PooledBytes;
@@ -99,7 +100,7 @@ public record Quarantine(List<EntryId> entries) {
       if (!latest.entries.isEmpty()) {
         term.publish(STATE_KEY, latest);
       }
-      term.serve(ADD_ENTRY, (_, entry) -> addEntry(entry));
+      TimedCommand.serveBothForms(term, ADD_ENTRY, (_, entry) -> addEntry(entry));
     }
 
     private CompletableFuture<Quarantine> addEntry(EntryId entry) {

@@ -22,6 +22,14 @@ public final class RetiredFeatures {
     return listIndexes(schema).stream().anyMatch(index -> isRead(inputs, index));
   }
 
+  /** Returns the indexes of the features of {@code schema} that one of {@code inputs} is. */
+  public static List<Integer> listReadIndexes(List<Input> inputs, Schema schema) {
+    return IntStream.range(0, schema.features().size())
+        .filter(index -> isRead(inputs, index))
+        .boxed()
+        .toList();
+  }
+
   public static boolean isRead(List<Input> inputs, int featureIndex) {
     return inputs.stream()
         .anyMatch(

@@ -1,5 +1,6 @@
 package labeljoin.learning.trainer;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -8,10 +9,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.CommandGuard;
+import labeljoin.core.cluster.ProtocolVersions;
+import labeljoin.core.cluster.SchemaProtocol;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.Cuts;
@@ -21,12 +27,14 @@ import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
+import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.Endpoint.Empty;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.declaration.Coverage;
 import labeljoin.learning.declaration.Declarations;
@@ -34,7 +42,6 @@ import labeljoin.learning.declaration.ReportCalendar;
 import labeljoin.learning.declaration.Resolution;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.model.Artifacts;
-import labeljoin.learning.model.Input;
 import labeljoin.learning.model.RetiredFeatures;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.ModelSchedule;
@@ -48,6 +55,8 @@ import labeljoin.learning.trainer.protocol.CandidateReader.LoadedCandidate;
 import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
 import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Choice;
+import labeljoin.learning.trainer.protocol.TrainingProtocol.Effect;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.EndPin;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.NewestVersion;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Pause;
@@ -73,7 +82,7 @@ public final class ModelAdmin {
   private final CandidateReader candidates;
   private final ModelCopier files;
   private final VersionReproducer reproducer;
-  private final long deadline;
+  private final CommandGuard guard;
 
   public ModelAdmin(
       NodeContext context, ClusterState state, Cuts cuts, JoinReader joinReader, Archive archive) {
@@ -86,10 +95,10 @@ public final class ModelAdmin {
     candidates = new CandidateReader(state, archive, loop);
     files = new ModelCopier(archive, scope);
     reproducer = new VersionReproducer(services, scope);
-    deadline = TimedCommand.NO_DEADLINE;
+    guard = CommandGuard.NONE;
   }
 
-  private ModelAdmin(ModelAdmin other, long deadline) {
+  private ModelAdmin(ModelAdmin other, CommandGuard guard) {
     services = other.services;
     loop = other.loop;
     scope = other.scope;
@@ -97,15 +106,12 @@ public final class ModelAdmin {
     files = other.files;
     candidates = other.candidates;
     reproducer = other.reproducer;
-    this.deadline = deadline;
+    this.guard = guard;
   }
 
-  /**
-   * Returns a copy whose commands change nothing unless they start by {@code time} on the cluster
-   * clock.
-   */
-  public ModelAdmin withDeadline(long time) {
-    return new ModelAdmin(this, time);
+  /** Returns a copy whose commands change nothing unless {@code newGuard} allows it. */
+  public ModelAdmin withGuard(CommandGuard newGuard) {
+    return new ModelAdmin(this, newGuard);
   }
 
   /**
@@ -123,20 +129,22 @@ public final class ModelAdmin {
    */
   public CompletableFuture<PauseState> resume() {
     return runOnLoop(
-        () -> scope.callController(TrainingProtocol.RESUME, new Resume(false, null, deadline)));
+        () ->
+            sendSupportedForm(TrainingProtocol.RESUME, new Resume(false, null, guard.deadline())));
   }
 
   /** Ends a pause, and accepts the label feeds as they are, which ends any hold. */
   public CompletableFuture<PauseState> acceptFeeds() {
     return runOnLoop(
-        () -> scope.callController(TrainingProtocol.RESUME, new Resume(true, null, deadline)));
+        () -> sendSupportedForm(TrainingProtocol.RESUME, new Resume(true, null, guard.deadline())));
   }
 
   /** Ends a pause, and tells the next round why the labels have changed. */
   public CompletableFuture<PauseState> resolveChange(Resolution resolution) {
     return runOnLoop(
         () ->
-            scope.callController(TrainingProtocol.RESUME, new Resume(true, resolution, deadline)));
+            sendSupportedForm(
+                TrainingProtocol.RESUME, new Resume(true, resolution, guard.deadline())));
   }
 
   /** Replaces the calendar of {@code source}, or removes it, and returns all declarations. */
@@ -144,9 +152,9 @@ public final class ModelAdmin {
       String source, @Nullable ReportCalendar calendar) {
     return runOnLoop(
         () ->
-            scope.callController(
+            sendSupportedForm(
                 TrainingProtocol.DECLARE_CALENDAR,
-                new TrainingProtocol.DeclareCalendar(source, calendar, deadline)));
+                new TrainingProtocol.DeclareCalendar(source, calendar, guard.deadline())));
   }
 
   /** Replaces the coverage of {@code source}, or removes it, and returns all declarations. */
@@ -154,9 +162,9 @@ public final class ModelAdmin {
       String source, @Nullable Coverage coverage) {
     return runOnLoop(
         () ->
-            scope.callController(
+            sendSupportedForm(
                 TrainingProtocol.DECLARE_COVERAGE,
-                new TrainingProtocol.DeclareCoverage(source, coverage, deadline)));
+                new TrainingProtocol.DeclareCoverage(source, coverage, guard.deadline())));
   }
 
   /** Returns the declarations that this node knows, without a call. */
@@ -175,19 +183,12 @@ public final class ModelAdmin {
    * version} as a new version.
    */
   public CompletableFuture<Manifest> rollback(int version) {
-    return runOnLoop(() -> readVersion(version).thenCompose(this::rollBackTo));
-  }
-
-  private CompletableFuture<Manifest> rollBackTo(PublishedVersion source) {
-    return sendCommand(TrainingProtocol.PAUSE, new Pause(/* rollback= */ true))
-        .thenCompose(
-            reply -> {
-              Manifest newest = Objects.requireNonNull(reply.version()).manifest();
-              return Integer.toString(source.getNumber()).equals(newest.notes().get(ROLLBACK_NOTE))
-                      && isEffectiveSoon(newest)
-                  ? CompletableFuture.completedFuture(newest)
-                  : publishAgain(source, reply, ROLLBACK_NOTE);
-            });
+    return chooseVersion(
+        version,
+        Effect.PAUSE,
+        ROLLBACK_NOTE,
+        (_, newest) ->
+            Integer.toString(version).equals(newest.manifest().notes().get(ROLLBACK_NOTE)));
   }
 
   /**
@@ -195,19 +196,7 @@ public final class ModelAdmin {
    * scores a request, so the model is published again unless the newest version has it.
    */
   public CompletableFuture<Manifest> pin(int version) {
-    return runOnLoop(() -> readVersion(version).thenCompose(this::pinModel));
-  }
-
-  private CompletableFuture<Manifest> pinModel(PublishedVersion source) {
-    return setPinned(true)
-        .thenCompose(
-            reply -> {
-              PublishedVersion newest = Objects.requireNonNull(reply.version());
-              return newest.files().artifactHash().equals(source.files().artifactHash())
-                      && isEffectiveSoon(newest.manifest())
-                  ? CompletableFuture.completedFuture(newest.manifest())
-                  : publishAgain(source, reply, PIN_NOTE);
-            });
+    return chooseVersion(version, Effect.PIN, PIN_NOTE, ModelAdmin::hasArtifact);
   }
 
   /** Lets the rounds publish again. */
@@ -218,7 +207,7 @@ public final class ModelAdmin {
   /** Publishes {@code model} unless the newest version has it, and pins it. */
   public CompletableFuture<Manifest> importModel(ImportedModel model) {
     Source source = describeImported(model);
-    return runOnLoop(() -> setPinned(true).thenCompose(pin -> publishSource(source, pin)));
+    return runOnLoop(() -> chooseModel(source, Effect.PIN, ModelAdmin::hasArtifact));
   }
 
   /** Stores {@code model} as the candidate {@code name}, in place of any other of that name. */
@@ -294,42 +283,27 @@ public final class ModelAdmin {
 
   /**
    * Publishes {@code candidate} unless the newest version has it. A staged one is pinned, and the
-   * learner's ends any pin. That is pinned during the command too, so that no round cancels it.
+   * learner's ends any pin.
    */
   public CompletableFuture<Manifest> promote(LoadedCandidate candidate) {
-    Entry entry = candidate.entry;
-    requireNoRetiredFeature(candidate);
+    Effect effect =
+        candidate.entry.name().equals(CandidateReader.LEARNER) ? Effect.UNPIN : Effect.PIN;
     return runOnLoop(
-        () ->
-            setPinned(true)
-                .thenCompose(
-                    pin ->
-                        publishSource(describeCandidate(candidate), pin)
-                            .thenCompose(
-                                manifest ->
-                                    entry.name().equals(CandidateReader.LEARNER)
-                                        ? scope
-                                            .callController(
-                                                TrainingProtocol.END_PIN,
-                                                new EndPin(pin.commandNumber()))
-                                            .thenApply(_ -> manifest)
-                                        : CompletableFuture.completedFuture(manifest))));
-  }
-
-  private void requireNoRetiredFeature(LoadedCandidate candidate) {
-    Schema schema = services.state().getSchema();
-    List<Input> inputs = Artifacts.listInputs(candidate.artifact);
-    for (int index : TrainingRound.listRetiredFeatures(schema)) {
-      if (RetiredFeatures.isRead(inputs, index)) {
-        throw TrainingProtocol.createConflict(
-            "candidate %s reads the retired feature %s"
-                .formatted(candidate.entry.name(), schema.features().get(index).name()));
-      }
-    }
+        () -> chooseModel(describeCandidate(candidate), effect, ModelAdmin::hasArtifact));
   }
 
   private CompletableFuture<CandidateList> readCandidates() {
     return scope.retry("read the candidates", candidates::readList);
+  }
+
+  /** Completes once {@code policy} is in effect. A decline rate gives it its threshold. */
+  public CompletableFuture<?> setPolicy(Policy policy) {
+    return policy.hasDeclineRate() && isUpgradeFinalized()
+        ? sendOnce(TrainingProtocol.SET_RATE_POLICY, policy)
+        : addThreshold(policy)
+            .thenCompose(
+                fitted ->
+                    sendOnce(SchemaProtocol.SET_POLICY, new SchemaProtocol.PolicyChange(fitted)));
   }
 
   /** Returns {@code policy} with the newest version's threshold, if it has a decline rate. */
@@ -358,17 +332,80 @@ public final class ModelAdmin {
     return sendCommand(TrainingProtocol.SET_PINNED, new SetPinned(pinned));
   }
 
+  private boolean isUpgradeFinalized() {
+    return services.state().getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
+  }
+
+  private <Q, R> CompletableFuture<R> sendOnce(Endpoint<Q, R> endpoint, Q request) {
+    return services
+        .state()
+        .callController(
+            TimedCommand.wrapEndpoint(endpoint),
+            TimedCommand.create(guard, request),
+            TrainingProtocol.COMMAND_TIMEOUT_MILLIS,
+            loop);
+  }
+
   private <Q, R> CompletableFuture<R> sendCommand(Endpoint<Q, R> endpoint, Q request) {
-    return scope.callController(
-        TimedCommand.wrapEndpoint(endpoint), TimedCommand.create(deadline, request));
+    return callUntilDeadline(
+        TimedCommand.wrapEndpoint(endpoint), TimedCommand.create(guard, request));
+  }
+
+  /** Sends a command of {@link TimedCommand#serveBothForms}. */
+  private <Q, R> CompletableFuture<R> sendSupportedForm(Endpoint<Q, R> endpoint, Q request) {
+    return isUpgradeFinalized()
+        ? sendCommand(endpoint, request)
+        : callUntilDeadline(endpoint, request);
   }
 
   /**
-   * Copies the files to the newest version's period first, so that they do not expire with {@code
-   * source}.
+   * Repeats a call while the guard allows it. The failure names what the command waited for, and is
+   * no refusal of the token if an earlier attempt may have been committed.
    */
-  private CompletableFuture<Manifest> publishAgain(
-      PublishedVersion source, NewestVersion parent, String noteName) {
+  private <Q, R> CompletableFuture<R> callUntilDeadline(Endpoint<Q, R> endpoint, Q request) {
+    Clock clock = services.context().getClock();
+    long endMillis = clock.getMonotonicMillis() + TrainingProtocol.COMMAND_TIMEOUT_MILLIS;
+    List<String> causes = new ArrayList<>();
+    return RetryPolicy.CALL
+        .callWhile(
+            loop,
+            () -> scope.callControllerOnce(endpoint, request),
+            (failure, _) -> {
+              if (clock.getMonotonicMillis() >= endMillis
+                  || services.context().getClusterClock().getEventTime() > guard.deadline()) {
+                return false;
+              }
+              causes.add(failure.getMessage());
+              return true;
+            })
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof ServiceException last
+                            && !causes.isEmpty()
+                            && !causes.getLast().equals(last.getMessage())
+                            && (last.getCode() == ErrorCode.UNAVAILABLE
+                                || last.getCode() == ErrorCode.UNAUTHENTICATED)
+                        ? ServiceException.unavailable(
+                            last.getMessage()
+                                + "; the attempt before it failed with: "
+                                + causes.getLast())
+                        : failure));
+  }
+
+  private CompletableFuture<Manifest> chooseVersion(
+      int version,
+      Effect effect,
+      String noteName,
+      BiPredicate<Source, PublishedVersion> isPublished) {
+    return runOnLoop(
+        () ->
+            readVersion(version)
+                .thenCompose(source -> describeVersion(source, noteName))
+                .thenCompose(source -> chooseModel(source, effect, isPublished)));
+  }
+
+  private CompletableFuture<Source> describeVersion(PublishedVersion source, String noteName) {
     Map<String, String> notes = source.manifest().copyModelNotes();
     notes.keySet().removeAll(Set.of(ROLLBACK_NOTE, PIN_NOTE));
     notes.put(noteName, Integer.toString(source.getNumber()));
@@ -379,7 +416,11 @@ public final class ModelAdmin {
             source.files(),
             source.manifest().windows(),
             notes);
-    return copyAndPublish(new Source(model, ModelFiles.ARCHIVE_DIRECTORY, null), parent);
+    return scope
+        .retry(
+            "read the model of version " + source.getNumber(),
+            () -> versions.readFile(source.files().period(), source.files().artifactHash()))
+        .thenApply(artifact -> new Source(model, ModelFiles.ARCHIVE_DIRECTORY, artifact));
   }
 
   /** An imported model has no round, cut, examples or merchant tables. */
@@ -399,17 +440,98 @@ public final class ModelAdmin {
     return new Source(candidate.entry.model(), candidate.entry.directory(), candidate.artifact);
   }
 
-  /** Publishes {@code source}, unless {@code parent} has its artifact. */
-  private CompletableFuture<Manifest> publishSource(Source source, NewestVersion parent) {
-    PublishedVersion newest = parent.version();
-    if (newest != null
-        && newest.files().artifactHash().equals(source.model().files().artifactHash())
-        && isEffectiveSoon(newest.manifest())) {
-      return CompletableFuture.completedFuture(newest.manifest());
-    }
-    return source.model().notes().containsKey(ImportedModel.TABLES_NOTE)
-        ? readCandidates().thenCompose(list -> copyAndPublish(addTables(source, list), parent))
-        : copyAndPublish(source, parent);
+  private static boolean hasArtifact(Source source, PublishedVersion version) {
+    return version.files().artifactHash().equals(source.model().files().artifactHash());
+  }
+
+  /**
+   * Commits {@code effect}, and publishes {@code source} unless {@code isPublished} accepts the
+   * newest version. Every command that chooses a model runs this.
+   */
+  private CompletableFuture<Manifest> chooseModel(
+      Source source, Effect effect, BiPredicate<Source, PublishedVersion> isPublished) {
+    Schema schema = services.state().getSchema();
+    List<Integer> featureIndexes =
+        RetiredFeatures.listReadIndexes(
+            Artifacts.listInputs(Objects.requireNonNull(source.artifact())), schema);
+    TrainingRound.requireNoRetiredFeature(schema, featureIndexes::contains);
+    boolean isAtomic = isUpgradeFinalized();
+    return (isAtomic ? sendCommand(TrainingProtocol.BEGIN_CHOICE, effect) : pauseOrPin(effect))
+        .thenCompose(
+            parent -> {
+              PublishedVersion newest = parent.version();
+              CompletableFuture<Optional<Candidate>> copy =
+                  newest != null
+                          && isPublished.test(source, newest)
+                          && isEffectiveSoon(newest.manifest())
+                      ? CompletableFuture.completedFuture(Optional.empty())
+                      : copyFiles(source, parent).thenApply(Optional::of);
+              return copy.thenCompose(
+                  candidate -> {
+                    Choice choice =
+                        new Choice(
+                            parent.getNumber(),
+                            parent.commandNumber(),
+                            effect,
+                            candidate.orElse(null),
+                            featureIndexes);
+                    return isAtomic
+                        ? sendCommand(TrainingProtocol.COMMIT_CHOICE, choice)
+                        : publishChosen(choice, newest);
+                  });
+            })
+        .thenApply(PublishedVersion::manifest);
+  }
+
+  /** The first step of a choice that a controller of release 0.4.0 knows. */
+  private CompletableFuture<NewestVersion> pauseOrPin(Effect effect) {
+    return effect == Effect.PAUSE
+        ? sendCommand(TrainingProtocol.PAUSE, new Pause(/* rollback= */ true))
+        : setPinned(true);
+  }
+
+  /** The steps that follow {@link #pauseOrPin}. */
+  private CompletableFuture<PublishedVersion> publishChosen(
+      Choice choice, @Nullable PublishedVersion newest) {
+    CompletableFuture<PublishedVersion> published =
+        choice.candidate() == null
+            ? CompletableFuture.completedFuture(Objects.requireNonNull(newest))
+            : callUntilDeadline(
+                TrainingProtocol.PUBLISH_CHOSEN,
+                new PublishChosen(
+                    choice.parentVersion(),
+                    choice.candidate(),
+                    choice.commandNumber(),
+                    guard.deadline(),
+                    guard.tokenHash()));
+    return choice.effect() == Effect.UNPIN
+        ? published.thenCompose(
+            version ->
+                scope
+                    .callController(TrainingProtocol.END_PIN, new EndPin(choice.commandNumber()))
+                    .thenApply(_ -> version))
+        : published;
+  }
+
+  /**
+   * Copies the files to the newest version's period, so that they do not expire with {@code
+   * source}. An imported model that is no version yet gets the learner's tables.
+   */
+  private CompletableFuture<Candidate> copyFiles(Source source, NewestVersion parent) {
+    Map<String, String> notes = source.model().notes();
+    boolean needsTables =
+        notes.containsKey(ImportedModel.TABLES_NOTE)
+            && !notes.containsKey(ROLLBACK_NOTE)
+            && !notes.containsKey(PIN_NOTE);
+    long period = parent.version() == null ? 0 : parent.version().files().period();
+    return (needsTables
+            ? readCandidates().thenApply(list -> addTables(source, list))
+            : CompletableFuture.completedFuture(source))
+        .thenCompose(
+            complete ->
+                files
+                    .copyModel(complete, ModelFiles.ARCHIVE_DIRECTORY, period)
+                    .thenApply(_ -> complete.model().withPeriod(period)));
   }
 
   /** Without a candidate of the learner, the merchant features are missing until its first. */
@@ -422,21 +544,6 @@ public final class ModelAdmin {
                     learner.directory(),
                     imported.artifact()))
         .orElse(imported);
-  }
-
-  private CompletableFuture<Manifest> copyAndPublish(Source source, NewestVersion parent) {
-    long period = parent.version() == null ? 0 : parent.version().files().period();
-    return files
-        .copyModel(source, ModelFiles.ARCHIVE_DIRECTORY, period)
-        .thenCompose(_ -> publishChosen(parent, source.model().withPeriod(period)));
-  }
-
-  private CompletableFuture<Manifest> publishChosen(NewestVersion parent, Candidate candidate) {
-    return scope
-        .callController(
-            TrainingProtocol.PUBLISH_CHOSEN,
-            new PublishChosen(parent.getNumber(), candidate, parent.commandNumber(), deadline))
-        .thenApply(PublishedVersion::manifest);
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> command) {

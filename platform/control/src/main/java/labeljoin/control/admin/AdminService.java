@@ -12,6 +12,7 @@ import labeljoin.control.cut.CutStore;
 import labeljoin.control.membership.MemberRegistry;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.control.source.SourceRegistry;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.SchemaProtocol;
@@ -21,7 +22,6 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.ConfigChange;
-import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
 import labeljoin.core.record.Window;
 import labeljoin.core.runtime.Endpoint;
@@ -35,6 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class AdminService {
   private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
   private static final String LOSSES_KEY = "control.declared-losses";
+
+  /** Exists while a declaration may have discarded data that the modules have not accepted. */
+  private static final String UNFINISHED_KEY = LOSSES_KEY + "-unfinished";
+
   private static final Envelope LOSSES_ENVELOPE = new Envelope("LJDL", 1);
   private static final int MAX_STORED_LOSS_COUNT = 1000;
 
@@ -47,17 +51,25 @@ public final class AdminService {
   /** An entry of the configuration's {@code aggregates}, in YAML or JSON. */
   public record NewAggregate(String declaration) {}
 
-  /** Sets the policy, or clears it. */
-  public record PolicyChange(@Nullable Policy policy) {}
-
   /** Sets the retention. */
   public record NewRetention(long lengthMillis) {}
 
   /** Starts or cancels a drain. */
   public record Drain(String nodeId, boolean draining) {}
 
-  /** Gives a node another address; a null {@code basePort} keeps its ports. */
-  public record Replacement(String nodeId, String host, @Nullable Integer basePort) {}
+  /**
+   * Gives a node's id to another machine.
+   *
+   * @param basePort null keeps the node's ports
+   * @param generation that of the machine to retire; if it is null, a repetition is recognized by
+   *     its address
+   */
+  public record Replacement(
+      String nodeId, String host, @Nullable Integer basePort, @Nullable Integer generation) {
+    public Replacement(String nodeId, String host, @Nullable Integer basePort) {
+      this(nodeId, host, basePort, null);
+    }
+  }
 
   /** The members whose generation is above 0. */
   public record ReplacedNodes(List<NodeSpec> nodes) {}
@@ -87,8 +99,7 @@ public final class AdminService {
   public static final Endpoint<Retirement, Empty> RETIRE_AGGREGATE =
       new Endpoint<>(
           "admin.retire-aggregate", 1, Retirement.class, Empty.class, TrafficClass.CONTROL);
-  public static final Endpoint<PolicyChange, Empty> SET_POLICY =
-      new Endpoint<>("admin.set-policy", 1, PolicyChange.class, Empty.class, TrafficClass.CONTROL);
+
   public static final Endpoint<ConfigChange.NewSource, Empty> ADD_SOURCE =
       new Endpoint<>(
           "admin.add-source", 1, ConfigChange.NewSource.class, Empty.class, TrafficClass.CONTROL);
@@ -123,66 +134,69 @@ public final class AdminService {
             change
                 .thenCompose(ignored -> members.awaitDelivery())
                 .thenApply(ignored -> Empty.INSTANCE);
-    // A deposed controller must not refuse a command by its outdated list of members.
     TimedCommand.serveEndpoint(
         term,
         DRAIN_NODE,
-        (sender, drain) ->
+        (guard, drain) ->
             deliver.apply(
-                term.confirmLeadership()
-                    .thenCompose(
-                        ignored -> members.setDraining(drain.nodeId(), drain.draining()))));
+                members.runCommand(
+                    guard, () -> members.setDraining(drain.nodeId(), drain.draining()))));
     TimedCommand.serveEndpoint(
         term,
         REMOVE_NODE,
-        (sender, node) ->
-            deliver.apply(
-                term.confirmLeadership().thenCompose(ignored -> members.removeNode(node.name()))));
+        (guard, node) ->
+            deliver.apply(members.runCommand(guard, () -> members.removeNode(node.name()))));
     TimedCommand.serveEndpoint(
         term,
         REPLACE_NODE,
-        (_, node) ->
-            deliver
-                .apply(
-                    term.confirmLeadership()
-                        .thenCompose(
-                            _ -> members.replaceNode(node.nodeId(), node.host(), node.basePort())))
-                .thenApply(_ -> new ReplacedNodes(members.listReplacedNodes())));
+        (guard, node) ->
+            members
+                .runCommand(
+                    guard,
+                    () ->
+                        members.replaceNode(
+                            node.nodeId(), node.host(), node.basePort(), node.generation()))
+                .thenCompose(
+                    nodes -> members.awaitDelivery().thenApply(_ -> new ReplacedNodes(nodes))));
     TimedCommand.serveEndpoint(
         term,
         ADD_FEATURE,
-        (sender, feature) ->
-            deliver.apply(schema.addFeature(feature.name(), feature.type(), feature.logOnly())));
+        (guard, feature) ->
+            deliver.apply(
+                schema.addFeature(guard, feature.name(), feature.type(), feature.logOnly())));
     TimedCommand.serveEndpoint(
         term,
         RETIRE_FEATURE,
-        (sender, feature) ->
-            deliver.apply(schema.retireFeature(feature.name(), feature.immediate())));
+        (guard, feature) ->
+            deliver.apply(schema.retireFeature(guard, feature.name(), feature.immediate())));
     TimedCommand.serveEndpoint(
-        term, ADD_AGGREGATE, (_, added) -> deliver.apply(schema.addAggregate(added.declaration())));
+        term,
+        ADD_AGGREGATE,
+        (guard, added) -> deliver.apply(schema.addAggregate(guard, added.declaration())));
     TimedCommand.serveEndpoint(
         term,
         RETIRE_AGGREGATE,
-        (_, retired) -> deliver.apply(schema.retireAggregate(retired.name(), retired.immediate())));
-    TimedCommand.serveEndpoint(
-        term, SET_POLICY, (_, change) -> deliver.apply(schema.setPolicy(change.policy())));
+        (guard, retired) ->
+            deliver.apply(schema.retireAggregate(guard, retired.name(), retired.immediate())));
     TimedCommand.serveEndpoint(
         term,
-        ADD_SOURCE,
-        (_, source) ->
-            deliver.apply(term.confirmLeadership().thenCompose(_ -> schema.addSource(source))));
+        SchemaProtocol.SET_POLICY,
+        (guard, change) -> deliver.apply(schema.setPolicy(guard, change.policy())));
     TimedCommand.serveEndpoint(
-        term, ADD_WINDOW, (_, window) -> deliver.apply(schema.addWindow(window)));
+        term, ADD_SOURCE, (guard, source) -> deliver.apply(schema.addSource(guard, source)));
+    TimedCommand.serveEndpoint(
+        term, ADD_WINDOW, (guard, window) -> deliver.apply(schema.addWindow(guard, window)));
     TimedCommand.serveEndpoint(
         term,
         SET_RETENTION,
-        (_, retention) -> deliver.apply(schema.setRetention(retention.lengthMillis(), cuts)));
+        (guard, retention) ->
+            deliver.apply(schema.setRetention(guard, retention.lengthMillis(), cuts)));
     TimedCommand.serveEndpoint(
         term,
         FINALIZE_UPGRADE,
-        (_, _) ->
+        (guard, _) ->
             protocol
-                .finalizeUpgrade()
+                .finalizeUpgrade(guard)
                 .thenCompose(version -> members.awaitDelivery().thenApply(_ -> version)));
     term.serve(
         SchemaProtocol.FINISH_RETIREMENT,
@@ -206,41 +220,56 @@ public final class AdminService {
     TimedCommand.serveEndpoint(
         term, ADD_TOKEN, (_, added) -> deliver.apply(tokens.addToken(added.hash(), added.token())));
     TimedCommand.serveEndpoint(
-        term,
-        REVOKE_TOKEN,
-        (_, token) ->
-            deliver.apply(
-                term.confirmLeadership().thenCompose(_ -> tokens.revokeToken(token.name()))));
+        term, REVOKE_TOKEN, (_, token) -> deliver.apply(tokens.revokeToken(token.name())));
     // One call at a time, so that a repeated one lists what the first has declared.
     AtomicReference<CompletableFuture<Losses>> lastDeclaration =
         new AtomicReference<>(CompletableFuture.completedFuture(new Losses(List.of())));
     TimedCommand.serveEndpoint(
         term,
         DECLARE_DATA_LOST,
-        (_, _) -> {
+        (guard, _) -> {
           lastDeclaration.set(
               Objects.requireNonNull(lastDeclaration.get())
                   .handle((_, _) -> true)
-                  .thenComposeAsync(_ -> declareDataLost(term, modules), term.getLoop()));
+                  .thenComposeAsync(_ -> declareDataLost(term, guard, modules), term.getLoop()));
           return Objects.requireNonNull(lastDeclaration.get());
         });
   }
 
   /** Also returns the earlier losses, since the reply that listed them may have been lost. */
   private static CompletableFuture<Losses> declareDataLost(
-      ControllerTerm term, List<ControllerModule> modules) {
-    List<String> descriptions = new ArrayList<>();
-    List<String> stored = new ArrayList<>();
-    CompletableFuture<?> result =
-        term.read(LOSSES_KEY)
-            .thenAccept(
-                values -> {
-                  byte[] value = values.get(LOSSES_KEY);
-                  if (value != null) {
-                    stored.addAll(LOSSES_ENVELOPE.decode(value, Losses.class).descriptions());
-                    descriptions.addAll(stored);
-                  }
-                });
+      ControllerTerm term, CommandGuard guard, List<ControllerModule> modules) {
+    return term.read(LOSSES_KEY)
+        .thenCompose(
+            values -> {
+              guard.checkConditions(term);
+              byte[] value = values.get(LOSSES_KEY);
+              List<String> earlier =
+                  value == null
+                      ? List.of()
+                      : LOSSES_ENVELOPE.decode(value, Losses.class).descriptions();
+              List<String> descriptions = new ArrayList<>(earlier);
+              boolean wasInterrupted = values.containsKey(UNFINISHED_KEY);
+              CompletableFuture<?> discarded =
+                  discardData(term, modules, new ArrayList<>(earlier), descriptions);
+              // One module may refuse after another has discarded data.
+              return discarded
+                  .handle((_, _) -> wasInterrupted || descriptions.size() > earlier.size())
+                  .thenComposeAsync(
+                      hasLoss -> finishDeclaration(term, modules, hasLoss), term.getLoop())
+                  .thenCompose(_ -> discarded)
+                  .thenApply(_ -> new Losses(descriptions));
+            });
+  }
+
+  /** Adds each module's losses to {@code descriptions}. */
+  private static CompletableFuture<?> discardData(
+      ControllerTerm term,
+      List<ControllerModule> modules,
+      List<String> stored,
+      List<String> descriptions) {
+    var _ = term.write(Map.of(UNFINISHED_KEY, LOSSES_ENVELOPE.encode(true)), Set.of());
+    CompletableFuture<?> result = CompletableFuture.completedFuture(true);
     for (ControllerModule module : modules) {
       result =
           result
@@ -253,7 +282,19 @@ public final class AdminService {
                   },
                   term.getLoop());
     }
-    return result.thenApply(ignored -> new Losses(descriptions));
+    return result;
+  }
+
+  private static CompletableFuture<?> finishDeclaration(
+      ControllerTerm term, List<ControllerModule> modules, boolean hasLoss) {
+    CompletableFuture<?> accepted =
+        CompletableFuture.allOf(
+            modules.stream()
+                .filter(_ -> hasLoss)
+                .map(ControllerModule::acceptDataLoss)
+                .toArray(CompletableFuture<?>[]::new));
+    return accepted.thenComposeAsync(
+        _ -> term.write(Map.of(), Set.of(UNFINISHED_KEY)), term.getLoop());
   }
 
   /** Appends {@code losses} to {@code stored}, and commits the newest of those. */

@@ -9,6 +9,7 @@ import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.agent.Broadcast;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
@@ -54,7 +55,7 @@ public final class ProtocolRegistry {
   }
 
   /** Raises the version to the highest that a member supports, and returns it. */
-  CompletableFuture<Integer> finalizeUpgrade() {
+  CompletableFuture<Integer> finalizeUpgrade(CommandGuard guard) {
     List<String> nodeIds = listMemberIds();
     return Broadcast.callNodes(
             term.getContext(),
@@ -62,7 +63,11 @@ public final class ProtocolRegistry {
             AgentProtocol.READ_PROTOCOL_VERSIONS,
             CALL_TIMEOUT_MILLIS,
             term.getLoop())
-        .thenCompose(replies -> commitVersion(chooseVersion(version, listMemberIds(), replies)));
+        .thenCompose(
+            replies -> {
+              guard.checkConditions(term);
+              return commitVersion(chooseVersion(version, listMemberIds(), replies));
+            });
   }
 
   /** Throws {@code CONFLICT} if some members support a later version than others, or may. */

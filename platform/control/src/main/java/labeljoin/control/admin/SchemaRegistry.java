@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import labeljoin.control.cut.CutStore;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.AggregateParser;
@@ -128,9 +129,10 @@ public final class SchemaRegistry {
     return config;
   }
 
-  CompletableFuture<?> addSource(ConfigChange.NewSource request) {
+  CompletableFuture<?> addSource(CommandGuard guard, ConfigChange.NewSource request) {
     LabelSource source = request.source();
     return changeConfig(
+        guard,
         time ->
             ConfigChange.addSource(
                 new LabelSource(
@@ -138,19 +140,23 @@ public final class SchemaRegistry {
                 request.before()));
   }
 
-  CompletableFuture<?> addWindow(Window window) {
+  CompletableFuture<?> addWindow(CommandGuard guard, Window window) {
     return changeConfig(
+        guard,
         time -> ConfigChange.addWindow(new Window(window.name(), window.lengthMillis(), time)));
   }
 
   /** The earlier retention ends with the last cut that {@code cuts} has begun to commit. */
-  CompletableFuture<?> setRetention(long retentionMillis, CutStore cuts) {
-    return changeConfig(_ -> ConfigChange.setRetention(retentionMillis, cuts.getPlannedTime()));
+  CompletableFuture<?> setRetention(CommandGuard guard, long retentionMillis, CutStore cuts) {
+    return changeConfig(
+        guard, _ -> ConfigChange.setRetention(retentionMillis, cuts.getPlannedTime()));
   }
 
   /** {@code createChange} is given the event time at which the change starts. */
-  private CompletableFuture<?> changeConfig(LongFunction<ConfigChange> createChange) {
+  private CompletableFuture<?> changeConfig(
+      CommandGuard guard, LongFunction<ConfigChange> createChange) {
     return enqueueChange(
+        guard,
         () -> {
           requireKnownTime("the configuration");
           ConfigChange change = createChange.apply(term.getEventTime());
@@ -163,23 +169,25 @@ public final class SchemaRegistry {
   }
 
   /** Adds a feature, or restores a retired one of the same type. */
-  CompletableFuture<?> addFeature(String name, FeatureType type, boolean logOnly) {
-    return enqueueChange(() -> startAddition(name, type, logOnly));
+  CompletableFuture<?> addFeature(
+      CommandGuard guard, String name, FeatureType type, boolean logOnly) {
+    return enqueueChange(guard, () -> startAddition(name, type, logOnly));
   }
 
   /** Unless {@code immediate}, the feature stays in records until {@link #finishRetirement}. */
-  CompletableFuture<?> retireFeature(String name, boolean immediate) {
-    return enqueueChange(() -> startRetirement(name, immediate));
+  CompletableFuture<?> retireFeature(CommandGuard guard, String name, boolean immediate) {
+    return enqueueChange(guard, () -> startRetirement(name, immediate));
   }
 
   /** Adds the aggregate that {@code declaration} describes in YAML, or restores a retired one. */
-  CompletableFuture<?> addAggregate(String declaration) {
-    return enqueueChange(() -> startAggregateAddition(YamlField.parse(declaration)));
+  CompletableFuture<?> addAggregate(CommandGuard guard, String declaration) {
+    return enqueueChange(guard, () -> startAggregateAddition(YamlField.parse(declaration)));
   }
 
   /** Retires it as {@link #retireFeature} does a feature. */
-  CompletableFuture<?> retireAggregate(String name, boolean immediate) {
+  CompletableFuture<?> retireAggregate(CommandGuard guard, String name, boolean immediate) {
     return enqueueChange(
+        guard,
         () -> {
           int index = findIndex(name);
           if (index < 0 || !features.get(index).isAggregate()) {
@@ -192,6 +200,7 @@ public final class SchemaRegistry {
 
   CompletableFuture<?> finishRetirement(int index) {
     return enqueueChange(
+        CommandGuard.NONE,
         () ->
             features.get(index).retiring()
                 ? setRetired(index, true)
@@ -199,12 +208,13 @@ public final class SchemaRegistry {
   }
 
   /** Completes once {@code policy}, or for null its absence, is in effect. */
-  CompletableFuture<?> setPolicy(@Nullable Policy policy) {
-    return enqueueChange(() -> startPolicyChange(policy));
+  CompletableFuture<?> setPolicy(CommandGuard guard, @Nullable Policy policy) {
+    return enqueueChange(guard, () -> startPolicyChange(policy));
   }
 
   CompletableFuture<?> setThreshold(int policyNumber, Threshold threshold) {
     return enqueueChange(
+        CommandGuard.NONE,
         () -> {
           Policy policy = policies.getNewest().policy();
           return policy != null && policies.getNewest().number() == policyNumber
@@ -214,8 +224,16 @@ public final class SchemaRegistry {
   }
 
   /** Runs one change at a time, so that none publishes another's tentative time. */
-  private CompletableFuture<?> enqueueChange(Supplier<CompletableFuture<?>> change) {
-    lastChange = lastChange.handle((_, _) -> true).thenCompose(_ -> change.get());
+  private CompletableFuture<?> enqueueChange(
+      CommandGuard guard, Supplier<CompletableFuture<?>> change) {
+    lastChange =
+        lastChange
+            .handle((_, _) -> true)
+            .thenCompose(
+                _ -> {
+                  guard.checkConditions(term);
+                  return change.get();
+                });
     return lastChange;
   }
 

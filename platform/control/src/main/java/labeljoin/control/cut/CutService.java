@@ -13,6 +13,7 @@ import labeljoin.core.cluster.LogCollector;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinProgress;
@@ -68,7 +69,7 @@ public final class CutService {
     term.serve(READ_CUTS, (sender, request) -> handleRead(request));
     serveForWaitingCaller(READ_JOINED_CUT, this::readJoinedCut);
     serveForWaitingCaller(FLUSH, cutLoop::flush);
-    serveForWaitingCaller(CONFIRM_TIME, cutLoop::confirmTime);
+    TimedCommand.serveBothForms(term, CONFIRM_TIME, (_, _) -> cutLoop.confirmTime());
     term.serve(
         LogCollector.WAKE_UP,
         (_, _) -> {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.agent.AgentProtocol.Announcement;
 import labeljoin.control.agent.AgentProtocol.Heartbeat;
@@ -22,6 +23,7 @@ import labeljoin.control.agent.StateLease;
 import labeljoin.control.term.Term;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
@@ -63,7 +65,9 @@ public final class MemberRegistry {
   /** Each this many members add a tick between publications, which every member receives. */
   private static final int MEMBERS_PER_PUBLICATION_TICK = 100;
 
-  private record StoredMember(NodeSpec spec, boolean draining, boolean removed) {}
+  /** Release 0.4.0 drops {@code hasStarted}, which the next heartbeat then sets again. */
+  private record StoredMember(
+      NodeSpec spec, boolean draining, boolean removed, boolean hasStarted) {}
 
   private final Term term;
   private final Map<String, NodeState> nodes = new TreeMap<>();
@@ -71,6 +75,7 @@ public final class MemberRegistry {
   private final Set<String> changingIds = new HashSet<>();
   private final Map<String, Long> referenceSyncMillisByZone = new TreeMap<>();
   private List<Membership.Member> publishedMembers = List.of();
+  private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
   private long tickCount;
 
   public MemberRegistry(Term term) {
@@ -87,7 +92,7 @@ public final class MemberRegistry {
         .thenAccept(
             values -> {
               for (NodeSpec node : term.getContext().getCluster().initialNodes()) {
-                restoreMember(new StoredMember(node, false, false), lastKnown);
+                restoreMember(new StoredMember(node, false, false, false), lastKnown);
               }
               for (byte[] value : values.values()) {
                 restoreMember(ENVELOPE.decode(value, StoredMember.class), lastKnown);
@@ -127,10 +132,24 @@ public final class MemberRegistry {
     }
   }
 
+  /**
+   * Runs {@code command} once no change of a member is uncommitted, since its checks read only the
+   * committed members.
+   */
+  public <T> CompletableFuture<T> runCommand(
+      CommandGuard guard, Supplier<CompletableFuture<T>> command) {
+    if (!changingIds.isEmpty()) {
+      return lastCommit.thenComposeAsync(_ -> runCommand(guard, command), term.getLoop());
+    }
+    guard.checkConditions(term);
+    return command.get();
+  }
+
   public CompletableFuture<?> setDraining(String nodeId, boolean draining) {
     NodeState node = getRemovableNode(nodeId);
     return commitMember(
-        new StoredMember(node.spec, draining, false), () -> node.draining = draining);
+        new StoredMember(node.spec, draining, false, node.hasStarted),
+        () -> node.draining = draining);
   }
 
   /** Permanently removes a drained node. Fails with {@code CONFLICT} while it is required. */
@@ -155,7 +174,7 @@ public final class MemberRegistry {
           ErrorCode.CONFLICT, "node " + nodeId + " has not handed over its work and data yet");
     }
     return commitMember(
-        new StoredMember(node.spec, true, true),
+        new StoredMember(node.spec, true, true, node.hasStarted),
         () -> {
           nodes.remove(nodeId);
           removedIds.add(nodeId);
@@ -164,19 +183,20 @@ public final class MemberRegistry {
   }
 
   /**
-   * Gives a node's id to another machine, unless an earlier call has given it this address.
+   * Gives a node's id to another machine, unless an earlier call has done so, and returns every
+   * node that was ever replaced.
    *
    * @param basePort null keeps the node's ports
+   * @param generation that of the machine to retire, if the caller names it
    */
-  public CompletableFuture<?> replaceNode(String nodeId, String host, @Nullable Integer basePort) {
+  public CompletableFuture<List<NodeSpec>> replaceNode(
+      String nodeId, String host, @Nullable Integer basePort, @Nullable Integer generation) {
     NodeState node = getNode(nodeId);
     NodeSpec replacement =
         node.spec.createReplacement(
             host, Objects.requireNonNullElse(basePort, node.spec.basePort()));
-    if (node.spec.generation() > 0
-        && node.spec.host().equals(host)
-        && node.spec.basePort() == replacement.basePort()) {
-      return CompletableFuture.completedFuture(true);
+    if (isRepetition(node, replacement, generation)) {
+      return CompletableFuture.completedFuture(listReplacedNodes());
     }
     List<NodeState> others =
         nodes.values().stream().filter(other -> !other.spec.id().equals(nodeId)).toList();
@@ -208,10 +228,38 @@ public final class MemberRegistry {
           "node %s is up and under_replicated_count is %d, so its disk may be needed; wait for 0"
               .formatted(nodeId, underReplicatedCount));
     }
-    return commitReplacement(node, replacement);
+    return commitReplacement(node, replacement).thenApply(_ -> listReplacedNodes());
   }
 
-  public List<NodeSpec> listReplacedNodes() {
+  /**
+   * Once the machine at an address has started, only {@code generation} tells a repetition from a
+   * further replacement at that address. Throws if the call is neither.
+   */
+  private static boolean isRepetition(
+      NodeState node, NodeSpec replacement, @Nullable Integer generation) {
+    NodeSpec spec = node.spec;
+    boolean hasAddress =
+        spec.generation() > 0
+            && spec.host().equals(replacement.host())
+            && spec.basePort() == replacement.basePort();
+    if (generation == null) {
+      if (hasAddress && node.hasStarted) {
+        throw ServiceException.invalid(
+            "node %s has already been replaced at this address, and nothing was changed; to retire that machine too, pass generation %d (--generation %2$d)"
+                .formatted(spec.id(), spec.generation()));
+      }
+      return hasAddress;
+    }
+    boolean isRepeated = hasAddress && generation == spec.generation() - 1;
+    if (!isRepeated && generation != spec.generation()) {
+      throw ServiceException.invalid(
+          "generation is %d, but that of node %s is %d"
+              .formatted(generation, spec.id(), spec.generation()));
+    }
+    return isRepeated;
+  }
+
+  private List<NodeSpec> listReplacedNodes() {
     return nodes.values().stream()
         .map(node -> node.spec)
         .filter(spec -> spec.generation() > 0)
@@ -220,7 +268,7 @@ public final class MemberRegistry {
 
   private CompletableFuture<?> commitReplacement(NodeState node, NodeSpec replacement) {
     return commitMember(
-        new StoredMember(replacement, node.draining, false),
+        new StoredMember(replacement, node.draining, false, false),
         () -> {
           term.getContext().getNetwork().addNode(replacement);
           term.getAgreedClock().removeNode(replacement.id());
@@ -263,10 +311,11 @@ public final class MemberRegistry {
     }
     Membership.Member last =
         lastKnown.findMember(nodeId).orElse(new Membership.Member(stored.spec(), true, false, 0));
-    nodes.put(
-        nodeId,
+    NodeState node =
         new NodeState(
-            stored.spec(), stored.draining(), last.incarnation(), chooseAllowanceMillis(last)));
+            stored.spec(), stored.draining(), last.incarnation(), chooseAllowanceMillis(last));
+    node.hasStarted = stored.hasStarted();
+    nodes.put(nodeId, node);
     if (!term.getContext().getCluster().initialNodes().contains(stored.spec())) {
       term.getContext().getNetwork().addNode(stored.spec());
     }
@@ -308,6 +357,12 @@ public final class MemberRegistry {
       throw new ServiceException(
           ErrorCode.CONFLICT, "node id " + senderId + " already belongs to " + node.spec);
     }
+    if (node.spec.generation() > 0 && !node.hasStarted && !changingIds.contains(senderId)) {
+      var _ =
+          commitMember(
+              new StoredMember(node.spec, node.draining, false, true),
+              () -> node.hasStarted = true);
+    }
     if (node.acceptHeartbeat(heartbeat) && node.isUp()) {
       term.getAgreedClock().addSample(node.spec, heartbeat.wallMillis());
     }
@@ -326,7 +381,7 @@ public final class MemberRegistry {
               + " cannot join with the role coordinator; init fixes the coordinators");
     }
     return commitMember(
-        new StoredMember(spec, false, false),
+        new StoredMember(spec, false, false, false),
         () -> {
           term.getContext().getNetwork().addNode(spec);
           nodes.put(spec.id(), new NodeState(spec, false, 0, Timeouts.NODE_DOWN_MILLIS));
@@ -358,15 +413,17 @@ public final class MemberRegistry {
       throw ServiceException.unavailable("another change of node " + nodeId + " is in progress");
     }
     String key = KEY_PREFIX + HexFormat.of().formatHex(nodeId.getBytes(StandardCharsets.UTF_8));
-    return term.write(Map.of(key, ENVELOPE.encode(member)), Set.of())
-        .thenRun(
-            () -> {
-              LOG.info("committed {}", member);
-              changingIds.remove(nodeId);
-              applyChange.run();
-              publishMembership();
-              publishHealth();
-            });
+    lastCommit =
+        term.write(Map.of(key, ENVELOPE.encode(member)), Set.of())
+            .thenRun(
+                () -> {
+                  LOG.info("committed {}", member);
+                  changingIds.remove(nodeId);
+                  applyChange.run();
+                  publishMembership();
+                  publishHealth();
+                });
+    return lastCommit;
   }
 
   /** A heartbeat shows only that the node can open a connection. */

@@ -29,6 +29,10 @@ final class NodeState {
   MemberCheck.@Nullable SyncTimes syncTimes;
   boolean draining;
   long drainingMillis;
+
+  /** Whether a machine has run with this generation's identity. Not tracked for generation 0. */
+  boolean hasStarted;
+
   private long incarnation;
   private long replacedIncarnation;
   private long incarnationMillis;

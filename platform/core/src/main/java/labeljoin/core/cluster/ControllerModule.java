@@ -20,4 +20,9 @@ public interface ControllerModule {
   default CompletableFuture<List<String>> declareDataLost() {
     return CompletableFuture.completedFuture(List.of());
   }
+
+  /** Follows {@link #declareDataLost} of every module, unless none of them has discarded data. */
+  default CompletableFuture<?> acceptDataLoss() {
+    return CompletableFuture.completedFuture(true);
+  }
 }

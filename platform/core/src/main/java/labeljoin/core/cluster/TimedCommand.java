@@ -1,23 +1,33 @@
 package labeljoin.core.cluster;
 
-import labeljoin.core.ServiceException;
-import labeljoin.core.config.Times;
+import java.util.concurrent.CompletableFuture;
 import labeljoin.core.format.Codec;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An operator's command, which the controller starts only until {@code deadline} on the cluster
- * clock. The scorer that relays it may be paused at any point, and would otherwise undo a later
- * one.
+ * An operator's command with its {@link CommandGuard}. Every command travels in one.
  *
+ * @param tokenHash release 0.4.0 neither sends nor checks it
  * @param request the command's own request, encoded
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record TimedCommand(long deadline, byte[] request) {
-  public static final long NO_DEADLINE = Long.MAX_VALUE;
+public record TimedCommand(long deadline, @Nullable String tokenHash, byte[] request) {
+  /**
+   * Runs in the task that has checked {@code guard}. If it waits before its first write, it must
+   * check {@code guard} and the state that it depends on again, in the task of that write.
+   */
+  public interface Handler<Q, R> {
+    CompletableFuture<R> handle(CommandGuard guard, Q request);
+  }
 
-  public static TimedCommand create(long deadline, Object request) {
-    return new TimedCommand(deadline, Codec.encode(request));
+  public static TimedCommand create(CommandGuard guard, Object request) {
+    return new TimedCommand(guard.deadline(), guard.tokenHash(), Codec.encode(request));
+  }
+
+  public CommandGuard getGuard() {
+    return new CommandGuard(deadline, tokenHash);
   }
 
   /** Returns the endpoint at which {@link #serveEndpoint} takes the requests of {@code command}. */
@@ -30,21 +40,40 @@ public record TimedCommand(long deadline, byte[] request) {
         command.trafficClass());
   }
 
+  /** It confirms the leadership first, so that a deposed controller refuses nothing. */
   public static <Q, R> void serveEndpoint(
-      ControllerTerm term, Endpoint<Q, R> command, Endpoint.Handler<Q, R> handler) {
+      ControllerTerm term, Endpoint<Q, R> command, Handler<Q, R> handler) {
     term.serve(
         wrapEndpoint(command),
-        (sender, timed) -> {
-          checkDeadline(timed.deadline, term.getContext().getClusterClock().getEventTime());
-          return handler.handle(sender, Codec.decode(timed.request, command.requestType()));
-        });
+        (_, timed) ->
+            term.confirmLeadership()
+                .thenCompose(
+                    _ -> {
+                      CommandGuard guard = timed.getGuard();
+                      guard.checkConditions(term);
+                      return handler.handle(
+                          guard, Codec.decode(timed.request, command.requestType()));
+                    }));
   }
 
-  /** Throws {@code UNAVAILABLE} if {@code now} is after {@code deadline}. */
-  public static void checkDeadline(long deadline, long now) {
-    if (now > deadline) {
-      throw ServiceException.unavailable(
-          "deadline " + Times.formatTime(deadline) + " has passed, so the command was not run");
-    }
+  /** Serves a command that release 0.4.0 sends without a guard, in that form too. */
+  public static <Q, R> void serveBothForms(
+      ControllerTerm term, Endpoint<Q, R> command, Handler<Q, R> handler) {
+    serveEndpoint(term, command, handler);
+    term.serve(command, (_, request) -> handler.handle(CommandGuard.NONE, request));
+  }
+
+  /** Sends a command of {@link #serveBothForms}, in the form that every controller knows. */
+  public static <Q, R> CompletableFuture<R> sendSupportedForm(
+      ClusterState state,
+      CommandGuard guard,
+      Endpoint<Q, R> command,
+      Q request,
+      long timeoutMillis,
+      EventLoop replyLoop) {
+    return state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1
+        ? state.callController(
+            wrapEndpoint(command), create(guard, request), timeoutMillis, replyLoop)
+        : state.callController(command, request, timeoutMillis, replyLoop);
   }
 }

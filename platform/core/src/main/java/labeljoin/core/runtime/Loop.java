@@ -45,7 +45,6 @@ public enum Loop {
   BACKUP(Priority.BACKGROUND),
   ERASURE(Priority.BACKGROUND),
   ERASURE_ADMIN(Priority.BACKGROUND),
-  QUARANTINE_ADMIN(Priority.BACKGROUND),
 
   // A joiner.
   JOINER(Priority.INTERACTIVE),

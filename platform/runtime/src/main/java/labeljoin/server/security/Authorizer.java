@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.Tokens;
 import labeljoin.core.format.Sha256;
 import org.jspecify.annotations.Nullable;
@@ -72,22 +73,29 @@ public final class Authorizer {
    */
   public static final class Grant {
     /** The grant of a caller that sent no token. */
-    public static final Grant NONE = new Grant(List.of(), () -> false);
+    public static final Grant NONE = new Grant(List.of(), null, () -> false);
 
-    private static final Grant ALL = new Grant(List.of(ADMIN), () -> false);
+    private static final Grant ALL = new Grant(List.of(ADMIN), null, () -> false);
 
     private final List<String> scopes;
+    private final @Nullable String tokenHash;
     private final BooleanSupplier revocationCheck;
 
-    private Grant(List<String> scopes, BooleanSupplier revocationCheck) {
+    private Grant(
+        List<String> scopes, @Nullable String tokenHash, BooleanSupplier revocationCheck) {
+      this.tokenHash = tokenHash;
       this.scopes = scopes;
       this.revocationCheck = revocationCheck;
     }
 
     /** Returns whether the grant comes from one of the cluster's tokens. */
-    @SuppressWarnings("ReferenceEquality") // The two are singletons.
     public boolean isRevocable() {
-      return this != ALL && this != NONE;
+      return tokenHash != null;
+    }
+
+    /** Returns the guard of a command that is given with this grant. */
+    public CommandGuard createGuard(long deadline) {
+      return new CommandGuard(deadline, tokenHash);
     }
 
     public boolean isRevoked() {
@@ -173,7 +181,7 @@ public final class Authorizer {
     if (hasExpired(token)) {
       throw createUnknownFailure();
     }
-    return new Grant(token.scopes(), new RevocationCheck(token, hash));
+    return new Grant(token.scopes(), hash, new RevocationCheck(token, hash));
   }
 
   /** Looks the token up only when the tokens have changed, since every request is checked. */

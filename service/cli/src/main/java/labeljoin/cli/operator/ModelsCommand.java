@@ -306,8 +306,7 @@ public final class ModelsCommand {
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
       JsonNode result =
-          client.postJson(
-              "/v1/admin/models/" + getVersion() + "/reproduce", Map.of(), REPRODUCTION_TIMEOUT);
+          client.postQuery("/v1/admin/models/" + getVersion() + "/reproduce", REPRODUCTION_TIMEOUT);
       String expected = result.path("expected_sha256").asText();
       String actual = result.path("actual_sha256").asText("no model");
       if (!actual.equals(expected)) {

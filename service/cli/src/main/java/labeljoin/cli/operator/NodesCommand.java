@@ -187,6 +187,13 @@ public final class NodesCommand {
     private @Nullable Integer basePort;
 
     @Option(
+        names = "--generation",
+        paramLabel = "NUMBER",
+        description =
+            "That of the machine to retire. Needed to replace a node again at the same address; the error without it gives the number.")
+    private @Nullable Integer generation;
+
+    @Option(
         names = "--output",
         required = true,
         paramLabel = "DIRECTORY",
@@ -213,6 +220,9 @@ public final class NodesCommand {
       }
       if (basePort != null) {
         body.put("base_port", basePort);
+      }
+      if (generation != null) {
+        body.put("generation", generation);
       }
       JsonNode reply = postWithRetries(client, getPath(nodeId, "replace"), body, waitSeconds);
       Path identity =

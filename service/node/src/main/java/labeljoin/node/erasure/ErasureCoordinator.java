@@ -15,6 +15,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Envelope;
@@ -138,7 +139,7 @@ public final class ErasureCoordinator {
     } else if (progress.erasureCut > 0) {
       term.publish(StateKeys.ERASURE_CUT, progress.erasureCut);
     }
-    term.serve(ErasureProtocol.START, (_, selection) -> addJob(selection));
+    TimedCommand.serveBothForms(term, ErasureProtocol.START, (_, selection) -> addJob(selection));
     // A former controller would not know a later job.
     term.serve(
         ErasureProtocol.GET_STATUS,

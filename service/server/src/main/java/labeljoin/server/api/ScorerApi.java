@@ -50,6 +50,7 @@ public final class ScorerApi {
   private static final int MIN_ROW_BYTES = 64;
 
   public final NodeServices services;
+  public final AccessCheck access;
   public final ScoringService scoring;
   public final ReadService reads;
   public final StatusService status;
@@ -72,6 +73,7 @@ public final class ScorerApi {
     this.services = services;
     this.tlsEnabled = tlsEnabled;
     NodeContext context = services.context();
+    access = new AccessCheck(services.state());
     scoring =
         new ScoringService(
             context, services.state(), services.log(), services.models(), services.aggregates());
@@ -126,16 +128,6 @@ public final class ScorerApi {
         .getVersion(services.state().getSchema(), cut.configVersion());
   }
 
-  /**
-   * Blocks until this node has the revocations of its peers, and throws if one ended {@code grant}.
-   */
-  public void confirmGrant(Authorizer.Grant grant) {
-    if (grant.isRevocable()) {
-      Blocking.await(services.state().syncWithPeers());
-      grant.checkNotRevoked();
-    }
-  }
-
   /** Blocks until the source {@code name} is found, or throws as {@link StateLookUp} does. */
   public int findSourceIndex(String name) {
     return Blocking.await(
@@ -151,16 +143,18 @@ public final class ScorerApi {
    * Decodes and logs a label batch, and returns its receipt. It blocks until its events are durable
    * and the {@link LabelThrottle} allows the reply.
    */
-  public LabelService.Receipt appendLabels(Supplier<LabelService.Batch> decoder) {
-    return appendThrottled(decoder, batch -> batch.labels().size(), labels::append);
+  public LabelService.Receipt appendLabels(
+      Authorizer.Grant grant, Supplier<LabelService.Batch> decoder) {
+    return appendThrottled(grant, decoder, batch -> batch.labels().size(), labels::append);
   }
 
   /** Like {@link #appendLabels}, whose limits it shares. Returns the number of aliases. */
-  public int appendAliases(Supplier<LabelService.AliasBatch> decoder) {
-    return appendThrottled(decoder, batch -> batch.aliases().size(), labels::appendAliases);
+  public int appendAliases(Authorizer.Grant grant, Supplier<LabelService.AliasBatch> decoder) {
+    return appendThrottled(grant, decoder, batch -> batch.aliases().size(), labels::appendAliases);
   }
 
   private <B, R> R appendThrottled(
+      Authorizer.Grant grant,
       Supplier<B> decoder,
       ToIntFunction<B> countElements,
       Function<B, CompletableFuture<R>> appender) {
@@ -169,6 +163,7 @@ public final class ScorerApi {
     try (var _ = labelDecodingLimit.acquire()) {
       B batch = decoder.get();
       replyNanos = labelThrottle.admitBatch(countElements.applyAsInt(batch));
+      access.confirmGrant(grant);
       appended = appender.apply(batch);
     }
     R receipt = Blocking.await(appended);

@@ -75,6 +75,7 @@ final class ExampleStream {
             api.getConfig(), schema, snapshot.cut(), snapshot.exposures(), omitFeatures);
     List<ExampleColumns> page = Blocking.await(snapshot.pages().readNext(), Blocking.PAGE_TIMEOUT);
     if (page.isEmpty()) {
+      api.access.confirmGrant(grant);
       replies.onNext(writer.encodeBatch(page));
     }
     while (!page.isEmpty()) {
@@ -87,7 +88,7 @@ final class ExampleStream {
         }
         ExampleBatch batch = writer.encodeBatch(page.subList(start, end));
         awaitReady();
-        grant.checkNotRevoked();
+        api.access.confirmGrant(grant);
         replies.onNext(batch);
       }
       page = Blocking.await(nextPage, Blocking.PAGE_TIMEOUT);

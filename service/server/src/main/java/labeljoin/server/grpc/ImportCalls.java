@@ -8,6 +8,7 @@ import labeljoin.api.v1.ImportReceipt;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.scoring.MemoryPool;
+import labeljoin.server.api.AccessCheck.Kind;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ImportAdmission;
 import labeljoin.server.api.OutOfMemoryGuard;
@@ -79,7 +80,10 @@ final class ImportCalls {
 
   private ImportReceipt importBatch(byte[] message, int length, Authorizer.Grant grant) {
     try (var _ = admission.acquire(length)) {
-      return Blocking.await(selectScorer().importBatch(message, length, grant));
+      return api.access.runCall(
+          grant,
+          Kind.WRITE,
+          () -> Blocking.await(selectScorer().importBatch(message, length, grant)));
     }
   }
 

@@ -36,6 +36,7 @@ import labeljoin.core.join.Shard;
 import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
 import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
+import labeljoin.server.api.AccessCheck.Kind;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.Explanations;
 import labeljoin.server.api.ScorerApi;
@@ -57,10 +58,11 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void sendLabels(LabelBatch batch, StreamObserver<LabelReceipt> observer) {
     sendReply(
         observer,
+        Kind.WRITE,
         () -> {
           WorkerCalls.checkScope(Authorizer.getLabelScope(batch.getSource()));
-          api.confirmGrant(WorkerCalls.getGrant());
-          LabelService.Receipt receipt = api.appendLabels(() -> LabelBatchReader.readBatch(batch));
+          LabelService.Receipt receipt =
+              api.appendLabels(WorkerCalls.getGrant(), () -> LabelBatchReader.readBatch(batch));
           SourceProtocol.Outcome outcome = receipt.outcome();
           LabelReceipt.Builder reply =
               LabelReceipt.newBuilder()
@@ -79,10 +81,12 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void sendAliases(AliasBatch batch, StreamObserver<AliasReceipt> observer) {
     sendReply(
         observer,
+        Kind.WRITE,
         () -> {
           WorkerCalls.checkScope(Authorizer.ALIAS);
-          api.confirmGrant(WorkerCalls.getGrant());
-          int acceptedCount = api.appendAliases(() -> LabelBatchReader.readAliasBatch(batch));
+          int acceptedCount =
+              api.appendAliases(
+                  WorkerCalls.getGrant(), () -> LabelBatchReader.readAliasBatch(batch));
           return AliasReceipt.newBuilder().setAcceptedCount(acceptedCount).build();
         });
   }
@@ -91,6 +95,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void flush(FlushRequest request, StreamObserver<Cut> observer) {
     sendReply(
         observer,
+        Kind.READ,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           return ClusterMessages.toCut(api, Blocking.await(api.reads.flush()));
@@ -101,6 +106,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void getAggregateCut(AggregateCutRequest request, StreamObserver<AggregateCut> observer) {
     sendReply(
         observer,
+        Kind.READ,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           return AggregateCut.newBuilder()
@@ -113,6 +119,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void getStatus(StatusRequest request, StreamObserver<ClusterStatus> observer) {
     sendReply(
         observer,
+        Kind.STATUS,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           return ClusterMessages.toStatus(api, Blocking.await(api.status.readCurrentStatus()));
@@ -121,12 +128,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
 
   @Override
   public void discover(DiscoverRequest request, StreamObserver<Discovery> observer) {
-    sendReply(
-        observer,
-        () -> {
-          WorkerCalls.getGrant().checkNotRevoked();
-          return ClusterMessages.toDiscovery(api);
-        });
+    sendReply(observer, Kind.STATUS, () -> ClusterMessages.toDiscovery(api));
   }
 
   @Override
@@ -171,6 +173,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void getQuality(QualityRequest request, StreamObserver<QualityReply> observer) {
     sendReply(
         observer,
+        Kind.READ,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           return QualityMessages.toReply(
@@ -183,6 +186,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
       FeatureStatisticsRequest request, StreamObserver<FeatureStatisticsReply> observer) {
     sendReply(
         observer,
+        Kind.READ,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           return ClusterMessages.toFeatureStatistics(
@@ -196,6 +200,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
   public void listCandidates(CandidatesRequest request, StreamObserver<CandidatesReply> observer) {
     sendReply(
         observer,
+        Kind.READ,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           CandidatesReply.Builder reply = CandidatesReply.newBuilder();
@@ -216,6 +221,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
       ExplanationRequest request, StreamObserver<ExplanationReply> observer) {
     sendReply(
         observer,
+        Kind.READ,
         () -> {
           WorkerCalls.checkScope(Authorizer.READ);
           Explanations.Result result =
@@ -240,7 +246,7 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
       Supplier<CompletableFuture<ReadService.Snapshot<ExampleColumns>>> open) {
     try {
       WorkerCalls.checkScope(Authorizer.READ);
-      api.confirmGrant(WorkerCalls.getGrant());
+      api.access.confirmGrant(WorkerCalls.getGrant());
       CompletableFuture<ReadService.Snapshot<ExampleColumns>> opened = open.get();
       ExampleStream stream =
           new ExampleStream(
@@ -251,9 +257,9 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
     }
   }
 
-  private static <R> void sendReply(StreamObserver<R> observer, Supplier<R> call) {
+  private <R> void sendReply(StreamObserver<R> observer, Kind kind, Supplier<R> call) {
     try {
-      observer.onNext(call.get());
+      observer.onNext(api.access.runCall(WorkerCalls.getGrant(), kind, call));
       observer.onCompleted();
     } catch (RuntimeException failure) {
       observer.onError(GrpcErrors.toStatus(failure).asRuntimeException());

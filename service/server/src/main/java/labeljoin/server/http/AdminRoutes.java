@@ -6,14 +6,12 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
-import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
@@ -71,7 +69,7 @@ final class AdminRoutes {
     tokenRoutes = new TokenRoutes(api, admin);
     replacementRoute =
         new ReplacementRoute(admin, services.context().getCluster(), api.isTlsEnabled());
-    coldStorageRoutes = new ColdStorageRoutes(api);
+    coldStorageRoutes = new ColdStorageRoutes(api, admin);
     declarationRoutes = new DeclarationRoutes(api, modelAdmin);
     backupRoutes = new BackupRoutes(api);
     clusterWriter = new ClusterWriter(api);
@@ -85,21 +83,11 @@ final class AdminRoutes {
             tokenRoutes.getRoutes(),
             coldStorageRoutes.getRoutes(),
             declarationRoutes.getRoutes(),
-            backupRoutes.getRoutes())
+            backupRoutes.getRoutes(),
+            new ErasureRoutes(api, admin).getRoutes(),
+            List.of(QuarantineRoute.createRoute(admin)))
         .flatMap(List::stream)
-        .map(this::addDeadlineCheck)
         .toList();
-  }
-
-  private Route addDeadlineCheck(Route route) {
-    return new Route(
-        route.method(),
-        route.path(),
-        route.scope(),
-        request -> {
-          TimedCommand.checkDeadline(request.getDeadline(), clock.getEventTime());
-          return Objects.requireNonNull(route.handler()).apply(request);
-        });
   }
 
   private List<Route> createCommands() {
@@ -114,7 +102,8 @@ final class AdminRoutes {
             "nodes/{id}/remove",
             request -> getAdmin(request).removeNode(request.getPathString("id"))),
         createCommand(
-            "nodes/{id}/confirm", request -> admin.confirmDisk(request.getPathString("id"))),
+            "nodes/{id}/confirm",
+            request -> getAdmin(request).confirmDisk(request.getPathString("id"))),
         createRoute("upgrade/finalize", this::finalizeUpgrade),
         createRoute("data-loss", request -> declareDataLost(request)),
         createCommand("clock/confirm", request -> getAdmin(request).confirmTime()),
@@ -187,11 +176,11 @@ final class AdminRoutes {
   }
 
   private AdminClient getAdmin(Request request) {
-    return admin.withDeadline(request.getDeadline());
+    return admin.withGuard(request.createGuard());
   }
 
   private ModelAdmin getModelAdmin(Request request) {
-    return modelAdmin.withDeadline(request.getDeadline());
+    return modelAdmin.withGuard(request.createGuard());
   }
 
   private int getSourceIndex(Request request) {
@@ -266,7 +255,7 @@ final class AdminRoutes {
   private CompletableFuture<?> setPolicy(Request request) {
     Policy policy =
         JsonInput.readBody(request.body, input -> PolicyJson.readPolicy(input, state.getSchema()));
-    return getModelAdmin(request).addThreshold(policy).thenCompose(getAdmin(request)::setPolicy);
+    return getModelAdmin(request).setPolicy(policy);
   }
 
   private Reply finalizeUpgrade(Request request) {

@@ -128,7 +128,7 @@ final class CandidateRoutes {
   }
 
   private ModelAdmin getModelAdmin(Request request) {
-    return api.modelAdmin.withDeadline(request.getDeadline());
+    return api.modelAdmin.withGuard(request.createGuard());
   }
 
   private static void writeCandidate(JsonGenerator json, Summary candidate) throws IOException {

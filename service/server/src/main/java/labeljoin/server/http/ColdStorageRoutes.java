@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import labeljoin.control.AdminClient;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.config.ConfigParser;
@@ -28,9 +30,11 @@ final class ColdStorageRoutes {
   private static final long TIMEOUT_MILLIS = 5000;
 
   private final ClusterState state;
+  private final AdminClient admin;
   private final EventLoop loop;
 
-  ColdStorageRoutes(ScorerApi api) {
+  ColdStorageRoutes(ScorerApi api, AdminClient admin) {
+    this.admin = admin;
     state = api.services.state();
     loop = api.services.context().createLoop(Loop.COLD_STORAGE_ADMIN);
   }
@@ -41,20 +45,28 @@ final class ColdStorageRoutes {
             HttpMethod.GET,
             PATH,
             Authorizer.ADMIN,
-            _ -> callController(ColdStorageProtocol.GET_STATUS, Endpoint.Empty.INSTANCE)),
+            _ ->
+                awaitStatus(
+                    state.callController(
+                        ColdStorageProtocol.GET_STATUS,
+                        Endpoint.Empty.INSTANCE,
+                        TIMEOUT_MILLIS,
+                        loop))),
         new Route(
             HttpMethod.POST,
             PATH + "/enable",
             Authorizer.ADMIN,
             request ->
-                callController(
-                    ColdStorageProtocol.UPDATE,
-                    JsonInput.readBody(request.body, ColdStorageRoutes::readSettings))));
+                awaitStatus(
+                    admin
+                        .withGuard(request.createGuard())
+                        .sendSupportedForm(
+                            ColdStorageProtocol.UPDATE,
+                            JsonInput.readBody(request.body, ColdStorageRoutes::readSettings)))));
   }
 
-  private <Q> Reply callController(Endpoint<Q, ColdStorageProtocol.Status> endpoint, Q request) {
-    ColdStorageProtocol.Status status =
-        Blocking.await(state.callController(endpoint, request, TIMEOUT_MILLIS, loop));
+  private static Reply awaitStatus(CompletableFuture<ColdStorageProtocol.Status> call) {
+    ColdStorageProtocol.Status status = Blocking.await(call);
     ColdStorage settings = status.settings();
     return Reply.createJson(
         json -> {

@@ -79,6 +79,7 @@ final class DataRoutes {
   private Reply appendLabels(Request request) {
     int acceptedCount =
         api.appendLabels(
+                request.grant,
                 () -> {
                   LabelService.Batch batch = LabelBatchParser.parseBatch(request.body);
                   request.grant.check(Authorizer.getLabelScope(batch.source()));
@@ -89,7 +90,8 @@ final class DataRoutes {
   }
 
   private Reply appendAliases(Request request) {
-    int acceptedCount = api.appendAliases(() -> AliasBatchParser.parseBatch(request.body));
+    int acceptedCount =
+        api.appendAliases(request.grant, () -> AliasBatchParser.parseBatch(request.body));
     return Reply.createJson(json -> json.writeNumberField("accepted_count", acceptedCount));
   }
 

@@ -103,7 +103,7 @@ final class DeclarationRoutes {
             .toList();
     return awaitDeclarations(
         admin
-            .withDeadline(request.getDeadline())
+            .withGuard(request.createGuard())
             .declareCalendar(
                 source, body.isEmpty() ? null : new ReportCalendar(weekdays, holidays)));
   }
@@ -118,7 +118,7 @@ final class DeclarationRoutes {
     merchantIds.forEach(id -> RequestRules.checkId("each merchant id in only or except", id));
     return awaitDeclarations(
         admin
-            .withDeadline(request.getDeadline())
+            .withGuard(request.createGuard())
             .declareCoverage(
                 source,
                 body.isEmpty() ? null : new Coverage(body.containsKey("only"), merchantIds)));

@@ -6,13 +6,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.request.FieldNames;
 import labeljoin.core.request.RequestRules;
-import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.node.erasure.ErasureProtocol;
@@ -31,9 +32,11 @@ final class ErasureRoutes {
 
   private final ClusterState state;
   private final IdHasher hasher;
+  private final AdminClient admin;
   private final EventLoop loop;
 
-  ErasureRoutes(ScorerApi api) {
+  ErasureRoutes(ScorerApi api, AdminClient admin) {
+    this.admin = admin;
     state = api.services.state();
     hasher = new IdHasher(api.services.context().getCluster().idHashKey());
     loop = api.services.context().createLoop(Loop.ERASURE_ADMIN);
@@ -47,21 +50,26 @@ final class ErasureRoutes {
             PATH + "/{job_id}",
             Authorizer.ADMIN,
             request ->
-                callController(
-                    ErasureProtocol.GET_STATUS,
-                    new ErasureProtocol.JobId(request.getPathNumber("job_id")))));
+                awaitStatus(
+                    state.callController(
+                        ErasureProtocol.GET_STATUS,
+                        new ErasureProtocol.JobId(request.getPathNumber("job_id")),
+                        TIMEOUT_MILLIS,
+                        loop))));
   }
 
   private Reply startJob(Request request) {
     // The feature may have just been added.
     Blocking.await(state.confirmCurrent());
-    return callController(
-        ErasureProtocol.START, JsonInput.readBody(request.body, this::readSelection));
+    return awaitStatus(
+        admin
+            .withGuard(request.createGuard())
+            .sendSupportedForm(
+                ErasureProtocol.START, JsonInput.readBody(request.body, this::readSelection)));
   }
 
-  private <Q> Reply callController(Endpoint<Q, ErasureProtocol.Status> endpoint, Q request) {
-    ErasureProtocol.Status status =
-        Blocking.await(state.callController(endpoint, request, TIMEOUT_MILLIS, loop));
+  private static Reply awaitStatus(CompletableFuture<ErasureProtocol.Status> call) {
+    ErasureProtocol.Status status = Blocking.await(call);
     return Reply.createJson(
         json -> {
           json.writeNumberField("job_id", status.jobId());

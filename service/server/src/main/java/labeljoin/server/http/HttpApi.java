@@ -2,6 +2,7 @@ package labeljoin.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -10,12 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.scoring.BatchScorer;
 import labeljoin.scoring.MemoryPool;
+import labeljoin.server.api.AccessCheck.Kind;
 import labeljoin.server.api.BatchScorers;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ConnectionLimit;
@@ -23,7 +27,6 @@ import labeljoin.server.api.ScorerApi;
 import labeljoin.server.connection.ConnectionBalancer;
 import labeljoin.server.connection.ServerResources;
 import labeljoin.server.connection.TlsHandlers;
-import labeljoin.server.security.Authorizer;
 import labeljoin.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,14 @@ public final class HttpApi extends ChannelInitializer<Channel> {
 
   /** The connections may take half of the process's file descriptors. */
   private static final int DESCRIPTOR_DIVISOR = 2;
+
+  private static final String ADMIN_PREFIX = "/v1/admin/";
+
+  /** The POST calls below {@link #ADMIN_PREFIX} that only read. */
+  private static final Set<String> ADMIN_READS =
+      Set.of(ADMIN_PREFIX + "backup/{call}", ADMIN_PREFIX + "models/{version}/reproduce");
+
+  private static final Set<String> DATA_WRITES = Set.of("/v1/labels", "/v1/aliases");
 
   private final List<Route> routes;
   private final Router router;
@@ -75,8 +86,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
     routes.addAll(new ModelRoutes(api).getRoutes());
     routes.add(QualityRoute.createRoute(api.quality));
     routes.addAll(new AdminRoutes(api).getRoutes());
-    routes.addAll(new ErasureRoutes(api).getRoutes());
-    routes.add(QuarantineRoute.createRoute(api));
+
     routes.add(new TrafficRoute(api.services, resources.registry()).getRoute());
     routes.addAll(
         NodeRoutes.createRoutes(
@@ -86,8 +96,7 @@ public final class HttpApi extends ChannelInitializer<Channel> {
               api.checkReady();
             }));
     routes.addAll(PageRoutes.createRoutes());
-    routes.replaceAll(
-        route -> isServedInPartition(route) ? route : requireCurrentState(api, route));
+    routes.replaceAll(route -> route.handler() == null ? route : addChecks(api, route));
     return new HttpApi(
         api.services.context(),
         api.scoring.memory,
@@ -98,28 +107,57 @@ public final class HttpApi extends ChannelInitializer<Channel> {
         workers);
   }
 
-  /** Scoring must not wait, and an operator needs the status and the metrics in an outage. */
-  private static boolean isServedInPartition(Route route) {
-    return route.handler() == null
-        || route.scope().equals(Route.PUBLIC)
+  private static Kind getKind(Route route) {
+    String path = route.path();
+    if (route.scope().equals(Route.PUBLIC)
         || route.scope().equals(Route.OPTIONAL_TOKEN)
-        || route.path().equals("/v1/status");
+        || path.equals("/v1/status")) {
+      return Kind.STATUS;
+    }
+    boolean isCommand =
+        route.method().equals(HttpMethod.POST)
+            && path.startsWith(ADMIN_PREFIX)
+            && !ADMIN_READS.contains(path);
+    return isCommand || DATA_WRITES.contains(path) ? Kind.WRITE : Kind.READ;
   }
 
-  /** A scorer that has missed a revocation must not serve data or pass an admin call on. */
-  private static Route requireCurrentState(ScorerApi api, Route route) {
+  private static Route addChecks(ScorerApi api, Route route) {
+    Kind kind = getKind(route);
     return new Route(
         route.method(),
         route.path(),
         route.scope(),
-        request -> {
-          if (request.grant.isRevocable()) {
-            api.confirmGrant(request.grant);
-          } else if (route.scope().equals(Authorizer.ADMIN)) {
-            Blocking.await(api.services.state().syncWithPeers());
-          }
-          return Objects.requireNonNull(route.handler()).apply(request);
-        });
+        request -> runCheckedCall(api, route, kind, request));
+  }
+
+  private static Reply runCheckedCall(ScorerApi api, Route route, Kind kind, Request request) {
+    AtomicReference<@Nullable Reply> opened = new AtomicReference<>();
+    try {
+      Reply reply =
+          api.access.runCall(
+              request.grant,
+              kind,
+              () -> {
+                if (route.path().startsWith(ADMIN_PREFIX)) {
+                  // An outdated scorer would check a command against an earlier schema.
+                  Blocking.await(api.services.state().syncWithPeers());
+                  request
+                      .createGuard()
+                      .checkDeadline(api.services.context().getClusterClock().getEventTime());
+                }
+                Reply result = Objects.requireNonNull(route.handler()).apply(request);
+                opened.set(result);
+                return result;
+              });
+      return reply instanceof Reply.Streamed streamed
+          ? streamed.withCheck(() -> api.access.confirmGrant(request.grant))
+          : reply;
+    } catch (RuntimeException failure) {
+      if (opened.get() instanceof Reply.Streamed streamed) {
+        streamed.chunks().close();
+      }
+      throw failure;
+    }
   }
 
   /** Serves {@code /healthz}, {@code /readyz} and {@code /metrics}. */

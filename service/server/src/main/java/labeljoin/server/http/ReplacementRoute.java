@@ -18,7 +18,8 @@ import labeljoin.server.security.Authorizer;
 
 /** Gives a node's id to another machine. The caller then issues that machine's certificate. */
 record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls) {
-  private static final FieldNames FIELDS = new FieldNames(1, "host", "base_port", "cluster_id");
+  private static final FieldNames FIELDS =
+      new FieldNames(1, "host", "base_port", "cluster_id", "generation");
   private static final int MAX_BASE_PORT = 65_536 - NodeSpec.PORT_COUNT;
 
   Route getRoute() {
@@ -31,7 +32,7 @@ record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls)
         JsonInput.readBody(
             request.body, input -> readReplacement(request.getPathString("id"), input));
     List<NodeSpec> nodes =
-        Blocking.await(admin.withDeadline(request.getDeadline()).replaceNode(replacement));
+        Blocking.await(admin.withGuard(request.createGuard()).replaceNode(replacement));
     NodeSpec self =
         nodes.stream()
             .filter(node -> node.id().equals(replacement.nodeId()))
@@ -50,6 +51,7 @@ record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls)
     String clusterId = cluster.clusterId();
     String host = "";
     Integer basePort = null;
+    Integer generation = null;
     String expectedClusterId = clusterId;
     int seenMask = 0;
     for (String name = input.nextMember(); name != null; name = input.nextMember()) {
@@ -57,6 +59,7 @@ record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls)
       switch (name) {
         case "host" -> host = input.readString(name);
         case "base_port" -> basePort = input.readOptionalCount(name);
+        case "generation" -> generation = input.isNull() ? null : input.readOptionalCount(name);
         case "cluster_id" -> expectedClusterId = input.readString(name);
         default -> input.skipValue();
       }
@@ -73,6 +76,6 @@ record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls)
       throw ServiceException.invalid(
           "base_port must be from 1 to %d, but is %d".formatted(MAX_BASE_PORT, basePort));
     }
-    return new AdminService.Replacement(nodeId, host, basePort);
+    return new AdminService.Replacement(nodeId, host, basePort, generation);
   }
 }

@@ -21,7 +21,27 @@ sealed interface Reply {
       implements Reply {}
 
   /** A 200 whose body is read chunk by chunk. An exception from it aborts the connection. */
-  record Streamed(String contentType, String extraHeaders, Chunks chunks) implements Reply {}
+  record Streamed(String contentType, String extraHeaders, Chunks chunks) implements Reply {
+    /** Returns this reply, which runs {@code check} after it has read each chunk. */
+    Streamed withCheck(Runnable check) {
+      return new Streamed(
+          contentType,
+          extraHeaders,
+          new Chunks() {
+            @Override
+            public byte @Nullable [] readNext() {
+              byte[] chunk = chunks.readNext();
+              check.run();
+              return chunk;
+            }
+
+            @Override
+            public void close() {
+              chunks.close();
+            }
+          });
+    }
+  }
 
   /** The body of a {@link Streamed} reply. */
   interface Chunks extends AutoCloseable {

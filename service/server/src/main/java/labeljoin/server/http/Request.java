@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import labeljoin.core.ServiceException;
-import labeljoin.core.cluster.TimedCommand;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.request.FieldNames;
@@ -116,9 +116,9 @@ final class Request {
     return value.equals("true");
   }
 
-  /** Returns the time on the cluster clock after which a command must not start. */
-  long getDeadline() {
-    return getTime("deadline", TimedCommand.NO_DEADLINE);
+  /** Returns the conditions of a command: its {@code deadline}, and its token. */
+  CommandGuard createGuard() {
+    return grant.createGuard(getTime("deadline", CommandGuard.NO_DEADLINE));
   }
 
   long getTime(String name, long defaultValue) {

@@ -99,14 +99,14 @@ final class TokenRoutes {
     NewToken token = JsonInput.readBody(request.body, this::readToken);
     Blocking.await(
         admin
-            .withDeadline(request.getDeadline())
+            .withGuard(request.createGuard())
             .addToken(token.hash, new Tokens.Token(name, token.scopes, token.expiryMillis)));
     return Reply.createJson(_ -> {});
   }
 
   private Reply revokeToken(Request request) {
     Blocking.await(
-        admin.withDeadline(request.getDeadline()).revokeToken(request.getPathString("name")));
+        admin.withGuard(request.createGuard()).revokeToken(request.getPathString("name")));
     return Reply.createJson(_ -> {});
   }
 

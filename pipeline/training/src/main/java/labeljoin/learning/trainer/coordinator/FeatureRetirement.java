@@ -17,8 +17,6 @@ import labeljoin.learning.model.Input;
 import labeljoin.learning.model.RetiredFeatures;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.VersionReader;
-import labeljoin.learning.trainer.protocol.TrainingProtocol;
-import labeljoin.learning.trainer.protocol.TrainingRound;
 
 /**
  * Has a retiring feature dropped once no model that serves, or is about to, reads it. Use it on the
@@ -39,14 +37,6 @@ final class FeatureRetirement {
     this.term = term;
     this.state = state;
     reader = new VersionReader(state, archive, term.getLoop());
-  }
-
-  /** Throws {@code CONFLICT} unless a round had {@code retiredIndexes} as they are now, or more. */
-  void requireTrainedWithoutRetired(List<Integer> retiredIndexes) {
-    if (!retiredIndexes.containsAll(TrainingRound.listRetiredFeatures(getSchema()))) {
-      throw TrainingProtocol.createConflict(
-          "a feature was retired after the candidate's round began");
-    }
   }
 
   /** {@code models} are the one that is effective now, and all that are known to follow it. */

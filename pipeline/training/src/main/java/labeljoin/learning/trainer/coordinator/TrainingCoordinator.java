@@ -25,6 +25,7 @@ import labeljoin.learning.serving.ModelPeriods;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.serving.ServingProtocol.VersionPage;
+import labeljoin.learning.trainer.coordinator.VersionPublisher.Conditions;
 import labeljoin.learning.trainer.protocol.CandidateList;
 import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Assignment;
@@ -72,8 +73,8 @@ public final class TrainingCoordinator implements ControllerModule {
    * itself.
    */
   @Override
-  public CompletableFuture<List<String>> declareDataLost() {
-    return Objects.requireNonNull(activeTerm).acceptDataLoss().thenApply(_ -> List.of());
+  public CompletableFuture<?> acceptDataLoss() {
+    return Objects.requireNonNull(activeTerm).acceptDataLoss();
   }
 
   private static final class ActiveTerm {
@@ -114,7 +115,14 @@ public final class TrainingCoordinator implements ControllerModule {
       report = Report.createEmpty(0, 0, 0);
       commands =
           new TrainingCommands(
-              term, assignment, versions, publisher, () -> report, this::publishState);
+              term,
+              stored,
+              assignment,
+              versions,
+              publisher,
+              thresholds,
+              () -> report,
+              this::publishState);
     }
 
     void start() {
@@ -211,8 +219,10 @@ public final class TrainingCoordinator implements ControllerModule {
         return CompletableFuture.completedFuture(newest);
       }
       requireAutomaticPublishing();
-      retirement.requireTrainedWithoutRetired(request.retiredFeatures());
-      return publisher.publish(request.candidate(), /* chosen= */ false);
+      return publisher.publish(
+          request.candidate(),
+          /* chosen= */ false,
+          Conditions.ofFeatures(index -> !request.retiredFeatures().contains(index)));
     }
 
     /** Returns the newest version if it is pinned, and is to follow the learner's tables now. */
@@ -239,7 +249,7 @@ public final class TrainingCoordinator implements ControllerModule {
         throw TrainingProtocol.createConflict(
             "version " + request.parentVersion() + " needs no tables now");
       }
-      return publisher.publish(request.candidate(), /* chosen= */ false);
+      return publisher.publish(request.candidate(), /* chosen= */ false, Conditions.NONE);
     }
 
     CompletableFuture<?> acceptDataLoss() {
@@ -266,6 +276,7 @@ public final class TrainingCoordinator implements ControllerModule {
         runInBackground(assignment.set(assignment.getLatest().withResumedCut(0)));
       }
       publisher.commitIfStaged();
+      commands.endAbandonedChoice();
       if (publisher.isIdle()) {
         thresholds.setMissingThreshold(versions.getSchedule().getNewest(), trainedCut);
       }
@@ -345,6 +356,9 @@ public final class TrainingCoordinator implements ControllerModule {
       }
       if (assignment.getLatest().pinned()) {
         throw TrainingProtocol.createConflict("a version is pinned");
+      }
+      if (commands.isChoosing()) {
+        throw TrainingProtocol.createConflict("a command is choosing the next version");
       }
     }
   }

@@ -10,12 +10,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
@@ -37,6 +40,7 @@ import labeljoin.learning.serving.ServingProtocol.PollReply;
 import labeljoin.learning.serving.ServingProtocol.StagedModel;
 import labeljoin.learning.trainer.protocol.TrainingProtocol;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
+import labeljoin.learning.trainer.protocol.TrainingRound;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +67,28 @@ final class VersionPublisher {
    */
   private static final int UNTHROTTLED_VERSION_COUNT = 64;
 
+  /**
+   * What must hold until a version is committed.
+   *
+   * @param mayRead whether the model may read the feature with an index
+   * @param onCommit runs in the task of the version's first write
+   */
+  record Conditions(CommandGuard guard, IntPredicate mayRead, Runnable onCommit) {
+    /** For the model of the newest version, which would go on serving anyway. */
+    static final Conditions NONE = ofFeatures(_ -> false);
+
+    static Conditions ofFeatures(IntPredicate mayRead) {
+      return new Conditions(CommandGuard.NONE, mayRead, () -> {});
+    }
+  }
+
   private static final class Publication {
     final Candidate candidate;
     final StagedModel staged;
     final long startMillis;
     final Set<String> loadedNodeIds = new HashSet<>();
     final CompletableFuture<PublishedVersion> result = new CompletableFuture<>();
+    Conditions conditions = Conditions.NONE;
     boolean chosen;
     boolean committing;
     boolean thresholdRequested;
@@ -92,6 +112,7 @@ final class VersionPublisher {
   private final NodeContext context;
   private @Nullable Publication pending;
   private long stagingCount;
+  private int suspensionCount;
 
   /** {@code getLostCut} returns the newest cut at the last {@code declare-data-lost}, or 0. */
   VersionPublisher(
@@ -111,13 +132,19 @@ final class VersionPublisher {
    *
    * @param chosen whether an operator waits for it, who is throttled only at twice the count
    */
-  CompletableFuture<PublishedVersion> publish(Candidate candidate, boolean chosen) {
+  CompletableFuture<PublishedVersion> publish(
+      Candidate candidate, boolean chosen, Conditions conditions) {
     if (pending != null && pending.candidate.equals(candidate)) {
+      if (chosen) {
+        pending.chosen = true;
+        pending.conditions = conditions;
+      }
       return pending.result;
     }
     if (pending != null && pending.committing) {
       throw ServiceException.unavailable("another version is being committed");
     }
+    checkConditions(conditions);
     validate(candidate);
     cancelStaging("another candidate replaced it");
     Publication publication =
@@ -126,6 +153,7 @@ final class VersionPublisher {
             chosen,
             new StagedModel(term.getEpoch(), ++stagingCount, candidate.files()),
             getMonotonicMillis());
+    publication.conditions = conditions;
     pending = publication;
     term.publish(ServingProtocol.STAGED_MODEL, publication.staged);
     return publication.result;
@@ -134,7 +162,8 @@ final class VersionPublisher {
   /** Like {@link #publish}. It asks for no other threshold, unless the policy changes. */
   CompletableFuture<PublishedVersion> publishWithThreshold(
       Candidate candidate, VersionThreshold threshold) {
-    CompletableFuture<PublishedVersion> result = publish(candidate, /* chosen= */ false);
+    CompletableFuture<PublishedVersion> result =
+        publish(candidate, /* chosen= */ false, Conditions.NONE);
     Objects.requireNonNull(pending).threshold = threshold;
     return result;
   }
@@ -242,6 +271,23 @@ final class VersionPublisher {
     return CompletableFuture.completedFuture(true);
   }
 
+  /**
+   * Runs {@code task} once no version is being committed, and commits none until its future has
+   * completed on the term's loop.
+   */
+  <T> CompletableFuture<T> suspendCommits(Supplier<CompletableFuture<T>> task) {
+    if (pending != null && pending.committing) {
+      return pending.result.thenComposeAsync(_ -> suspendCommits(task), term.getLoop());
+    }
+    suspensionCount++;
+    return ServiceException.captureFailure(task).whenComplete((_, _) -> suspensionCount--);
+  }
+
+  /** Returns whether an operator's version is staged or being committed. */
+  boolean hasChosenVersion() {
+    return pending != null && pending.chosen;
+  }
+
   boolean isIdle() {
     return pending == null;
   }
@@ -300,20 +346,34 @@ final class VersionPublisher {
 
   void commitIfStaged() {
     Publication publication = pending;
-    if (publication != null && !publication.committing) {
-      requestThreshold(publication);
+    if (publication == null || publication.committing) {
+      return;
     }
-    if (publication != null
-        && !publication.committing
+    try {
+      checkConditions(publication.conditions);
+    } catch (ServiceException refusal) {
+      pending = null;
+      publication.result.completeExceptionally(refusal);
+      return;
+    }
+    requestThreshold(publication);
+    if (suspensionCount == 0
         && ledger.knowsUsedNumbers()
         && !isThrottled(publication)
         && findStagingWaitReason(publication) == null) {
       publication.committing = true;
+      publication.conditions.onCommit().run();
       commit(
           publication,
           time -> createVersion(publication.candidate, publication.threshold, time),
           ModelSchedule.LEAD_MILLIS);
     }
+  }
+
+  private void checkConditions(Conditions conditions) {
+    conditions.guard().checkConditions(term);
+    TrainingRound.requireNoRetiredFeature(
+        Objects.requireNonNull(term.get(StateKeys.SCHEMA)), conditions.mayRead());
   }
 
   /** Returns what a slow staging waits for, or null. */

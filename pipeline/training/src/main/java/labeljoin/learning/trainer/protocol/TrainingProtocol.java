@@ -311,10 +311,36 @@ public final class TrainingProtocol {
    *
    * @param parentVersion the expected newest version, so that a repeated request has no effect
    * @param commandNumber that of the command's first step; a later command cancels the request
-   * @param deadline until this cluster time, a later pause or resume does not cancel a pin
+   * @param tokenHash see {@code CommandGuard}; release 0.4.0 neither sends nor checks it
    */
   public record PublishChosen(
-      int parentVersion, Candidate candidate, long commandNumber, long deadline) {}
+      int parentVersion,
+      Candidate candidate,
+      long commandNumber,
+      long deadline,
+      @Nullable String tokenHash) {}
+
+  /** What a command that chooses a model does to later rounds. The name is sent. */
+  public enum Effect {
+    PAUSE,
+    PIN,
+    UNPIN
+  }
+
+  /**
+   * Asks to commit {@code effect} together with a version of {@code candidate}.
+   *
+   * @param parentVersion the newest version when the choice began
+   * @param commandNumber that of {@link #BEGIN_CHOICE}; a later command cancels the request
+   * @param candidate null if {@code parentVersion} has the model
+   * @param featureIndexes those of the features that the model reads
+   */
+  public record Choice(
+      int parentVersion,
+      long commandNumber,
+      Effect effect,
+      @Nullable Candidate candidate,
+      List<Integer> featureIndexes) {}
 
   public record Pause(boolean rollback) {}
 
@@ -375,6 +401,21 @@ public final class TrainingProtocol {
   public static final Endpoint<Publish, PublishedVersion> PUBLISH =
       define("publish", Publish.class, PublishedVersion.class);
 
+  /**
+   * Cancels an earlier choice, and holds back the rounds' versions while the caller copies a
+   * model's files. It changes no setting. It replies once no version is being committed.
+   */
+  public static final Endpoint<Effect, NewestVersion> BEGIN_CHOICE =
+      define("begin-choice", Effect.class, NewestVersion.class);
+
+  public static final Endpoint<Choice, PublishedVersion> COMMIT_CHOICE =
+      define("commit-choice", Choice.class, PublishedVersion.class);
+
+  /** Sets a policy with a decline rate, and with the threshold of the newest version. */
+  public static final Endpoint<Policy, Empty> SET_RATE_POLICY =
+      define("set-rate-policy", Policy.class, Empty.class);
+
+  /** Until {@code upgrade finalize}, it follows a pause or pin in place of a choice. */
   public static final Endpoint<PublishChosen, PublishedVersion> PUBLISH_CHOSEN =
       define("publish-chosen", PublishChosen.class, PublishedVersion.class);
 

@@ -3,6 +3,7 @@ package labeljoin.learning.trainer.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
@@ -83,6 +84,16 @@ public record TrainingRound(
         .filter(index -> features.get(index).retired() || features.get(index).retiring())
         .boxed()
         .toList();
+  }
+
+  /** Throws {@code CONFLICT} if a model to be published may read a retired or retiring feature. */
+  public static void requireNoRetiredFeature(Schema schema, IntPredicate mayRead) {
+    for (int index : listRetiredFeatures(schema)) {
+      if (mayRead.test(index)) {
+        throw TrainingProtocol.createConflict(
+            "the model reads the retired feature " + schema.features().get(index).name());
+      }
+    }
   }
 
   /** Returns the schema as it was for this round, given a later one. */
