@@ -41,7 +41,7 @@ about one chunk of labels and repair data, so neither delays predictions for lon
 Twice a second each replica asks its peers for their inventories, and fetches what it still lacks one exchange later.
 
 A replica is **up to date** in a group if it holds everything that it ever acknowledged there. Only such answers count in a barrier.
-A replica that may have lost data is **suspect**: it acknowledges new appends, but is not up to date.
+A replica that may have lost data is **suspect**: it is not up to date, and since 0.4.1 acknowledges new appends only where it [cannot have forgotten a seal](../bugs/0.4.1/replica-4-empty-disk-forgets-seal.md).
 
 | Event | Detected by | The replica is up to date again after |
 |---|---|---|
@@ -79,7 +79,7 @@ have answered, and after 500 ms at the latest.
 | `FORMING` | All three members are up to date |
 | `ACCEPTING` | Each remaining member has another healthy group |
 | `CLOSING` | 1.5 s have passed, in which writers move |
-| `SEALING` | Two members durably refuse appends, and the cuts cover their lengths |
+| `SEALING` | Two members durably refuse appends, and the cuts cover their lengths. Since 0.4.1 the third member or every coordinator must have stored the seal too |
 | `RETIRED` | Every member has sealed it or was removed, and all its data is truncated. It is then deleted |
 
 A group is replaced when a member is draining or removed, or has been unreachable or unable to write for 20 s, provided that a

@@ -14,7 +14,9 @@ A barrier takes the answers of two members as a bound on what the group acknowle
 | A list of trusted groups on disk | Chosen. An empty disk lists none. A new group passes through the same refill before any writer uses it |
 
 A [reboot](reboots-fail-closed.md), unlike a restart, does wait for both peers. An older disk is detected by a position (file, salt, length) that peers remember. A plain counter would not do: a rolled-back node
-takes new appends at once, so its counter soon passes the remembered one.
+takes new appends before its refill, so its counter soon passes the remembered one.
+
+A suspect replica acknowledges appends only where it [cannot have forgotten a seal](../bugs/0.4.1/replica-4-empty-disk-forgets-seal.md).
 
 ## What the simulators found
 

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongUnaryOperator;
+import labeljoin.control.agent.PeerViewClient;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.ConfigParser;
@@ -207,7 +208,11 @@ public final class LogBenchmark implements Callable<Integer> {
           spec.id(),
           new Node(
               context,
-              LogNode.start(context, state, new LogLimits.Pacing(lingerMicros, commitMicros))));
+              LogNode.start(
+                  context,
+                  state,
+                  new PeerViewClient(context.getNetwork()),
+                  new LogLimits.Pacing(lingerMicros, commitMicros))));
     }
   }
 

@@ -50,6 +50,7 @@ final class FaultInjector {
   private long lastDamageMillis;
   private boolean healed;
   private @Nullable PermanentFault permanentFault;
+  private @Nullable StalePartition stalePartition;
 
   FaultInjector(SimulatedCluster cluster, List<Fault> faults, Consumer<String> trace) {
     this.cluster = cluster;
@@ -97,6 +98,17 @@ final class FaultInjector {
             scheduleReplacement(zone);
           }
         });
+  }
+
+  /**
+   * Begins a {@link StalePartition}. Call it before any other fault, and without a permanent one.
+   */
+  void startStalePartition() {
+    String zone = chooseMachine().getSpec().zone();
+    damagedZone = zone;
+    isDamagedZoneFixed = true;
+    stalePartition = new StalePartition(cluster, random, membership, trace, this::restart);
+    stalePartition.start(zone);
   }
 
   /** Begins a random permanent fault after {@code delayMillis}. Call it before any other fault. */
@@ -155,10 +167,15 @@ final class FaultInjector {
     if (permanentFault != null) {
       permanentFault.apply(simulator);
     }
+    if (stalePartition != null) {
+      stalePartition.blockLinks();
+    }
   }
 
   boolean areMembershipChangesDone() {
-    return membership.isSettled() && replacements.isSettled();
+    return membership.isSettled()
+        && replacements.isSettled()
+        && (stalePartition == null || stalePartition.isDone());
   }
 
   private void scheduleFault() {

@@ -52,6 +52,14 @@ final class MembershipChanges {
    * zone.
    */
   void removeNode(NodeSpec node) {
+    removeNode(node, () -> discardNode(node.id()));
+  }
+
+  /**
+   * Returns whether the removal has begun. The machine runs until {@code onRemoved} or a later task
+   * calls {@link #discardNode}.
+   */
+  boolean removeNode(NodeSpec node, Runnable onRemoved) {
     boolean hasSuccessor =
         simulator.getMachines().stream()
             .map(SimulatedMachine::getSpec)
@@ -61,19 +69,20 @@ final class MembershipChanges {
                         && !drainingIds.contains(other.id())
                         && other.zone().equals(node.zone())
                         && other.roles().containsAll(node.roles()));
-    if (hasSuccessor && !node.hasRole(Role.COORDINATOR) && drainingIds.add(node.id())) {
-      retry(
-          admin -> admin.drainNode(node.id()),
-          () -> isDraining(node.id()),
-          () ->
-              retry(
-                  admin -> admin.removeNode(node.id()),
-                  () -> isRemoved(node.id()),
-                  () -> {
-                    drainingIds.remove(node.id());
-                    cluster.removeMachine(node.id());
-                  }));
+    if (!hasSuccessor || node.hasRole(Role.COORDINATOR) || !drainingIds.add(node.id())) {
+      return false;
     }
+    retry(
+        admin -> admin.drainNode(node.id()),
+        () -> isDraining(node.id()),
+        () -> retry(admin -> admin.removeNode(node.id()), () -> isRemoved(node.id()), onRemoved));
+    return true;
+  }
+
+  /** Discards the machine of a removed node. */
+  void discardNode(String nodeId) {
+    drainingIds.remove(nodeId);
+    cluster.removeMachine(nodeId);
   }
 
   boolean isSettled() {

@@ -79,6 +79,9 @@ public final class Simulation {
   /** Seeds from this one on also erase cardholders, whose payments a second client sends. */
   public static final long FIRST_ERASURE_SEED = 6_000_000;
 
+  /** Seeds from this one on have a {@link StalePartition} in place of the replaced machines. */
+  public static final long FIRST_STALE_PARTITION_SEED = 7_000_000;
+
   private static final String AGGREGATES_YAML =
       """
       aggregates:
@@ -189,6 +192,8 @@ public final class Simulation {
     FaultInjector injector = new FaultInjector(cluster, faults, trace);
     if (hasPermanentFault) {
       injector.schedulePermanentFault(simulator.getRandom().nextLong(FAULT_MILLIS));
+    } else if (seed >= FIRST_STALE_PARTITION_SEED) {
+      injector.startStalePartition();
     } else if (seed >= FIRST_REPLACEMENT_SEED) {
       injector.scheduleReplacements();
     }
@@ -356,7 +361,9 @@ public final class Simulation {
         new AuditOptions(
             simulator.getCluster().config().clockSpeed(),
             toleranceMillis,
-            /* allowsStaleVersions= */ hasPermanentFault || !faults.isEmpty(),
+            /* allowsStaleVersions= */ hasPermanentFault
+                || seed >= FIRST_STALE_PARTITION_SEED
+                || !faults.isEmpty(),
             /* allowsOtherClients= */ readsOtherClients,
             /* checksCompleteness= */ false);
     AuditReport report =

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import labeljoin.testkit.PlantedBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,13 +30,25 @@ class PlantedBugTest {
     "REPEATED_TRAINING_ROUND, KILL, MANIFEST_COUNTS|REPRODUCIBLE_MODEL"
   })
   void detects(PlantedBug bug, String faultNames, String invariants) {
-    OptionalLong failingSeed = bug.call(() -> findFailingSeed(faultNames, invariants));
+    OptionalLong failingSeed = bug.call(() -> findFailingSeed(0, faultNames, invariants));
     assertThat(failingSeed).isPresent();
     assertThat(findFailure(failingSeed.orElseThrow(), faultNames)).isEmpty();
   }
 
-  private static OptionalLong findFailingSeed(String faultNames, String invariants) {
-    AtomicLong nextSeed = new AtomicLong();
+  @Test
+  void detectsALostSealInAStalePartition() {
+    OptionalLong failingSeed =
+        PlantedBug.IGNORE_LOST_SEAL.call(
+            () ->
+                findFailingSeed(
+                    Simulation.FIRST_STALE_PARTITION_SEED, "SLOW_DISK", "NO_LOST_|CUTS"));
+    assertThat(failingSeed).isPresent();
+    assertThat(findFailure(failingSeed.orElseThrow(), "SLOW_DISK")).isEmpty();
+  }
+
+  private static OptionalLong findFailingSeed(
+      long firstSeed, String faultNames, String invariants) {
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
     return LongStream.range(0, MAX_SEED_COUNT)
         .parallel()
         .map(index -> nextSeed.getAndIncrement())

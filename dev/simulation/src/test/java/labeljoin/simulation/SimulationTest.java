@@ -104,6 +104,19 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @Test
+  void keepsEveryInvariantWhileANodeWithoutItsStateReachesOnlyAStalePeer() {
+    assertThat(
+            LongStream.of(2, 5)
+                .parallel()
+                .mapToObj(
+                    index ->
+                        new Simulation(Simulation.FIRST_STALE_PARTITION_SEED + index, message -> {})
+                            .findFailure())
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
   /** A copy that was behind for longer than the retention once read a deleted attempt. */
   @Test
   void aScanForAggregatesSkipsRowsWhoseAttemptsAreDeleted() {

@@ -214,6 +214,7 @@ class StaleStateTest {
     cluster.callUntilAvailable(scorer -> command.apply(scorer).thenApply(_ -> true));
     simulator.getMachines().forEach(SimulatedMachine::losePower);
     staleIds.forEach(cluster::start);
+    staleIds.forEach(cluster::confirmDisk);
     simulator.runForMillis(5000);
   }
 

@@ -164,6 +164,7 @@ class WatermarkScenarioTest {
     nineNodes.getMachine(fastId).setWallOffsetMillis(HOUR_MILLIS);
     nodes.start(fastId);
     nodes.start(scorerIds.get(1));
+    scorerIds.subList(0, 2).forEach(nodes::confirmDisk);
     nineNodes.runForMillis(2000);
     LabelBatch batch =
         new LabelBatch("issuer", 0, List.of(), nineNodes.getEventTime() + 5 * HOUR_MILLIS);

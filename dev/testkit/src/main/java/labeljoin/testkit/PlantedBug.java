@@ -25,6 +25,11 @@ public enum PlantedBug {
       Map.of(
           "boolean isUpToDate(long groupId) {",
           "boolean isUpToDate(long groupId) { if (true) return true;")),
+  IGNORE_LOST_SEAL(
+      "pipeline/log/src/main/java/labeljoin/log/replica/SealGuard.java",
+      Map.of(
+          "boolean knowsSeal(long groupId) {",
+          "boolean knowsSeal(long groupId) { if (true) return true;")),
   STALE_CHECKPOINT_OWNER(
       "pipeline/join/src/main/java/labeljoin/join/coordinator/CoordinatorTerm.java",
       Map.of(

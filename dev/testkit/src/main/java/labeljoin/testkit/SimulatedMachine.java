@@ -71,6 +71,11 @@ public final class SimulatedMachine {
     }
   }
 
+  /** Forgets the later generations of other nodes, as an earlier identity directory has. */
+  public void forgetReplacements() {
+    generations.keySet().removeIf(nodeId -> !nodeId.equals(spec.id()));
+  }
+
   /** Returns whether the node refuses to start on this machine. */
   public boolean knowsOfOwnReplacement() {
     return getGeneration(spec.id()) > spec.generation();

@@ -147,6 +147,9 @@ public final class LogCoordinator implements LogCollector {
 
     private boolean recovering;
 
+    /** Whether every coordinator had stored {@link #groups} when the round's poll began. */
+    private boolean coordinatorsHaveGroups;
+
     /** Null if the joiners' reserve holds all that earlier terms have left untruncated. */
     private @Nullable InheritedCutReader inheritedCuts;
 
@@ -203,7 +206,13 @@ public final class LogCoordinator implements LogCollector {
       // The round's health lets a draining node be removed, so it must follow from committed
       // groups.
       return writeGroups(planned)
-          .thenCompose(_ -> pollScorers(createQuorumCheck()))
+          .thenCompose(
+              _ -> {
+                coordinatorsHaveGroups =
+                    term.getContext().getCluster().getInitialNodes(Role.COORDINATOR).stream()
+                        .allMatch(node -> term.hasStored(node.id(), StateKeys.REPLICA_GROUPS));
+                return pollScorers(createQuorumCheck());
+              })
           .thenCompose(
               replies ->
                   checkNewScorers().thenApply(_ -> createProposal(round, cutNumber, replies)));
@@ -285,7 +294,7 @@ public final class LogCoordinator implements LogCollector {
       int remainingPageCount = MAX_MAINTAINED_PAGE_COUNT;
       for (Group group : groups.groups()) {
         GroupProgress progress = getProgress(group);
-        progress.advanceBarriers(round, group, roundReplies);
+        progress.advanceBarriers(round, group, roundReplies, coordinatorsHaveGroups);
         remainingPageCount -=
             progress.advanceTruncation(checkpointedCut, getNowMillis(), limits, remainingPageCount);
         progress.putChangedOffsets(puts);

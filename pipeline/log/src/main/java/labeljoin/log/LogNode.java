@@ -4,6 +4,7 @@ import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.LogWriter;
+import labeljoin.core.log.PeerViewReader;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
@@ -36,15 +37,16 @@ public final class LogNode {
    * Starts the log. It blocks on the disk for one small file; the data is indexed in the
    * background.
    */
-  public static LogNode start(NodeContext context, ClusterState state) {
-    return start(context, state, context.getLimits().log().pacing());
+  public static LogNode start(NodeContext context, ClusterState state, PeerViewReader viewReader) {
+    return start(context, state, viewReader, context.getLimits().log().pacing());
   }
 
   /** Starts the log with another group commit policy, for measurements. */
-  public static LogNode start(NodeContext context, ClusterState state, LogLimits.Pacing pacing) {
+  public static LogNode start(
+      NodeContext context, ClusterState state, PeerViewReader viewReader, LogLimits.Pacing pacing) {
     LogLimits limits = context.getLimits().log().withPacing(pacing);
     EventLoop loop = context.createLoop(Loop.LOG);
-    Replica replica = new Replica(context, state, limits, loop);
+    Replica replica = new Replica(context, state, viewReader, limits, loop);
     ReplicatingWriter writer = new ReplicatingWriter(context, limits, loop, replica);
     replica.start(writer);
     loop.repeatMillis(

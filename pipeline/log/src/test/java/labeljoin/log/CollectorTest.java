@@ -203,7 +203,7 @@ class CollectorTest {
 
   /** c1 misses the retirement of its group, and a1 forgets it. */
   @Test
-  void coversWhatStaleWriterGetsAcknowledgedInRetiredGroup() {
+  void coversButDoesNotAcknowledgeWhatStaleWriterAppendsToRetiredGroup() {
     LogCluster cluster = LogCluster.startHealthy(8, "a1", "b1", "c1", "c2");
     cluster.simulator.waitUntil("c1 is writable", cluster.getWriter("c1")::isWritable, 1000);
     cluster.getMachine("c1").setPaused(true);
@@ -223,7 +223,8 @@ class CollectorTest {
     assertThat(refused.future).isNotDone();
 
     cluster.restartWiped("a1", "");
-    cluster.simulator.await(refused.future, 2000);
+    cluster.simulator.waitUntil("the call completes", refused.future::isDone, 5000);
+    assertThat(refused.isAcknowledged()).isFalse();
     cluster.uninformedIds.clear();
     cluster.simulator.getNetwork().setFilter((_, _, _, _) -> false);
     cluster.simulator.waitUntil("the call is in a cut", refused::isJoined, 5000);

@@ -183,6 +183,11 @@ final class FakeController implements ControllerTerm {
   }
 
   @Override
+  public boolean hasStored(String nodeId, StateKey<?> stateKey) {
+    return !cluster.coordinatorLags;
+  }
+
+  @Override
   public <T> void subscribe(StateKey<T> stateKey, Consumer<T> listener) {
     cluster.published.subscribe(stateKey, loop, listener);
   }

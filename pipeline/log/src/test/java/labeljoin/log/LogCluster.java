@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
@@ -19,8 +20,10 @@ import labeljoin.core.config.Role;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.LogWriter;
+import labeljoin.core.log.PeerViewReader;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.Segment;
+import labeljoin.core.runtime.EventLoop;
 import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
@@ -48,6 +51,9 @@ final class LogCluster {
 
   /** The scorers that the controller's state entries do not reach. */
   final Set<String> uninformedIds = new TreeSet<>();
+
+  /** Whether a coordinator has not stored the newest groups. */
+  boolean coordinatorLags;
 
   boolean joinPaused;
   boolean checkpointsPaused;
@@ -141,7 +147,30 @@ final class LogCluster {
     FakeClusterState state = new FakeClusterState();
     state.setValue(StateKeys.SCHEMA, process.getCluster().config().initialSchema());
     startCounts.merge(nodeId, 1L, Long::sum);
-    scorers.put(nodeId, new Scorer(process, state, LogNode.start(process, state)));
+    scorers.put(
+        nodeId,
+        new Scorer(
+            process,
+            state,
+            LogNode.start(process, state, (peerId, loop) -> readView(nodeId, peerId, loop))));
+  }
+
+  /** Answers as the agent of {@code peerId} would. */
+  private CompletableFuture<PeerViewReader.View> readView(
+      String nodeId, String peerId, EventLoop replyLoop) {
+    Scorer peer = scorers.get(peerId);
+    boolean isReachable =
+        getMachine(peerId).isResponsive()
+            && !simulator.getNetwork().isBlocked(nodeId, peerId)
+            && !simulator.getNetwork().isBlocked(peerId, nodeId);
+    return replyLoop.submit(
+        () -> {
+          if (!isReachable) {
+            throw ServiceException.unavailable(peerId + " is unreachable");
+          }
+          return new PeerViewReader.View(
+              (peer == null ? published : peer.state()).get(StateKeys.REPLICA_GROUPS), List.of());
+        });
   }
 
   /** Restarts a scorer without the files whose path starts with {@code pathPrefix}. */

@@ -9,6 +9,7 @@ import labeljoin.control.ClusterAgent;
 import labeljoin.control.Controller;
 import labeljoin.control.CutClient;
 import labeljoin.control.agent.MemberCheck;
+import labeljoin.control.agent.PeerViewClient;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
@@ -71,7 +72,7 @@ public record Node(
     JoinReader join = new SupervisedJoinReader(supervisor, JoinClient::new);
     NodeServices scorer = null;
     if (self.hasRole(Role.SCORER)) {
-      LogNode log = LogNode.start(context, state);
+      LogNode log = LogNode.start(context, state, new PeerViewClient(context.getNetwork()));
       supervisor.startRole(
           "shuffle", (role, roleState) -> ShuffleSource.start(role, roleState, log.getReader()));
       AggregateService aggregates =

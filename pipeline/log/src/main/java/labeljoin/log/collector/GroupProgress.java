@@ -117,8 +117,15 @@ public final class GroupProgress {
   /**
    * Opens a barrier if {@code replies}, which must be of this round, have a quorum, and closes the
    * covered ones.
+   *
+   * <p>A member that loses its seal could form a quorum with one that never had it. It asks a
+   * coordinator first, so two seals end a group only if the coordinators know of them.
+   *
+   * @param coordinatorsHaveGroup whether every coordinator had stored {@code group} when the round
+   *     began
    */
-  public void advanceBarriers(long round, Group group, Replies replies) {
+  public void advanceBarriers(
+      long round, Group group, Replies replies, boolean coordinatorsHaveGroup) {
     if (!group.state().needsBarrier()) {
       answeredRound = round;
       coveredRound = round;
@@ -131,7 +138,13 @@ public final class GroupProgress {
       if (barriers.size() == MAX_BARRIERS) {
         barriers.removeLast();
       }
-      boolean isSealed = sealed.size() >= Replies.QUORUM_SIZE;
+      long sealCount =
+          replies.listMemberReports(group).stream()
+              .filter(holder -> holder.report().sealed())
+              .count();
+      boolean isSealed =
+          sealed.size() >= Replies.QUORUM_SIZE
+              && (coordinatorsHaveGroup || sealCount == group.nodeIds().size());
       barriers.add(
           new Barrier(round, computeAcknowledgedBounds(isSealed ? sealed : upToDate), isSealed));
       answeredRound = round;

@@ -19,6 +19,10 @@ final class Peer {
 
   final String nodeId;
   boolean callPending;
+
+  /** Whether it has replied to this process. */
+  boolean hasAnswered;
+
   long lastCallMillis = Long.MIN_VALUE / 2;
 
   /** The time of the last reply, or at which this replica began to ask. */
@@ -70,6 +74,7 @@ final class Peer {
   }
 
   void recordReply(SyncReply reply, long nowMillis) {
+    hasAnswered = true;
     failureCount = 0;
     writable = reply.writable();
     trustedGroupIds = reply.trustedGroupIds();

@@ -36,6 +36,9 @@ final class PeerExchange {
     void onOlderDisk(String peerId);
 
     void onPeerUpdate();
+
+    /** Returns whether this replica acknowledges appends to its open groups. */
+    boolean acceptsAppends();
   }
 
   private static final long POSITION_SAVE_INTERVAL_MILLIS = 1000;
@@ -94,6 +97,11 @@ final class PeerExchange {
   boolean isAccepting(String nodeId) {
     Peer peer = peers.get(nodeId);
     return peer != null && peer.isAccepting();
+  }
+
+  boolean hasAnswered(String nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null && peer.hasAnswered;
   }
 
   /** Returns whether every peer answers, has indexed its files, and is not suspect. */
@@ -203,7 +211,7 @@ final class PeerExchange {
     ReplicaGroups groups = storage.catalog().getGroups();
     return new SyncReply(
         recovery.getIncarnation(),
-        storage.wal().isWritable(),
+        listener.acceptsAppends(),
         storage.scrubber().isRecovered(),
         peerPositions.get(senderId),
         groups.version() > request.groupsVersion() ? groups : null,

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>The disk lists the groups in which the replica is trusted, which spares a wiped node from
  * knowing which groups it used to be in. The runtime store lists those that were verified since the
  * machine has booted. In each group the replica is in one of four states, and acknowledges appends
- * in all of them:
+ * in all of them, as far as {@link SealGuard} allows:
  *
  * <pre>
  * state       entered by                        left for UP TO DATE after a copy from
@@ -121,6 +121,15 @@ final class RecoveryTracker {
         && stateStore.getSaved().trustedGroupIds().contains(groupId);
   }
 
+  boolean isTrusted(long groupId) {
+    return trustedGroupIds.contains(groupId);
+  }
+
+  /** Returns whether the group was verified since the machine has booted, on any disk. */
+  boolean isVerified(long groupId) {
+    return verifiedGroupIds.contains(groupId);
+  }
+
   boolean isUnverified(long groupId) {
     return trustedGroupIds.contains(groupId) && !verifiedGroupIds.contains(groupId);
   }
@@ -132,7 +141,9 @@ final class RecoveryTracker {
 
   private void markVerified(Set<Long> groupIds) {
     verifiedGroupIds.removeIf(catalog.getGroups()::isDeleted);
-    verifiedGroupIds.addAll(groupIds);
+    if (verifiedGroupIds.addAll(groupIds)) {
+      rollbackDetector.raiseGroupsVersion(catalog.getGroups().version());
+    }
     rollbackDetector.setVerifiedGroupIds(List.copyOf(verifiedGroupIds));
   }
 

@@ -10,6 +10,7 @@ import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogReader;
+import labeljoin.core.log.PeerViewReader;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.runtime.Endpoint;
@@ -46,6 +47,7 @@ public final class Replica implements ReplicaView {
   private final LocalStorage storage;
   private final RecoveryTracker recovery;
   private final PeerExchange exchange;
+  private final SealGuard sealGuard;
   private final Repairer repairer;
   private final StreamReader reader;
   private final PollResponder pollResponder;
@@ -60,7 +62,12 @@ public final class Replica implements ReplicaView {
    * #start}.
    */
   @SuppressWarnings("NullAway") // The listener and the callbacks are used only after start().
-  public Replica(NodeContext context, ClusterState clusterState, LogLimits limits, EventLoop loop) {
+  public Replica(
+      NodeContext context,
+      ClusterState clusterState,
+      PeerViewReader viewReader,
+      LogLimits limits,
+      EventLoop loop) {
     this.context = context;
     this.clusterState = clusterState;
     this.loop = loop;
@@ -95,7 +102,7 @@ public final class Replica implements ReplicaView {
             directory,
             new WriteAheadLog(context, limits, loop, directory, catalog::addChunk),
             scrubber);
-    RollbackDetector rollbackDetector = new RollbackDetector(context, loop, saved.diskGeneration());
+    RollbackDetector rollbackDetector = new RollbackDetector(context, loop, saved);
     storage.wal().setSyncListener(rollbackDetector::recordCommit);
     recovery = new RecoveryTracker(context, catalog, stateStore, rollbackDetector);
     exchange =
@@ -108,6 +115,17 @@ public final class Replica implements ReplicaView {
             recovery,
             rollbackDetector,
             new ExchangeListener());
+    sealGuard =
+        new SealGuard(
+            context,
+            clusterState,
+            loop,
+            viewReader,
+            catalog,
+            recovery,
+            rollbackDetector,
+            exchange::hasAnswered,
+            this::adoptGroups);
     repairer = new Repairer(context, limits, loop, storage, exchange);
     reader = new StreamReader(context, limits, loop, catalog, scrubber);
     waker = new CollectorWaker(clusterState, loop);
@@ -134,6 +152,7 @@ public final class Replica implements ReplicaView {
           storage.scrubber().start(exchange::canPeersRefill, exchange::checkOwnPosition);
           listener.onViewChange();
           exchange.sendDueRequests();
+          sealGuard.sendDueRequests();
         });
   }
 
@@ -155,6 +174,7 @@ public final class Replica implements ReplicaView {
       exchange.saveOwnPosition();
     }
     exchange.sendDueRequests();
+    sealGuard.sendDueRequests();
     waker.wakeIfIdle();
     reportHealth();
     storedBytes = storage.directory().getStoredBytes();
@@ -168,9 +188,11 @@ public final class Replica implements ReplicaView {
 
   @Override
   public boolean isAccepting(String nodeId) {
-    return nodeId.equals(context.getSelf().id())
-        ? storage.wal().isWritable()
-        : exchange.isAccepting(nodeId);
+    return nodeId.equals(context.getSelf().id()) ? acceptsAppends() : exchange.isAccepting(nodeId);
+  }
+
+  private boolean acceptsAppends() {
+    return storage.wal().isWritable() && sealGuard.knowsOwnSeals();
   }
 
   @Override
@@ -182,8 +204,9 @@ public final class Replica implements ReplicaView {
   public CompletableFuture<AppendReply> appendLocally(
       LogProtocol.AppendRequest request, StreamKind kind) {
     Chunk last = request.chunks().getLast();
-    if (getGroups().isSealed(last.groupId())) {
-      return CompletableFuture.failedFuture(createSealedFailure(last.groupId()));
+    ServiceException refusal = findRefusal(last.groupId());
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
     }
     List<Chunk> missing = new ArrayList<>(request.chunks());
     missing.removeIf(storage.catalog()::holdsChunk);
@@ -199,8 +222,9 @@ public final class Replica implements ReplicaView {
    * Checks the seal after the fsync, so that a sealed report includes all that was acknowledged.
    */
   private AppendReply acknowledgeStream(String streamId, long groupId) {
-    if (getGroups().isSealed(groupId)) {
-      throw createSealedFailure(groupId);
+    ServiceException refusal = findRefusal(groupId);
+    if (refusal != null) {
+      throw refusal;
     }
     waker.recordAppend();
     StreamIndex stream = storage.catalog().findStream(streamId);
@@ -216,8 +240,15 @@ public final class Replica implements ReplicaView {
             .toList());
   }
 
-  private static ServiceException createSealedFailure(long groupId) {
-    return ServiceException.unavailable("log group " + groupId + " is sealed");
+  /** Returns null if this replica may acknowledge appends to {@code groupId}. */
+  private @Nullable ServiceException findRefusal(long groupId) {
+    if (getGroups().isSealed(groupId)) {
+      return ServiceException.unavailable("log group " + groupId + " is sealed");
+    }
+    return sealGuard.knowsSeal(groupId)
+        ? null
+        : ServiceException.unavailable(
+            "this replica may have lost the seal of log group " + groupId);
   }
 
   private void serveEndpoints() {
@@ -240,6 +271,7 @@ public final class Replica implements ReplicaView {
         loop,
         (_, request) -> {
           waker.recordPoll();
+          sealGuard.recordPoll(request.groupsVersion(), stateStore.getSaved().groups().version());
           return CompletableFuture.completedFuture(pollResponder.handleRequest(request));
         });
     network.serve(LogProtocol.FETCH, loop, (_, request) -> reader.fetchChunks(request));
@@ -270,6 +302,7 @@ public final class Replica implements ReplicaView {
     if (groups.version() > getGroups().version()) {
       storage.catalog().setGroups(groups);
       exchange.updatePeers();
+      sealGuard.updateState();
       stateStore.save();
       listener.onViewChange();
       exchange.sendDueRequests();
@@ -336,6 +369,11 @@ public final class Replica implements ReplicaView {
     @Override
     public void onPeerUpdate() {
       listener.onViewChange();
+    }
+
+    @Override
+    public boolean acceptsAppends() {
+      return Replica.this.acceptsAppends();
     }
   }
 }

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  *   <li>The identity directory gets the position in the background. After a reboot, it exposes most
  *       older disks, but proves no disk current.
  * </ul>
+ *
+ * <p>The runtime store also has the version of the groups that {@link SealGuard} requires.
  */
 final class RollbackDetector {
   /**
@@ -34,8 +36,15 @@ final class RollbackDetector {
    *
    * @param positions a current disk reaches each of them; empty before the first commit
    * @param verifiedGroupIds the groups in which such a disk holds all that it has acknowledged
+   * @param groupsVersion groups of this version have every seal that the replica has reported since
+   *     the boot, and those of the verified groups; null if release 0.4.0 wrote the value
+   * @param groupsConfirmed whether such groups have every seal from before the boot too
    */
-  private record BootState(List<DiskPosition> positions, List<Long> verifiedGroupIds) {}
+  private record BootState(
+      List<DiskPosition> positions,
+      List<Long> verifiedGroupIds,
+      @Nullable Long groupsVersion,
+      boolean groupsConfirmed) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
   private static final String NAME = Replica.POSITION_NAME;
@@ -49,11 +58,13 @@ final class RollbackDetector {
   private final PositionFile<DiskPosition> file;
   private final List<DiskPosition> rememberedPositions;
 
-  // The commit loop uses these four too, under this object's lock.
+  // The commit loop uses these six too, under this object's lock.
   private List<DiskPosition> uncheckedPositions;
   private @Nullable DiskPosition newestPosition;
   private List<Long> verifiedGroupIds;
   private long generation;
+  private long groupsVersion;
+  private boolean groupsConfirmed;
 
   /** Whether no earlier process of this node has acknowledged a commit. */
   private final boolean startsWithoutCommit;
@@ -62,8 +73,8 @@ final class RollbackDetector {
   private boolean saving;
   private boolean failing;
 
-  /** Reads the file, which blocks on the disk. {@code generation} is that of the saved state. */
-  RollbackDetector(NodeContext context, EventLoop loop, long generation) {
+  /** Reads the file, which blocks on the disk. */
+  RollbackDetector(NodeContext context, EventLoop loop, StateStore.State saved) {
     this.clock = context.getClock();
     this.loop = loop;
     this.saveLoop = context.createLoop(Loop.LOG_POSITION);
@@ -73,13 +84,20 @@ final class RollbackDetector {
             context.getIdentityDisk(), NAME, ENVELOPE, DiskPosition.class, DiskPosition.ORDER);
     BootState stored =
         context.isFirstStart() ? null : runtimeStore.readValue(NAME, BootState.class);
-    BootState inherited = Objects.requireNonNullElse(stored, new BootState(List.of(), List.of()));
+    BootState inherited =
+        Objects.requireNonNullElse(
+            stored, new BootState(List.of(), List.of(), 0L, context.isFirstStart()));
     this.startsWithoutCommit =
         context.isFirstStart() || (stored != null && stored.positions().isEmpty());
     this.uncheckedPositions = inherited.positions();
     this.verifiedGroupIds = inherited.verifiedGroupIds();
     this.rememberedPositions = appendPosition(uncheckedPositions, file.getSaved());
-    this.generation = generation;
+    this.generation = saved.diskGeneration();
+    // A value without a version vouches for the groups of any disk that has a state file.
+    this.groupsVersion =
+        Objects.requireNonNullElse(
+            inherited.groupsVersion(), saved.trustedGroupIds().isEmpty() ? Long.MAX_VALUE : 0);
+    this.groupsConfirmed = inherited.groupsConfirmed();
     this.nextSaveMillis = clock.getMonotonicMillis();
   }
 
@@ -98,6 +116,28 @@ final class RollbackDetector {
       verifiedGroupIds = groupIds;
       writeBootState();
     }
+  }
+
+  synchronized long getGroupsVersion() {
+    return groupsVersion;
+  }
+
+  synchronized boolean areGroupsConfirmed() {
+    return groupsConfirmed;
+  }
+
+  synchronized void raiseGroupsVersion(long version) {
+    if (version > groupsVersion) {
+      groupsVersion = version;
+      writeBootState();
+    }
+  }
+
+  /** Records that a controller's groups are no newer than {@code version}. */
+  synchronized void confirmGroupsVersion(long version) {
+    groupsVersion = version;
+    groupsConfirmed = true;
+    writeBootState();
   }
 
   /**
@@ -141,7 +181,8 @@ final class RollbackDetector {
   private void writeBootState() {
     List<DiskPosition> positions = appendPosition(uncheckedPositions, newestPosition);
     if (!positions.isEmpty() || startsWithoutCommit) {
-      runtimeStore.writeValue(NAME, new BootState(positions, verifiedGroupIds));
+      runtimeStore.writeValue(
+          NAME, new BootState(positions, verifiedGroupIds, groupsVersion, groupsConfirmed));
     }
   }
 

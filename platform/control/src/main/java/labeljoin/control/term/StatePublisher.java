@@ -55,6 +55,7 @@ public final class StatePublisher {
   private final Map<String, Poll> polls = new LinkedHashMap<>();
   private final Map<Role, Version> urgentVersions = new EnumMap<>(Role.class);
   private final Map<String, Long> expeditedUntilTicks = new HashMap<>();
+  private final Map<String, Version> storedVersionsByNode = new HashMap<>();
   private Set<String> rememberingPeerIds = Set.of();
   private long tickCount;
   private Version version;
@@ -83,6 +84,9 @@ public final class StatePublisher {
    * Returns the state entries that the heartbeat's sender lacks, once there are any or time is up.
    */
   public CompletableFuture<Update> awaitUpdate(String nodeId, Heartbeat heartbeat) {
+    if (heartbeat.stored()) {
+      storedVersionsByNode.put(nodeId, heartbeat.version());
+    }
     if (!heartbeat.hold()) {
       // A searching agent shows a health value of its own, which this reply replaces.
       return CompletableFuture.completedFuture(createUpdate(heartbeat, true));
@@ -134,6 +138,15 @@ public final class StatePublisher {
   <T> @Nullable T get(StateKey<T> stateKey) {
     Publication publication = publications.get(stateKey.name());
     return publication == null ? null : stateKey.type().cast(publication.value());
+  }
+
+  boolean hasStored(String nodeId, StateKey<?> stateKey) {
+    Publication publication = publications.get(stateKey.name());
+    return publication != null
+        && !publication
+            .encoded()
+            .version()
+            .isAfter(storedVersionsByNode.getOrDefault(nodeId, Version.NONE));
   }
 
   <T> void subscribe(StateKey<T> stateKey, Consumer<T> listener) {

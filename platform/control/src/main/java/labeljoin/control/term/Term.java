@@ -165,6 +165,11 @@ public final class Term implements ControllerTerm {
   }
 
   @Override
+  public boolean hasStored(String nodeId, StateKey<?> stateKey) {
+    return publisher.hasStored(nodeId, stateKey);
+  }
+
+  @Override
   public <T> void subscribe(StateKey<T> stateKey, Consumer<T> listener) {
     publisher.subscribe(stateKey, listener);
   }

@@ -59,6 +59,14 @@ public interface ControllerTerm {
    */
   <T> @Nullable T get(StateKey<T> stateKey);
 
+  /**
+   * Returns whether {@code nodeId} has reported that this term's newest value of the durable {@code
+   * stateKey} is on its disk.
+   */
+  default boolean hasStored(String nodeId, StateKey<?> stateKey) {
+    return false;
+  }
+
   /** Calls {@code listener} with the current value, if any, and with each later one. */
   <T> void subscribe(StateKey<T> stateKey, Consumer<T> listener);
 

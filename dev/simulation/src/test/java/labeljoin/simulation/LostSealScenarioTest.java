@@ -1,0 +1,103 @@
+package labeljoin.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import labeljoin.control.admin.AdminService;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.Role;
+import labeljoin.core.log.ReplicaGroups;
+import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.Simulator;
+import labeljoin.workload.api.ScoreRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Of three nodes with every role, n1 reboots or loses its state, and then reaches only n3. */
+class LostSealScenarioTest {
+  private final Scenario scenario = new Scenario(1, 3);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final Simulator simulator = scenario.simulator;
+  private final SimulatedMachine machine = simulator.getMachine("n1");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scoresAfterARebootWithoutAController(boolean rebootsPeer) {
+    simulator.getMachine("n2").losePower();
+    for (String nodeId : rebootsPeer ? List.of("n1", "n3") : List.of("n1")) {
+      simulator.getMachine(nodeId).losePower();
+      cluster.start(nodeId);
+    }
+
+    assertThat(tryScore()).isTrue();
+  }
+
+  /** To n1 and n3, a snapshot of n1 from before the seal would look like that reboot. */
+  @Test
+  void retiresNoGroupWhoseSealAnIsolatedCoordinatorHasMissed() {
+    new MembershipChanges(cluster).addNode("c", Role.SCORER);
+    simulator.getNetwork().isolate("n3");
+
+    simulator.runForMillis(20_000);
+    assertThat(getFirstGroup().state()).isEqualTo(ReplicaGroups.State.SEALING);
+
+    simulator.getNetwork().heal();
+    simulator.waitUntil(
+        "group 0 is deleted", () -> getFirstGroup() == null, Scenario.TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void aReinstalledNodeFormsNoQuorumWithAReplacedMachine() {
+    assertNoQuorumWithReplacedMachine(new SimulatedMachine.Snapshot(Map.of(), Map.of()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "replica-10: both machines have the state that a reboot beside a lost zone leaves",
+      withExceptions = AssertionError.class)
+  void aSnapshotFormsNoQuorumWithAReplacedMachine() {
+    assertNoQuorumWithReplacedMachine(machine.takeSnapshot());
+  }
+
+  private void assertNoQuorumWithReplacedMachine(SimulatedMachine.Snapshot snapshot) {
+    SimulatedMachine previous = simulator.getMachine("n3");
+    simulator.getNetwork().isolate("n3");
+    cluster.setAvoidedMachines(List.of(previous));
+    simulator.runForMillis(5000);
+    NodeSpec replacement = previous.getSpec().createReplacement("new", 7000);
+    cluster.callUntilAvailable(
+        scorer -> scorer.admin().replaceNode(new AdminService.Replacement("n3", "new", 7000)));
+    simulator.replaceMachine(replacement);
+    cluster.start("n3");
+    scenario.waitUntilReplicated();
+
+    machine.restoreSnapshot(snapshot);
+    machine.forgetReplacements();
+    simulator.getNetwork().heal();
+    for (String address : List.of("n1", previous.getAddress())) {
+      for (String otherId : List.of("n2", "n3")) {
+        simulator.getNetwork().block(address, otherId);
+        simulator.getNetwork().block(otherId, address);
+      }
+    }
+    cluster.start("n1");
+
+    assertThat(tryScore()).isFalse();
+  }
+
+  /** Returns whether n1 acknowledges a score, some seconds after its start. */
+  private boolean tryScore() {
+    simulator.runForMillis(10_000);
+    ScoreRequest request = new ScoreRequest("probe", simulator.getEventTime(), "m0", Map.of(), 0);
+    return simulator.await(
+        cluster.score("n1", request, 5000).handle((_, failure) -> failure == null), 6000);
+  }
+
+  private ReplicaGroups.Group getFirstGroup() {
+    return cluster.getNode("n2").state().get(StateKeys.REPLICA_GROUPS).findGroup(0);
+  }
+}
