@@ -32,7 +32,8 @@ Read in ZooKeeper 3.9.6's source:
 
 | Behaviour | Consequence | Answer |
 |---|---|---|
-| A checksum failure in the last record stops the start | Discarding the database on any load failure would lose the cluster when a power loss tears two logs | Truncate a bad record that has no valid one after it |
+| A checksum failure in the last record stops the start | Discarding the database on any load failure would lose the cluster when a power loss tears two logs | Truncate at a bad record unless a [later fsync](../bugs/0.4.1/replica-2-torn-group-commit-counts-as-damage.md) follows it |
+| An append rewrites the block of the last committed records | A power loss can destroy them on every server | [Pad each fsync](../bugs/0.4.1/replica-1-destroyed-block-of-zookeeper-log.md) to the end of its block |
 | A record without its end marker counts as the end of that file, and replay goes on with the next | A silent gap | Verify every record, and the continuity of zxids after the snapshot |
 | The first snapshot and the periodic ones are not synced, nor is the directory after an epoch file's rename | After an early power loss no server might have a snapshot | Sync them at start and before each purge; sync the directory |
 | Epoch files have no checksum | A raised `acceptedEpoch` makes the server refuse every leader | Keep a checksummed upper bound beside it |
@@ -40,7 +41,7 @@ Read in ZooKeeper 3.9.6's source:
 The data tree's digest could detect gaps too. It was not used, since a false alarm on two servers at once would discard a majority.
 A damaged database is moved aside, not deleted, for the same reason.
 
-The tests use real servers and torn bytes, but no real power loss.
+The tests use real servers and torn bytes. The scenario `power-loss` drops the unsynced writes of real ext4 volumes, and tears none.
 
 ## Full disks
 

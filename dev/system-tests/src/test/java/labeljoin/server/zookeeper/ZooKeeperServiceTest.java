@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,9 @@ import labeljoin.core.runtime.MetadataStore;
 import labeljoin.server.peer.PeerNetwork;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.txn.ErrorTxn;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -37,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ZooKeeperServiceTest {
   private static final int ABSENT = MetadataStore.ABSENT_VERSION;
@@ -590,6 +595,45 @@ class ZooKeeperServiceTest {
     ensemble.startServers(1, 2);
 
     assertThat(ensemble.readValues(2)).containsOnlyKeys("first", "second");
+  }
+
+  /** Release 0.4.0 took such a log for a damaged one, and waited for a quorum without it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFromTornGroupCommitsOfAnEarlierRelease(boolean losesDisk) throws Exception {
+    ensemble.writeValue(1, "second", "2");
+    ensemble.stopServers(0, 1, 2);
+    ensemble.rebootMachines(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      appendTornCommit(findNewestLog(index));
+    }
+    if (losesDisk) {
+      deleteTree(ensemble.getDataDirectory(0));
+    }
+
+    ensemble.startServers(0, 1, 2);
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(ensemble.readValues(index)).containsOnlyKeys("first", "second");
+    }
+  }
+
+  /** Appends two records without trailers, of which only the second is stored. */
+  private void appendTornCommit(Path log) throws IOException {
+    Path scratch = Files.createTempDirectory(directory, "log");
+    try (FileTxnLog writer = new FileTxnLog(scratch.toFile())) {
+      writer.append(
+          new Request(new TxnHeader(0, 0, 1, 0, ZooDefs.OpCode.error), new ErrorTxn(0), null));
+    }
+    byte[] written = readWithoutPreallocation(scratch.resolve("log.1"));
+    byte[] record = Arrays.copyOfRange(written, 16, written.length);
+    overwriteBytes(log, readWithoutPreallocation(log).length + record.length, record);
+  }
+
+  private static byte[] readWithoutPreallocation(Path log) throws IOException {
+    byte[] content = Files.readAllBytes(log);
+    return Arrays.copyOf(
+        content, new String(content, StandardCharsets.ISO_8859_1).lastIndexOf('B') + 1);
   }
 
   /** Asserts that the servers refuse every read for longer than a start and an election take. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class DatabaseDirectory {
   private static final long MIN_FREE_BYTES = 4 << 20;
 
   private static final String FIRST_START_FILE = "initialize";
+  private static final String TRUNCATED_DIRECTORY = "truncated";
   private static final String EPOCH_BOUND_FILE = "acceptedEpochBound";
   private static final Envelope EPOCH_BOUND_ENVELOPE = new Envelope("LJZE", 1);
 
@@ -102,7 +104,12 @@ final class DatabaseDirectory {
   Contents verifyDatabase() throws IOException {
     checkFreeSpace();
     syncAndEvictFiles();
-    TransactionLogCheck logs = new TransactionLogCheck(listLogs());
+    TransactionLogCheck logs = new TransactionLogCheck(listLogs(), this::truncateLog);
+    logs.truncateAtGap(
+        listFiles(database).stream()
+            .mapToLong(file -> Util.getZxidFromName(file.getFileName().toString(), "snapshot"))
+            .max()
+            .orElse(-1));
     Contents expected = new Contents(logs.getLastZxid(), readEpochs());
     long zxid;
     try {
@@ -123,6 +130,39 @@ final class DatabaseDirectory {
     // Loading does not sync the first snapshot, without which no log is usable.
     syncAndEvictFiles();
     return new Contents(zxid, readEpochs());
+  }
+
+  /**
+   * Replaces {@code log} by its first {@code validBytes}, since a truncation in place would write a
+   * block that has synced records. The original stays until {@link #deleteTruncatedLogs}.
+   */
+  void truncateLog(Path log, int validBytes) throws IOException {
+    LOG.warn("truncating the torn end of {} at byte {}", log, validBytes);
+    byte[] content = readFile(log);
+    Path originals = Files.createDirectories(root.resolve(TRUNCATED_DIRECTORY));
+    Files.write(getTemporaryFile(), content);
+    installTemporaryFile(originals.resolve(log.getFileName()));
+    if (validBytes <= TransactionLogCheck.FILE_HEADER_BYTES) {
+      Files.delete(log);
+      syncDirectory();
+    } else {
+      Files.write(getTemporaryFile(), Arrays.copyOf(content, validBytes));
+      installTemporaryFile(log);
+    }
+  }
+
+  /** Call it once the server has a quorum's history. */
+  void deleteTruncatedLogs() throws IOException {
+    for (Path file : listFiles(root.resolve(TRUNCATED_DIRECTORY))) {
+      Files.delete(file);
+    }
+  }
+
+  void syncLogs() throws IOException {
+    for (Path log : listLogs()) {
+      syncPath(log);
+    }
+    syncDirectory();
   }
 
   /** Throws {@link UnreadableFileException} for a failed read, and not for a failed open. */

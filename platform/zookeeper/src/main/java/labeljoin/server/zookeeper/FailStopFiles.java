@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>ZooKeeper itself continues after a failed append and writes behind the partial record, which
  * makes the whole log unusable, and it exits the JVM after a failed snapshot. Here a failure leaves
- * at most a torn last record, as a crash does, and the server is restarted as after one.
+ * at most a torn last commit, as a crash does, and the server is restarted as after one.
+ *
+ * <p>Each record gets a {@link RecordTrailer}, and each commit is in one file.
  */
 final class FailStopFiles extends FileTxnSnapLog {
   /** A write to one of the server's files. */
@@ -32,7 +34,19 @@ final class FailStopFiles extends FileTxnSnapLog {
   private final Runnable onFailure;
   private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
   private final Object snapshotLock = new Object();
-  private volatile long appendedZxid;
+
+  /** Guards the fields below. A follower appends on two threads. */
+  private final Object logLock = new Object();
+
+  private long appendedZxid;
+
+  /** The newest record. It is written once it is known whether it ends its commit. */
+  private @Nullable Request pendingRequest;
+
+  /** Where the next record begins, and its commit. Both are 0 before a file's header. */
+  private long recordOffset;
+
+  private long commitOffset;
 
   /** {@code onLogged} gets the last zxid of each fsync before it is acknowledged. */
   FailStopFiles(DatabaseDirectory directory, LongConsumer onLogged, Runnable onFailure)
@@ -68,30 +82,81 @@ final class FailStopFiles extends FileTxnSnapLog {
 
   @Override
   public boolean append(Request request) throws IOException {
-    boolean[] appended = new boolean[1];
-    runWrite(() -> appended[0] = super.append(request));
-    if (appended[0]) {
-      appendedZxid = request.getHdr().getZxid();
+    synchronized (logLock) {
+      boolean isTransaction = request.getHdr() != null;
+      runWrite(
+          () -> {
+            if (isTransaction) {
+              writePendingRecord(/* endsCommit= */ false);
+              pendingRequest = request;
+              appendedZxid = request.getHdr().getZxid();
+            }
+          });
+      return isTransaction;
     }
-    return appended[0];
+  }
+
+  private void writePendingRecord(boolean endsCommit) throws IOException {
+    if (pendingRequest != null) {
+      long offset = Math.max(recordOffset, TransactionLogCheck.FILE_HEADER_BYTES);
+      Request extended =
+          RecordTrailer.extendRequest(pendingRequest, offset, commitOffset, endsCommit);
+      super.append(extended);
+      recordOffset =
+          offset + TransactionLogCheck.getRecordBytes(extended.getSerializeData().length);
+      pendingRequest = null;
+    }
+  }
+
+  /** ZooKeeper does not sync the directory entry of a new log. */
+  private void syncCommit() throws IOException {
+    if (pendingRequest != null) {
+      writePendingRecord(/* endsCommit= */ true);
+      super.commit();
+      if (commitOffset == 0) {
+        directory.syncDirectory();
+      }
+      commitOffset = recordOffset;
+    }
+  }
+
+  /** Syncs the current log, and then runs {@code write}, after which a new one begins. */
+  private void finishLog(Write write) throws IOException {
+    synchronized (logLock) {
+      runWrite(
+          () -> {
+            syncCommit();
+            write.run();
+            recordOffset = 0;
+            commitOffset = 0;
+          });
+    }
   }
 
   @Override
   public void commit() throws IOException {
-    long zxid = appendedZxid;
-    runWrite(super::commit);
+    long zxid;
+    synchronized (logLock) {
+      zxid = appendedZxid;
+      runWrite(this::syncCommit);
+    }
     onLogged.accept(zxid);
   }
 
   @Override
   public void rollLog() throws IOException {
-    runWrite(super::rollLog);
+    finishLog(super::rollLog);
   }
 
   @Override
   public boolean truncateLog(long zxid) {
     boolean[] truncated = new boolean[1];
-    runWriteWithoutExit(() -> truncated[0] = super.truncateLog(zxid));
+    runWriteWithoutExit(
+        () -> {
+          // This calls close(). ZooKeeper does not sync the truncation.
+          truncated[0] = super.truncateLog(zxid);
+          directory.syncLogs();
+        });
     return truncated[0];
   }
 
@@ -118,7 +183,7 @@ final class FailStopFiles extends FileTxnSnapLog {
   public void close() throws IOException {
     synchronized (snapshotLock) {
       if (failure.get() == null) {
-        runWrite(super::close);
+        finishLog(super::close);
       }
     }
   }

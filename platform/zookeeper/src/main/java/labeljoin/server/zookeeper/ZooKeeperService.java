@@ -206,7 +206,7 @@ public final class ZooKeeperService implements AutoCloseable {
       return null;
     }
     do {
-      purgeFiles();
+      purgeFiles(startedPeer);
     } while (!startedPeer.awaitEnd(PURGE_INTERVAL));
     peer.set(null);
     startedPeer.stopServer();
@@ -400,9 +400,12 @@ public final class ZooKeeperService implements AutoCloseable {
     return newPeer;
   }
 
-  private void purgeFiles() {
+  private void purgeFiles(GatedQuorumPeer runningPeer) {
     try {
       directory.purgeFiles();
+      if (runningPeer.getStatus().serving()) {
+        directory.deleteTruncatedLogs();
+      }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot purge ZooKeeper's old files: {}", e.toString());
     }

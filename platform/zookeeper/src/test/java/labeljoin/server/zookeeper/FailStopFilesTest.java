@@ -55,7 +55,9 @@ class FailStopFilesTest {
   void reportsAFailedAppendAndRefusesItsCommit() throws IOException {
     Files.createDirectory(root.resolve("version-2/log.1"));
 
-    assertThatThrownBy(() -> files.append(createRequest(1))).isInstanceOf(IOException.class);
+    // A record is written by the next append or commit.
+    files.append(createRequest(1));
+    assertThatThrownBy(() -> files.append(createRequest(2))).isInstanceOf(IOException.class);
 
     assertThatThrownBy(files::commit).hasRootCause(files.getFailure());
     assertThat(failureCount).hasValue(1);

@@ -38,7 +38,7 @@ class TransactionLogCheckTest {
     for (int length = 0; length <= content.length; length++) {
       Files.write(log, Arrays.copyOf(content, length));
 
-      new TransactionLogCheck(List.of(log)).checkContinuity(0);
+      checkLogs(List.of(log)).checkContinuity(0);
 
       int recordCount = Math.max(0, length - 16) / recordBytes;
       try (FileTxnLog reader = new FileTxnLog(directory.toFile())) {
@@ -52,24 +52,30 @@ class TransactionLogCheckTest {
   @Test
   void refusesDamageToAnyRecordOfAnOlderLog() throws IOException {
     List<Path> logs = List.of(writeLog(EPOCH + 1, EPOCH + 2), writeLog(2 * EPOCH + 1));
-    new TransactionLogCheck(logs).checkContinuity(0);
+    checkLogs(logs).checkContinuity(0);
     byte[] content = Files.readAllBytes(logs.getFirst());
     for (int offset = 16; offset < content.length; offset++) {
       byte[] damaged = content.clone();
       damaged[offset] ^= 4;
       Files.write(logs.getFirst(), damaged);
 
-      assertThatThrownBy(() -> new TransactionLogCheck(logs)).hasMessageContaining("is damaged");
+      assertThatThrownBy(() -> checkLogs(logs)).hasMessageContaining("is damaged");
     }
   }
 
   @Test
   void refusesAGapUnlessTheSnapshotCoversIt() throws IOException {
     TransactionLogCheck check =
-        new TransactionLogCheck(List.of(writeLog(EPOCH + 1), writeLog(EPOCH + 5, EPOCH + 6)));
+        checkLogs(List.of(writeLog(EPOCH + 1), writeLog(EPOCH + 5, EPOCH + 6)));
 
     check.checkContinuity(EPOCH + 4);
     assertThatThrownBy(() -> check.checkContinuity(EPOCH + 3)).hasMessageContaining("are missing");
+  }
+
+  private TransactionLogCheck checkLogs(List<Path> logs) throws IOException {
+    DatabaseDirectory database = new DatabaseDirectory(directory.resolve("database"));
+    database.createDirectory(false);
+    return new TransactionLogCheck(logs, database::truncateLog);
   }
 
   /** Writes one log file, without its preallocated zeros. */
