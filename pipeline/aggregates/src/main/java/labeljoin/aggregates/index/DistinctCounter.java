@@ -1,6 +1,5 @@
 package labeljoin.aggregates.index;
 
-import com.dynatrace.hash4j.distinctcount.MartingaleEstimator;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts distinct hashes of 48 bits: exactly while there are few, and then with a sketch. */
 final class DistinctCounter {
-  /** Above this, a request's own value is under 0.4% of the count, and is not subtracted. */
+  /** Above this, a request's own value is under 0.4% of the count, and is taken for unique. */
   private static final int MAX_EXACT_COUNT = 256;
 
   /** The standard error is 0.86%, so the promised 5% is almost six of them. */
@@ -32,8 +31,8 @@ final class DistinctCounter {
   private int exactCount;
   private @Nullable UltraLogLog sketch;
 
-  /** Follows the sketch in constant time. Null until the first count after a merge. */
-  private @Nullable MartingaleEstimator estimator;
+  /** Null until the first count of a new or merged sketch. */
+  private @Nullable SketchEstimator estimator;
 
   /** Forgets all hashes, and prepares for about {@code expectedCount}. */
   void clear(long expectedCount) {
@@ -54,8 +53,11 @@ final class DistinctCounter {
   }
 
   private void addHash(long hash, long multiplicity) {
-    if (slotCount == 0) {
-      getSketch().add(HashCommon.murmurHash3(hash), estimator);
+    if (slotCount == 0 && estimator != null) {
+      estimator.addHash(HashCommon.murmurHash3(hash));
+      return;
+    } else if (slotCount == 0) {
+      getSketch().add(HashCommon.murmurHash3(hash));
       return;
     }
     int slot = findSlot(hash);
@@ -92,15 +94,30 @@ final class DistinctCounter {
           : exactCount;
     }
     if (estimator == null) {
-      estimator =
-          new MartingaleEstimator(
-              getSketch().getDistinctCountEstimate(), getSketch().getStateChangeProbability());
+      estimator = new SketchEstimator(getSketch());
     }
-    return Math.round(estimator.getDistinctCountEstimate());
+    return estimator.getCount() - (ownHash == Series.MISSING ? 0 : 1);
+  }
+
+  /**
+   * Returns what {@link #countOthers} will once {@code ownHash} has been added, so that a request
+   * and its retry agree. A sketch cannot leave a hash out, so it gets this one now.
+   */
+  long countOthersBeforeAdding(long ownHash) {
+    if (slotCount > 0
+        && (ownHash == Series.MISSING
+            || exactCount < MAX_EXACT_COUNT
+            || slots[findSlot(ownHash)] != 0)) {
+      return exactCount;
+    }
+    addHash(ownHash);
+    return countOthers(ownHash);
   }
 
   int getByteCount() {
-    return 64 + Long.BYTES * slots.length + (sketch == null ? 0 : 64 + (1 << PRECISION));
+    return 64
+        + Long.BYTES * slots.length
+        + (sketch == null ? 0 : 64 + SketchEstimator.BYTE_COUNT + (1 << PRECISION));
   }
 
   private int findSlot(long hash) {
@@ -128,7 +145,7 @@ final class DistinctCounter {
       return;
     }
     sketch = sketch == null ? UltraLogLog.create(PRECISION) : sketch.reset();
-    estimator = new MartingaleEstimator();
+    estimator = null;
     int oldSlotCount = slotCount;
     slotCount = 0;
     addSlots(slots, oldSlotCount);

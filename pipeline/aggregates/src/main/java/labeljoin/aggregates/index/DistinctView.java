@@ -49,11 +49,7 @@ final class DistinctView {
     return time > fromTime && time <= toTime;
   }
 
-  /** Returns whether it may stand for the window that ends at {@code time}. */
-  boolean suitsRequest(long time, long slackMillis) {
-    return suitsRequest(fromTime, toTime, time, slackMillis);
-  }
-
+  /** Returns whether a snapshot may stand for the window that ends at {@code time}. */
   private boolean suitsRequest(long viewFromTime, long viewToTime, long time, long slackMillis) {
     long maxFromTime = time - output.windowMillis();
     return viewFromTime <= maxFromTime

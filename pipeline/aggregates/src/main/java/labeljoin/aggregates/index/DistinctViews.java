@@ -67,7 +67,8 @@ final class DistinctViews {
   long countDistinct(
       SeriesTree tree, Query query, Rows ownRows, int outputIndex, Series.Output output) {
     long time = query.getTime();
-    DistinctView view = findView(outputIndex, time);
+    long fromTime = getFromTime(tree, output, time);
+    DistinctView view = findView(outputIndex, fromTime, time);
     if (view == null) {
       for (DistinctView other = firstViews[outputIndex]; other != null; other = other.next) {
         long count = other.findRecordedCount(time, slackMillis);
@@ -75,35 +76,51 @@ final class DistinctViews {
           return count;
         }
       }
-      view = resetView(outputIndex, output, time);
+      view = resetView(outputIndex, output, fromTime, time);
     }
     view.idleCount = 0;
     if (time > view.toTime && tree.getMaxTime() > view.toTime) {
       // If a read fails, the view suits no request.
-      long fromTime = view.fromTime;
       view.fromTime = Long.MIN_VALUE;
       addValues(tree, tree.getRoot(), output.column(), view.toTime, time, view.counter);
       view.fromTime = fromTime;
     }
     view.toTime = Math.max(view.toTime, time);
     long ownHash = Series.MISSING;
+    boolean isStored = false;
     for (int own = 0; own < ownRows.getCount(); own++) {
+      isStored |= query.isOwnPrediction(ownRows, own);
       if (query.isOwnPrediction(ownRows, own) && view.containsTime(ownRows.getTime(own))) {
         ownHash = ownRows.getValue(own, output.column());
       }
     }
-    long count = view.counter.countOthers(ownHash);
+    long count =
+        isStored
+            ? view.counter.countOthers(ownHash)
+            : view.counter.countOthersBeforeAdding(query.ownRow.getValue(0, output.column()));
     view.recordCount(count, slackMillis);
     tree.hasGrown |= view.checkGrowth();
     return count;
   }
 
+  /**
+   * Returns the start of the request's window, rounded down within its tolerance. It is the same on
+   * every copy, and differs by key, so that the keys do not all rebuild their views at once.
+   */
+  private static long getFromTime(SeriesTree tree, Series.Output output, long time) {
+    long stepMillis = Math.max(1, output.windowMillis() / Series.WINDOW_SLACK_DIVISOR);
+    long fromTime = time - output.windowMillis();
+    return fromTime - Math.floorMod(fromTime + tree.key.low() % stepMillis, stepMillis);
+  }
+
   /** Returns the latest view that suits the request. */
-  private @Nullable DistinctView findView(int outputIndex, long time) {
+  private @Nullable DistinctView findView(int outputIndex, long fromTime, long time) {
     DistinctView best = null;
     boolean hasIdleView = false;
     for (DistinctView view = firstViews[outputIndex]; view != null; view = view.next) {
-      if (view.suitsRequest(time, slackMillis) && (best == null || view.toTime > best.toTime)) {
+      if (view.fromTime == fromTime
+          && view.toTime <= time + slackMillis
+          && (best == null || view.toTime > best.toTime)) {
         best = view;
       }
       hasIdleView |= ++view.idleCount > MAX_IDLE_COUNT;
@@ -115,8 +132,11 @@ final class DistinctViews {
     return best;
   }
 
-  /** Reuses the view of the requests just before this one, or else adds or replaces one. */
-  private DistinctView resetView(int outputIndex, Series.Output output, long time) {
+  /**
+   * Reuses the view of the requests before this one, unless others that arrive out of order may
+   * still need it. Otherwise it adds or replaces one.
+   */
+  private DistinctView resetView(int outputIndex, Series.Output output, long fromTime, long time) {
     DistinctView latest = null;
     DistinctView idlest = null;
     int viewCount = 0;
@@ -127,16 +147,16 @@ final class DistinctViews {
         latest = view;
       }
     }
-    DistinctView view = latest == null && viewCount == MAX_VIEW_COUNT_PER_OUTPUT ? idlest : latest;
+    DistinctView view = viewCount == MAX_VIEW_COUNT_PER_OUTPUT ? idlest : null;
+    if (latest != null && latest.toTime <= time - slackMillis) {
+      view = latest;
+    }
     if (view == null) {
       view = new DistinctView(output);
       view.next = firstViews[outputIndex];
       firstViews[outputIndex] = view;
     }
-    // Part of the window's tolerance is left for requests that are a little earlier.
-    long marginMillis =
-        Math.min(slackMillis, output.windowMillis() / Series.WINDOW_SLACK_DIVISOR / 2);
-    view.fromTime = time - output.windowMillis() - marginMillis;
+    view.fromTime = fromTime;
     view.toTime = view.fromTime;
     view.counter.clear(view.counter.countOthers(Series.MISSING));
     return view;
