@@ -22,7 +22,7 @@ The pages were first kept in RocksDB, with rows of 32 bytes and 8 for each input
 
 | Problem | Options | Choice |
 |---|---|---|
-| A large key counted an attempt with another `event_time` twice, or for itself | A map of the last 2 minutes of ids is 1.4 million entries for the largest merchant, and is lost at a restart | The store lists the rows of each id, for trees of more than one page. A scorer's row takes the time of its prediction's existing row, as the join's does. It costs such a key a look-up and a write for each payment |
+| A large key counted an attempt with another `event_time` twice, or for itself | A map of the last 2 minutes of ids is 1.4 million entries for the largest merchant, and is lost at a restart | The store lists the rows of each id, for trees of more than one page. A scorer's row is dropped if its prediction has a row at another time. [Moving it there](../bugs/0.4.1/velocity-6-moved-row-outlives-its-tombstone.md) left rows that no tombstone removed. It costs such a key a look-up and a write for each payment |
 | A rebuilt copy lacked the fraud of an expired prediction, which the others counted | The join could keep frauds for the longest window, but rule 13 requires the record to leave every disk | Every copy drops a prediction at its cut's expiry time |
 | The annotations beyond a prediction's 64th were ignored | Reading the whole list in each cut is unbounded work | A binary search by cut finds the new attempts. Up to 1,024 labels are resolved exactly; beyond that, the count is missing before the last of them |
 

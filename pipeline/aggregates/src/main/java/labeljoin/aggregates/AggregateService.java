@@ -50,7 +50,7 @@ public final class AggregateService extends BatchSender {
     hasher = new IdHasher(context.getCluster().idHashKey());
     lastRouting =
         Routing.create(
-            view.getPlacement(), hasher, context.getCluster().config().dedupeWindowMillis());
+            view.getPlacement(), hasher, state, context.getCluster().config().dedupeWindowMillis());
     readCounts = new ReadCounts(context.getClock());
     startMillis = context.getClock().getMonotonicMillis();
     readCounter =
@@ -77,7 +77,8 @@ public final class AggregateService extends BatchSender {
     Routing routing = lastRouting;
     if (routing.placement().epoch() < placement.epoch()) {
       routing =
-          Routing.create(placement, hasher, context.getCluster().config().dedupeWindowMillis());
+          Routing.create(
+              placement, hasher, state, context.getCluster().config().dedupeWindowMillis());
       lastRouting = routing;
     }
     return routing;

@@ -35,6 +35,7 @@ final class RequestBatch implements Aggregates.Batch {
     private ByteReader[] newerAnswers = NO_ANSWERS;
 
     private ByteReader[] olderAnswers = NO_ANSWERS;
+    private long newerCut;
     private boolean isAnswered;
 
     Section(int slotIndex) {
@@ -52,6 +53,7 @@ final class RequestBatch implements Aggregates.Batch {
         isAnswered = !answers.isEmpty() && !isExpired;
         if (isAnswered && routing.isRead(slotIndex)) {
           int newerIndex = answers.get(1).appliedCut() > answers.get(0).appliedCut() ? 1 : 0;
+          newerCut = answers.get(newerIndex).appliedCut();
           newerAnswers = createReaders(answers.get(newerIndex), sectionIndex);
           olderAnswers = createReaders(answers.get(1 - newerIndex), sectionIndex);
         }
@@ -218,9 +220,9 @@ final class RequestBatch implements Aggregates.Batch {
         ByteReader older = selectReader(section.olderAnswers, position);
         AnswerMerger merger = routing.mergers().get();
         if (isWritten) {
-          merger.setNextValues(record, section.requests, newer, older);
+          merger.setNextValues(record, section.requests, newer, older, section.newerCut);
         } else {
-          merger.mergeNext(section.requests, newer, older);
+          merger.mergeNext(section.requests, newer, older, section.newerCut);
         }
       }
     }

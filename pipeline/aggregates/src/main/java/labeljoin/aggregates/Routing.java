@@ -7,6 +7,7 @@ import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.record.IdHasher;
 
 /**
@@ -28,7 +29,8 @@ record Routing(
     }
   }
 
-  static Routing create(Placement placement, IdHasher hasher, long dedupeWindowMillis) {
+  static Routing create(
+      Placement placement, IdHasher hasher, ClusterState state, long dedupeWindowMillis) {
     List<Layout> layouts = placement.listWrittenLayouts();
     List<Slot> slots =
         layouts.stream().flatMap(layout -> layout.slots().stream()).distinct().toList();
@@ -37,7 +39,7 @@ record Routing(
       targets.add(
           new Target(
               layout,
-              Series.listSeries(layout.declarations(), hasher),
+              Series.listSeries(layout.declarations(), hasher, () -> state.getSchema().features()),
               layout.slots().stream().mapToInt(slots::indexOf).toArray()));
     }
     return new Routing(

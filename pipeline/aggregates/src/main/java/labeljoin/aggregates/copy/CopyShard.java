@@ -12,6 +12,7 @@ import labeljoin.aggregates.store.DamagedStoreException;
 import labeljoin.aggregates.store.HashStore;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
@@ -80,6 +81,8 @@ final class CopyShard {
             /* maxMemoryBytes= */ 0,
             context.getCluster().config().dedupeWindowMillis(),
             context.getClusterClock().toEventDuration(SLACK_WALL_MILLIS));
+    index.setLegacyPagesCondition(
+        () -> copyContext.state().getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1);
     initialMetadata = index.readMetadata();
     long windowMillis =
         allSeries.stream().mapToLong(Series::getLongestWindowMillis).min().orElseThrow();

@@ -61,8 +61,12 @@ public final class AnswerMerger {
 
   /** Sets the aggregates of the next request's series in {@code record}. */
   public void setNextValues(
-      PredictionRecord record, ByteReader requests, ByteReader newer, ByteReader older) {
-    double[] values = mergeNext(requests, newer, older);
+      PredictionRecord record,
+      ByteReader requests,
+      ByteReader newer,
+      ByteReader older,
+      long newerCut) {
+    double[] values = mergeNext(requests, newer, older, newerCut);
     query.series.setValues(record, values);
   }
 
@@ -71,8 +75,10 @@ public final class AnswerMerger {
    * array is reused.
    *
    * @param newer the answers of the copy that has applied no fewer cuts
+   * @param newerCut the cut that it has applied
    */
-  public double[] mergeNext(ByteReader requests, ByteReader newer, ByteReader older) {
+  public double[] mergeNext(
+      ByteReader requests, ByteReader newer, ByteReader older, long newerCut) {
     requests.skip(KeyRows.KEY_BYTES);
     query = Query.readQuery(queries, requests);
     int newerStart = skipAnswer(newer);
@@ -88,7 +94,10 @@ public final class AnswerMerger {
         return query.values;
       }
     }
-    mergeRows(readRows(newer, newerStart, newerLists), readRows(older, olderStart, olderLists));
+    mergeRows(
+        readRows(newer, newerStart, newerLists),
+        readRows(older, olderStart, olderLists),
+        newerKind == PARTS ? newerCut : 0);
     computeValues();
     return query.values;
   }
@@ -101,7 +110,7 @@ public final class AnswerMerger {
     query = queries[request.seriesIndex()];
     query.ownRow.clear(request.rows().getValueCount());
     query.ownRow.addRows(request.rows(), 0, 1);
-    mergeRows(keyRows, noRows);
+    mergeRows(keyRows, noRows, 0);
     computeValues();
     return query.values;
   }
@@ -147,8 +156,12 @@ public final class AnswerMerger {
     return list.rows;
   }
 
-  /** Collects the latest version of each row that counts, with one row for each prediction. */
-  private void mergeRows(Rows first, Rows second) {
+  /**
+   * Collects the latest version of each row that counts, with one row for each prediction. {@code
+   * first} has every row of the join up to {@code firstCut}. A copy that was built after an erasure
+   * has no tombstone for it, so such a row that only {@code second} has no longer exists.
+   */
+  private void mergeRows(Rows first, Rows second, long firstCut) {
     merged.clear(query.series.getValueCount());
     Arrays.fill(idFilter, 0);
     for (int left = 0, right = 0; left < first.getCount() || right < second.getCount(); ) {
@@ -160,10 +173,10 @@ public final class AnswerMerger {
                   first.getId(left),
                   second.getTime(right),
                   second.getId(right));
-      if (order > 0 || (order == 0 && second.supersedes(right, first, left))) {
-        addRow(second, right);
-      } else {
+      if (order < 0 || (order == 0 && !second.supersedes(right, first, left))) {
         addRow(first, left);
+      } else if (order == 0 || second.getCut(right) == 0 || second.getCut(right) > firstCut) {
+        addRow(second, right);
       }
       left += order <= 0 ? 1 : 0;
       right += order >= 0 ? 1 : 0;

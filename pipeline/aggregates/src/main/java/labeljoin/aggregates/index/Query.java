@@ -102,7 +102,9 @@ final class Query {
             case MEAN -> totals.getMean(column);
             case MAX -> totals.getMax(column);
             case RATIO_TO_MEAN ->
-                Double.longBitsToDouble(ownRow.getValue(0, column)) / totals.getMean(column);
+                series.isRoundingError(column, totals.getSum(column), totals.getAbsoluteSum(column))
+                    ? Double.NaN
+                    : Double.longBitsToDouble(ownRow.getValue(0, column)) / totals.getMean(column);
             case DISTINCT_COUNT -> (double) distinctSource.countDistinct(index, output);
           };
     }

@@ -58,6 +58,10 @@ abstract class RowTable {
   /**
    * Keeps one row for a prediction whose attempts have different times: at the time of the join's
    * row, or else at that of the first attempt to arrive.
+   *
+   * <p>A scorer's row is stored at its own time with its own attempt, or not at all. That is the
+   * row which the join replaces for the record, so every order of arrival ends with the join's
+   * rows.
    */
   private void putPayment(Rows rows, int row) {
     long time = rows.getTime(row);
@@ -68,14 +72,12 @@ abstract class RowTable {
         continue;
       }
       if (rows.getCut(row) == 0) {
-        putRow(rows.copyRow(row, otherTime), 0);
         return;
       } else if (others.getCut(other) == 0) {
         Rows tombstone = series.createRows();
         tombstone.addRow(
             otherTime, others.getId(other), others.getAttempt(other), rows.getCut(row), true);
         putRow(tombstone, 0);
-        putRow(others.copyRow(other, time), 0);
       }
     }
     putRow(rows, row);

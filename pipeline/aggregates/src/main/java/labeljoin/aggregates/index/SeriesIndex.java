@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.aggregates.store.HashStore;
@@ -175,7 +176,8 @@ public final class SeriesIndex {
         .mergeNext(
             new ByteReader(encoded),
             new ByteReader(answers.getArray()),
-            new ByteReader(answers.getArray()))
+            new ByteReader(answers.getArray()),
+            0)
         .clone();
   }
 
@@ -384,6 +386,14 @@ public final class SeriesIndex {
   /** Requests before this time have no values, since rows of their windows may be deleted. */
   public long getMinRequestTime() {
     return storage.bounds.minRequestTime();
+  }
+
+  /**
+   * While {@code isRequired} is true, new trees get the pages of release 0.4.0, which lack the
+   * {@linkplain Totals#getColumnCount precise totals}.
+   */
+  public void setLegacyPagesCondition(BooleanSupplier isRequired) {
+    storage.requiresLegacyPages = isRequired;
   }
 
   /** {@code metadata} becomes durable together with every earlier change. */

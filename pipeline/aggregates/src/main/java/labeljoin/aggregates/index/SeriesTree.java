@@ -138,10 +138,9 @@ final class SeriesTree extends RowTable {
     return row >= 0 && !rows.isRemoved(row);
   }
 
-  /** A scorer's row may itself have moved by one dedupe window, to the time of another attempt. */
   @Override
   boolean mayHaveRequestNear(long time) {
-    return time + 2 * rules.dedupeWindowMillis() >= storage.minRequestRowTime;
+    return time + rules.dedupeWindowMillis() >= storage.minRequestRowTime;
   }
 
   @Override
@@ -221,7 +220,7 @@ final class SeriesTree extends RowTable {
     updatePath(root, row < 0, source, sourceRow, true);
     if (isOverfull(root)) {
       Page child = root;
-      root = new Page(child.number + 1, child.level + 1, new Rows(Totals.getColumnCount(series)));
+      root = new Page(child.number + 1, child.level + 1, storage.createInnerRows(series));
       child.number = root.number;
       root.insertChild(0, child);
       pageByteCount += root.computeOwnByteCount();

@@ -3,12 +3,20 @@ package labeljoin.aggregates.index;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 
-/** The count and the arithmetic of some rows of a series. Tombstones add only their times. */
+/**
+ * The count and the arithmetic of some rows of a series. Tombstones add only their times. A sum
+ * carries its rounding error, so amounts that cancel leave the others exact.
+ */
 final class Totals {
   private static final int COUNT = 0;
   private static final int SUM = 1;
   private static final int MAX = 2;
-  private static final int FIELD_COUNT = 3;
+  private static final int SUM_ERROR = 3;
+  private static final int ABSOLUTE_SUM = 4;
+  private static final int FIELD_COUNT = 5;
+
+  /** Packed totals have this many fields of each input first, and then optionally the others. */
+  private static final int BASIC_FIELD_COUNT = 3;
 
   /** The columns of packed totals. */
   static final int MIN_TIME = 0;
@@ -42,8 +50,9 @@ final class Totals {
     clear();
   }
 
-  static int getColumnCount(Series series) {
-    return FIRST_FIELD + FIELD_COUNT * series.getNumberCount();
+  /** Release 0.4.0 packed neither the rounding errors nor the sums of absolute values. */
+  static int getColumnCount(Series series, boolean isPrecise) {
+    return FIRST_FIELD + (isPrecise ? FIELD_COUNT : BASIC_FIELD_COUNT) * series.getNumberCount();
   }
 
   void clear() {
@@ -57,6 +66,8 @@ final class Totals {
       fields[offset + COUNT] = 0;
       fields[offset + SUM] = 0;
       fields[offset + MAX] = Double.NEGATIVE_INFINITY;
+      fields[offset + SUM_ERROR] = 0;
+      fields[offset + ABSOLUTE_SUM] = 0;
     }
   }
 
@@ -77,16 +88,20 @@ final class Totals {
     for (int column = 0; column * FIELD_COUNT < fields.length; column++) {
       int count = 0;
       double sum = 0;
+      double sumError = 0;
+      double absoluteSum = 0;
       double max = Double.NEGATIVE_INFINITY;
       for (int row = fromRow; row < toRow; row++) {
         double value = Double.longBitsToDouble(rows.getValue(row, column));
         if (!rows.isRemoved(row) && !Double.isNaN(value)) {
           count++;
+          sumError += getAdditionError(sum, value);
           sum += value;
+          absoluteSum += Math.abs(value);
           max = Math.max(max, value);
         }
       }
-      addFields(column * FIELD_COUNT, count, sum, max);
+      addFields(column * FIELD_COUNT, count, sum, max, sumError, absoluteSum);
     }
   }
 
@@ -111,7 +126,7 @@ final class Totals {
     for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
       double value = Double.longBitsToDouble(rows.getValue(row, offset / FIELD_COUNT));
       if (!Double.isNaN(value)) {
-        addFields(offset, 1, value, value);
+        addFields(offset, 1, value, value, 0, Math.abs(value));
       }
     }
   }
@@ -125,18 +140,38 @@ final class Totals {
     rowCount += other.rowCount;
     double[] added = other.fields;
     for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
-      addFields(offset, added[offset + COUNT], added[offset + SUM], added[offset + MAX]);
+      addFields(
+          offset,
+          added[offset + COUNT],
+          added[offset + SUM],
+          added[offset + MAX],
+          added[offset + SUM_ERROR],
+          added[offset + ABSOLUTE_SUM]);
     }
   }
 
-  private void addFields(int offset, double count, double sum, double max) {
+  private void addFields(
+      int offset, double count, double sum, double max, double sumError, double absoluteSum) {
     fields[offset + COUNT] += count;
+    fields[offset + SUM_ERROR] += sumError + getAdditionError(fields[offset + SUM], sum);
+    fields[offset + ABSOLUTE_SUM] += absoluteSum;
     fields[offset + SUM] += sum;
     fields[offset + MAX] = Math.max(fields[offset + MAX], max);
   }
 
+  /** Returns exactly what {@code first + second} loses by rounding (Knuth's TwoSum). */
+  private static double getAdditionError(double first, double second) {
+    double sum = first + second;
+    double roundedSecond = sum - first;
+    return (first - (sum - roundedSecond)) + (second - roundedSecond);
+  }
+
   double getSum(int column) {
-    return fields[column * FIELD_COUNT + SUM];
+    return fields[column * FIELD_COUNT + SUM] + fields[column * FIELD_COUNT + SUM_ERROR];
+  }
+
+  double getAbsoluteSum(int column) {
+    return fields[column * FIELD_COUNT + ABSOLUTE_SUM];
   }
 
   /** Returns NaN if no row has the value. */
@@ -161,9 +196,32 @@ final class Totals {
     packed.setValue(row, MIN_EVENT_TIME, minEventTime);
     packed.setValue(row, UNRESOLVED_TIME, unresolvedTime);
     packed.setValue(row, ROW_COUNT, rowCount);
-    for (int offset = 0; offset < fields.length; offset++) {
-      packed.setValue(row, FIRST_FIELD + offset, Double.doubleToRawLongBits(fields[offset]));
+    for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
+      for (int field = 0; field < (isPrecise(packed) ? FIELD_COUNT : BASIC_FIELD_COUNT); field++) {
+        packed.setValue(
+            row,
+            getPackedColumn(offset, field),
+            Double.doubleToRawLongBits(fields[offset + field]));
+      }
     }
+  }
+
+  private boolean isPrecise(Rows packed) {
+    return packed.getValueCount() == FIRST_FIELD + fields.length;
+  }
+
+  private int getPackedColumn(int offset, int field) {
+    int input = offset / FIELD_COUNT;
+    return field < BASIC_FIELD_COUNT
+        ? FIRST_FIELD + BASIC_FIELD_COUNT * input + field
+        : FIRST_FIELD
+            + BASIC_FIELD_COUNT * (fields.length / FIELD_COUNT - 1)
+            + (FIELD_COUNT - BASIC_FIELD_COUNT) * input
+            + field;
+  }
+
+  private double readField(Rows packed, int row, int offset, int field) {
+    return Double.longBitsToDouble(packed.getValue(row, getPackedColumn(offset, field)));
   }
 
   void addPackedTotals(Rows packed, int row) {
@@ -174,11 +232,21 @@ final class Totals {
     unresolvedTime = Math.max(unresolvedTime, packed.getValue(row, UNRESOLVED_TIME));
     rowCount += packed.getValue(row, ROW_COUNT);
     for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
-      addFields(
-          offset,
-          Double.longBitsToDouble(packed.getValue(row, FIRST_FIELD + offset + COUNT)),
-          Double.longBitsToDouble(packed.getValue(row, FIRST_FIELD + offset + SUM)),
-          Double.longBitsToDouble(packed.getValue(row, FIRST_FIELD + offset + MAX)));
+      double count = readField(packed, row, offset, COUNT);
+      double sum = readField(packed, row, offset, SUM);
+      double max = readField(packed, row, offset, MAX);
+      if (isPrecise(packed)) {
+        addFields(
+            offset,
+            count,
+            sum,
+            max,
+            readField(packed, row, offset, SUM_ERROR),
+            readField(packed, row, offset, ABSOLUTE_SUM));
+      } else {
+        // An upper bound, since the positive values add up to at most count * max.
+        addFields(offset, count, sum, max, 0, 2 * count * Math.max(0, max) - sum);
+      }
     }
   }
 }

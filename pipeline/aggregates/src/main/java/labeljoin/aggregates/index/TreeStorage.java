@@ -2,6 +2,7 @@ package labeljoin.aggregates.index;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.aggregates.store.DamagedStoreException;
 import labeljoin.aggregates.store.HashStore;
@@ -27,6 +28,8 @@ final class TreeStorage {
    * or a rebuild, the look-up of their positions. It is not stored, so a reopened store has none.
    */
   long minRequestRowTime;
+
+  BooleanSupplier requiresLegacyPages = () -> false;
 
   /** Unless it is set, a read may throw {@link ColdReadException}. */
   boolean mayBlock;
@@ -54,6 +57,10 @@ final class TreeStorage {
 
   Totals getScratchTotals(Series series) {
     return totalsBySeries[series.getIndex()];
+  }
+
+  Rows createInnerRows(Series series) {
+    return new Rows(Totals.getColumnCount(series, !requiresLegacyPages.getAsBoolean()));
   }
 
   Page readRoot(ByteReader value) {

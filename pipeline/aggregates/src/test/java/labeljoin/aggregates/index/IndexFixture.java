@@ -34,7 +34,9 @@ final class IndexFixture {
   IndexFixture(Schema schema, SeriesIndex.Shape shape, long slackMillis, long memoryBytes) {
     this.shape = shape;
     this.slackMillis = slackMillis;
-    series = Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(1)).getFirst();
+    series =
+        Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(1), schema::features)
+            .getFirst();
     merger = new AnswerMerger(List.of(series), DEDUPE_WINDOW_MILLIS);
     store = new HashStore(disk, "a", loop);
     index =
@@ -51,7 +53,7 @@ final class IndexFixture {
   /** Stores the requests, and returns the values of each. */
   List<double[]> answerRequests(List<KeyRows> requests) {
     byte[] answers = writeAnswers(requests, null);
-    return mergeAnswers(requests, answers, answers);
+    return mergeAnswers(requests, answers, answers, 0);
   }
 
   /** Stores the requests, and returns this copy's answers: as a witness, if any are selected. */
@@ -64,11 +66,14 @@ final class IndexFixture {
     return answers.getFirst();
   }
 
-  List<double[]> mergeAnswers(List<KeyRows> requests, byte[] newerAnswers, byte[] olderAnswers) {
+  List<double[]> mergeAnswers(
+      List<KeyRows> requests, byte[] newerAnswers, byte[] olderAnswers, long newerCut) {
     ByteReader reader = new ByteReader(encodeBatch(requests));
     ByteReader newer = new ByteReader(newerAnswers);
     ByteReader older = new ByteReader(olderAnswers);
-    return requests.stream().map(_ -> merger.mergeNext(reader, newer, older).clone()).toList();
+    return requests.stream()
+        .map(_ -> merger.mergeNext(reader, newer, older, newerCut).clone())
+        .toList();
   }
 
   double[] answerRequest(KeyRows request) {

@@ -88,15 +88,20 @@ class SeriesIndexPropertyTest {
                   random.nextInt(-100, 1000),
                   random.nextInt(cardCount),
                   0);
-      if (isRetry && changesPayments && random.nextBoolean()) {
+      boolean isChanged = isRetry && changesPayments && random.nextBoolean();
+      if (isChanged) {
         payment = payment.withNextAttempt(random.nextInt(-100, 1000));
         payments.set(index, payment);
       }
       // A retry may have another time, while its prediction keeps the first.
-      Payment sent = isRetry ? payment.withTime(payment.time + random.nextInt(-50, 50)) : payment;
+      boolean isShifted = isRetry && random.nextInt(3) > 0;
+      Payment sent = isShifted ? payment.withTime(payment.time + random.nextInt(-50, 50)) : payment;
       checkValues(sent, fixture.answerRequest(createRows(sent, 0)), MAX_SMALL_KEY_ROW_COUNT);
       if (!isRetry) {
         payments.add(payment);
+      } else if (isChanged && isShifted) {
+        // The values of an attempt with another time count once its cut is applied.
+        fixture.index.applyChange(createRows(payment, now + 1));
       }
       fixture.index.applyChange(createRows(payments.get(random.nextInt(payments.size())), now + 1));
       if (changesPayments && random.nextInt(30) == 0) {

@@ -26,6 +26,7 @@ class TwoCopiesTest {
               """)
           .initialSchema();
   private static final long REQUEST_TIME = 10_000;
+  private static final long NEWER_CUT = 3;
 
   private IndexFixture newer = createCopy();
   private IndexFixture older = createCopy();
@@ -51,6 +52,17 @@ class TwoCopiesTest {
     eraseRows(newer, rowCount, 2);
 
     assertThat(countRows(REQUEST_TIME, null)).isZero();
+  }
+
+  /** The join has deleted the erased records, so the rebuilt copy has no tombstones. */
+  @Test
+  void aLaggingCopyAddsOnlyRowsThatARebuiltOneMayLack() {
+    importRows(older, 0, 10, 1);
+    importRows(newer, 4, 10, NEWER_CUT);
+    older.answerRequest(createRow("missed", 20, 0));
+    importRows(older, 30, 31, NEWER_CUT + 1);
+
+    assertThat(countRows(REQUEST_TIME, null)).isEqualTo(6 + 2);
   }
 
   @Test
@@ -109,7 +121,10 @@ class TwoCopiesTest {
   private double countRows(long time, @Nullable BitSet selected) {
     List<KeyRows> requests = List.of(createRow("probe", time, 0));
     return newer.mergeAnswers(
-            requests, newer.writeAnswers(requests, null), older.writeAnswers(requests, selected))
+            requests,
+            newer.writeAnswers(requests, null),
+            older.writeAnswers(requests, selected),
+            NEWER_CUT)
         .getFirst()[0];
   }
 

@@ -116,13 +116,6 @@ public final class Rows {
     }
   }
 
-  /** Returns a list with only {@code row}, at {@code time}. */
-  public Rows copyRow(int row, long time) {
-    long[] copied = Arrays.copyOfRange(words, row * width, (row + 1) * width);
-    copied[TIME] = time;
-    return new Rows(width, copied, 1);
-  }
-
   /** Returns a list with only the rows in {@code [fromRow, toRow)}, and no spare capacity. */
   public Rows copyRows(int fromRow, int toRow) {
     return new Rows(

@@ -8,10 +8,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +66,19 @@ public final class Series {
   private final Hasher64 lowHasher;
   private final Hasher64 valueHasher;
   private final IdHasher hasher;
+  private final Supplier<List<Schema.Feature>> features;
   private final int[] numberInputs;
   private final int[] distinctInputs;
   private final long[] windows;
   private final List<Output> outputs = new ArrayList<>();
 
-  private Series(int index, Group group, Map<Integer, Aggregate> aggregates, IdHasher hasher) {
+  private Series(
+      int index,
+      Group group,
+      Map<Integer, Aggregate> aggregates,
+      IdHasher hasher,
+      Supplier<List<Schema.Feature>> features) {
+    this.features = features;
     this.index = index;
     this.group = group;
     this.hasher = hasher;
@@ -90,7 +99,14 @@ public final class Series {
     windows = outputs.stream().mapToLong(Output::windowMillis).distinct().toArray();
   }
 
+  /** Returns series for encoding rows. Their {@link #isRoundingError} knows no input's type. */
   public static List<Series> listSeries(List<Declaration> declarations, IdHasher hasher) {
+    return listSeries(declarations, hasher, List::of);
+  }
+
+  /** {@code features} gives those of the current schema, which may lag the declarations. */
+  public static List<Series> listSeries(
+      List<Declaration> declarations, IdHasher hasher, Supplier<List<Schema.Feature>> features) {
     Map<Group, Map<Integer, Aggregate>> groups = new LinkedHashMap<>();
     for (Declaration declaration : declarations) {
       Aggregate aggregate = declaration.aggregate();
@@ -101,7 +117,8 @@ public final class Series {
     }
     List<Series> series = new ArrayList<>();
     groups.forEach(
-        (group, aggregates) -> series.add(new Series(series.size(), group, aggregates, hasher)));
+        (group, aggregates) ->
+            series.add(new Series(series.size(), group, aggregates, hasher, features)));
     return List.copyOf(series);
   }
 
@@ -154,6 +171,21 @@ public final class Series {
 
   public int getNumberCount() {
     return numberInputs.length;
+  }
+
+  /**
+   * Returns whether {@code sum} may be 0 but for the rounding of the column's inputs to their type,
+   * as that of 0.1, 0.2 and -0.3 is. An unknown type counts as float32.
+   */
+  public boolean isRoundingError(int column, double sum, double absoluteSum) {
+    if (Math.abs(sum) > Math.ulp(1f) * absoluteSum) {
+      return false;
+    }
+    List<Schema.Feature> known = features.get();
+    int input = numberInputs[column];
+    return input >= known.size()
+        || known.get(input).type() == FeatureType.FLOAT32
+        || Math.abs(sum) <= Math.ulp(1d) * absoluteSum;
   }
 
   public int getDistinctCount() {

@@ -83,7 +83,8 @@ public final class HistoryAggregates implements AutoCloseable {
     this.schema = schema;
     this.dedupeWindowMillis = dedupeWindowMillis;
     this.createDisk = createDisk;
-    allSeries = Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(0));
+    allSeries =
+        Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(0), schema::features);
     threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, memoryBytes / threadCount / BUFFERS_PER_THREAD);
     rowsById = createSorter();

@@ -71,7 +71,13 @@ final class AggregateCursor implements Cursor<byte[]> {
 
   private final class Pass {
     private final SeriesChanges changes;
+
+    /** No copy keeps a row up to this time. */
     private final long afterTime;
+
+    /** But a prediction after this time may have an attempt that a copy keeps. */
+    private final long retriedAfterTime;
+
     private final RowScanner rows;
     private CutChangelog.Scan changelog;
     private boolean hasRows = true;
@@ -86,6 +92,8 @@ final class AggregateCursor implements Cursor<byte[]> {
                   .mapToLong(item -> item.getExpiryTime(query.minRequestTime()))
                   .min()
                   .orElseThrow();
+      retriedAfterTime =
+          fraud ? afterTime : afterTime - state.options.config().dedupeWindowMillis();
       rows =
           new RowScanner(
               state, fraud ? RowScanner.Mode.SAMPLED_OR_FLAGGED_ROWS : RowScanner.Mode.ALL_ROWS);
@@ -93,7 +101,7 @@ final class AggregateCursor implements Cursor<byte[]> {
           extent ->
               extent.maxCut() > query.afterCut()
                   && extent.minCut() <= query.cut()
-                  && extent.maxTime() > afterTime,
+                  && extent.maxTime() > retriedAfterTime,
           rows::planBlock);
       changelog = startChangelogScan();
     }
@@ -129,7 +137,8 @@ final class AggregateCursor implements Cursor<byte[]> {
       // An expired row may remain in its block after its attempts have been deleted.
       boolean mayHaveChanged =
           row.arrivalCut <= query.cut()
-              && row.eventTime > Math.max(afterTime, state.getDroppedTime())
+              && row.eventTime > Math.max(retriedAfterTime, state.getDroppedTime())
+              && (row.eventTime > afterTime || row.hasDeltaAfter(0))
               && (row.arrivalCut > query.afterCut()
                   || row.hasDeltaAfter(query.afterCut())
                   || row.getErasureCut() <= query.cut())
