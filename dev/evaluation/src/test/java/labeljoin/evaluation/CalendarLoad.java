@@ -20,8 +20,8 @@ import labeljoin.learning.declaration.Resolution;
  * Plays one seed of the {@link ScenarioMatrix} on a running cluster, and prints each day's ratio
  * and warnings. During a pilot, the ratio is that of the scored payments alone.
  *
- * <p>Without arguments it prints the configuration of that cluster. Otherwise they are a scorer's
- * URL, the seed, and optionally {@code --declare}.
+ * <p>With the seed as its only argument, it prints the configuration of that cluster. Otherwise
+ * they are a scorer's URL, the seed, and optionally {@code --declare}.
  */
 final class CalendarLoad {
   /** The cluster's clock starts this many days before day 0, while the history is loaded. */
@@ -41,15 +41,21 @@ final class CalendarLoad {
   }
 
   public static void main(String[] arguments) throws InterruptedException {
-    if (arguments.length == 0) {
+    if (arguments.length == 1) {
       System.out.print(
           CalendarStream.formatConfig(
+              ScenarioMatrix.drawScenario(Long.parseLong(arguments[0])).effects(),
               Instant.ofEpochMilli(CalendarStream.toTime(-LEAD_DAY_COUNT))));
       return;
     }
     URI url = URI.create(arguments[0]);
     ScenarioMatrix.Scenario scenario = ScenarioMatrix.drawScenario(Long.parseLong(arguments[1]));
     System.out.println(scenario);
+    if (scenario.hasAny(
+        Effect.VENDOR_SCORE, Effect.COMPROMISED_MERCHANTS, Effect.SHORT_RETENTION)) {
+      throw new IllegalArgumentException(
+          "seed " + scenario.seed() + " can be played only in memory");
+    }
     var stream = new CalendarStream(scenario.effects(), scenario.seed(), ScenarioMatrix.DAY_COUNT);
     try (LabeljoinClient client = StreamSender.connectClient(url);
         OperatorClient operator = new OperatorClient(new Endpoints(List.of(url), null, null))) {
@@ -63,6 +69,9 @@ final class CalendarLoad {
     for (int day = 0; day < ScenarioMatrix.DAY_COUNT; day++) {
       if (day == CalendarStream.POLICY_DAY && stream.hasEffect(Effect.POLICY)) {
         operator.postJson("/v1/admin/policy", Map.of("threshold", CalendarStream.POLICY_THRESHOLD));
+      }
+      if (day == CalendarStream.POLICY_END_DAY && stream.hasEffect(Effect.POLICY_CLEARED)) {
+        operator.postJson("/v1/admin/policy/clear", Map.of());
       }
       stream.findResolution(day).filter(_ -> declares).ifPresent(this::sendResolution);
       scoreSum = 0;

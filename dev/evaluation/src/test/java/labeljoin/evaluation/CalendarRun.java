@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,8 @@ final class CalendarRun {
    * @param ungatedOverallRatio the same for the learner's own candidates
    * @param interval the gate's estimate at the start of the day, over the approved payments' true
    *     rate
+   * @param blockedCount the payments of {@link CalendarStream#isInBlockedSegment}
+   * @param missedCount those of them that scored below the threshold
    * @param refusals the reasons of the rounds that published nothing
    */
   record Day(
@@ -48,8 +51,18 @@ final class CalendarRun {
       double overallRatio,
       double ungatedOverallRatio,
       RateInterval interval,
+      int blockedCount,
+      int missedCount,
       List<String> refusals,
       List<String> warnings) {}
+
+  /** Scores 0.6 from the vendor's threshold on, and 0.03 below it. */
+  private static final Model VENDOR_MODEL =
+      new DeclineRateRuns.FormulaModel(
+          record ->
+              record.getNumber(CalendarStream.SIGNAL_INDEX) >= CalendarStream.VENDOR_THRESHOLD
+                  ? 5.4
+                  : 1.5);
 
   private final CalendarStream stream;
   private final OfflineJoin join;
@@ -58,12 +71,15 @@ final class CalendarRun {
   private final List<byte[]> servedRecords = new ArrayList<>();
   private final PriorityQueue<PaymentStream.Delivery> matched = createQueue();
   private final PriorityQueue<PaymentStream.Delivery> unmatched = createQueue();
+  private final Map<String, List<Long>> fraudTimesByMerchant = new HashMap<>();
   private Model model = Artifacts.load(Artifacts.createPrior(), List.of());
   private Model ungatedModel = model;
   private boolean isUngated;
   private RateInterval interval = new RateInterval(Double.NaN, 0, 1, 1);
   private long roundTime = CalendarStream.START_TIME;
   private int approvedCount;
+  private int blockedCount;
+  private int missedCount;
   private double probabilitySum;
   private double scoreSum;
   private double ungatedScoreSum;
@@ -100,6 +116,8 @@ final class CalendarRun {
   private Day playDay(int index, int roundsPerDay) {
     RateInterval estimate = interval;
     approvedCount = 0;
+    blockedCount = 0;
+    missedCount = 0;
     probabilitySum = 0;
     scoreSum = 0;
     ungatedScoreSum = 0;
@@ -127,6 +145,8 @@ final class CalendarRun {
             estimate.low() / trueRate,
             estimate.high() / trueRate,
             estimate.priorShare()),
+        blockedCount,
+        missedCount,
         refusals,
         warnings);
   }
@@ -163,6 +183,10 @@ final class CalendarRun {
   private void scorePayment(int sequence) {
     PaymentStream.Truth truth = measurePayment(sequence);
     servedRecords.add(record.encode());
+    truth.deliveries().stream()
+        .filter(delivery -> delivery.event().value() == LabelValue.FRAUD)
+        .findFirst()
+        .ifPresent(delivery -> getFraudTimes().add(delivery.deliveryTime()));
     truth
         .deliveries()
         .forEach(delivery -> (stream.isMatched(delivery) ? matched : unmatched).add(delivery));
@@ -173,11 +197,26 @@ final class CalendarRun {
   private PaymentStream.Truth measurePayment(int sequence) {
     stream.fillRecord(sequence, record);
     record.eventTime = stream.getEventTime(sequence);
-    model.deriveFeatures(record);
-    record.score = model.score(record);
+    if (stream.hasEffect(Effect.COMPROMISED_MERCHANTS)) {
+      record.setBits(
+          CalendarStream.SIGNAL_INDEX,
+          getFraudTimes().stream()
+              .filter(time -> time <= record.eventTime && time > record.eventTime - 7 * DAY)
+              .count());
+    }
+    boolean isPinned =
+        stream.hasEffect(Effect.VENDOR_SCORE)
+            && record.eventTime < CalendarStream.toTime(CalendarStream.UNPIN_DAY);
+    Model servedModel = isPinned ? VENDOR_MODEL : model;
+    servedModel.deriveFeatures(record);
+    record.score = servedModel.score(record);
+    if (stream.isInBlockedSegment(sequence)) {
+      blockedCount++;
+      missedCount += record.score < CalendarStream.POLICY_THRESHOLD ? 1 : 0;
+    }
     record.decision = stream.decidePayment(sequence, record.score);
     PaymentStream.Truth truth = stream.getTruth(sequence, record.score);
-    float ungatedScore = isUngated ? record.score : ungatedModel.score(record);
+    float ungatedScore = isUngated || isPinned ? record.score : ungatedModel.score(record);
     if (!stream.isDeclined(sequence, record.score)) {
       approvedCount++;
       probabilitySum += truth.probability();
@@ -189,6 +228,11 @@ final class CalendarRun {
       ungatedDeclinedScoreSum += ungatedScore;
     }
     return truth;
+  }
+
+  /** Returns the times of the fraud labels of the merchant of {@code record}. */
+  private List<Long> getFraudTimes() {
+    return fraudTimesByMerchant.computeIfAbsent(record.getMerchantId(), _ -> new ArrayList<>());
   }
 
   private JoinActivity addLabelCounts(JoinActivity activity, long time) {

@@ -29,8 +29,8 @@ import labeljoin.learning.declaration.Resolution;
 
 /**
  * Card traffic with any combination of {@link Effect}s. Each label precedes the watermark that
- * covers it, and none is lost or false but by one of the {@link #FAULTS}. Days count from {@link
- * #START_TIME}, a Monday.
+ * covers it, and none is lost or false but by one of the {@link #FAULTS} or by {@link
+ * Effect#FALSE_DECLINES}. Days count from {@link #START_TIME}, a Monday.
  */
 final class CalendarStream implements PaymentStream {
   enum Effect {
@@ -107,7 +107,39 @@ final class CalendarStream implements PaymentStream {
     /** On days 24 to 30, 60% of a segment with 3% of the payments is fraud. */
     ATTACK,
     /** Every source reports the large merchant, as it does the others. */
-    FULL_COVERAGE
+    FULL_COVERAGE,
+    /** Customers confirm half of the legitimate payments that were declined. */
+    CONFIRMED_DECLINES,
+    /** Half of the declined frauds are reported all the same. */
+    REPORTED_DECLINES,
+    /** From {@link #CHANGE_DAY}, 60% of the approved payments are labelled {@code declined}. */
+    FALSE_DECLINES,
+    /**
+     * Until {@link #UNPIN_DAY}, a pinned model serves. It reads a log-only score, whose highest 4%
+     * have a fraud rate of 0.6.
+     */
+    VENDOR_SCORE,
+    /** The longest window has 7 days, and the retention 20. No report takes over 6 days. */
+    SHORT_RETENTION,
+    /** The riskiest country has 1.5 times its fraud, and the policy explores none of it. */
+    EXPLORE_LIMIT,
+    /**
+     * Every 5 days another merchant gets a fraud rate of 0.4, for 45 days. The others have a fifth
+     * of the usual one. An aggregate counts each merchant's fraud labels of the last week.
+     */
+    COMPROMISED_MERCHANTS,
+    /** A merchant with 1.5% of the payments and eightfold fraud has 8% of those of day 14. */
+    MERCHANT_SALE,
+    /** The policy ends on {@link #POLICY_END_DAY}. */
+    POLICY_CLEARED,
+    /** Further chargebacks, a third as many as the true ones, are reversed after 2 to 10 days. */
+    REVERSALS,
+    /** On days 1 to 11, 8% of the payments are an attack. Scores from 0.3 are declined. */
+    EARLY_ATTACK,
+    /** 90% of the issuer's reports wait for the next day whose number is a multiple of 3. */
+    BATCHES,
+    /** 90% of the issuer's reports of days 24 to 26 arrive on days 27 and 28. */
+    BACKLOG
   }
 
   static final Set<Effect> FAULTS = EnumSet.range(Effect.ISSUER_LOSES_HALF, Effect.ISSUER_FLOODS);
@@ -120,7 +152,14 @@ final class CalendarStream implements PaymentStream {
   static final int HOLIDAY_START_DAY = 17;
   static final int HOLIDAY_END_DAY = 22;
   static final int POLICY_DAY = 14;
+  static final int POLICY_END_DAY = 30;
+  static final int UNPIN_DAY = 40;
+
+  /** The index of the feature that only some effects have. */
+  static final int SIGNAL_INDEX = 3;
+
   static final double POLICY_THRESHOLD = 0.15;
+  static final double VENDOR_THRESHOLD = 0.96;
   static final String LARGE_MERCHANT_ID = "large";
 
   private static final int HISTORY_DAY_COUNT = 90;
@@ -133,10 +172,10 @@ final class CalendarStream implements PaymentStream {
   private static final int CHARGEBACK = 3;
   private static final double[] CUMULATIVE_COUNTRY_SHARES = {0.4, 0.7, 0.88, 0.98, 1};
   private static final double[] COUNTRY_RISKS = {0.5, 0.8, 1, 2, 9};
-  private static final PipelineConfig CONFIG = ConfigParser.parse(formatConfig(Instant.EPOCH));
 
   private final Set<Effect> effects;
   private final long seed;
+  private final PipelineConfig config;
 
   /** Of the scored payments, followed by those outside the pilot. */
   private final long[] eventTimes;
@@ -149,6 +188,7 @@ final class CalendarStream implements PaymentStream {
   CalendarStream(Set<Effect> effects, long seed, int dayCount) {
     this.effects = effects;
     this.seed = seed;
+    config = ConfigParser.parse(formatConfig(effects, Instant.EPOCH));
     SplittableRandom random = new SplittableRandom(seed);
     LongArrayList times = new LongArrayList();
     LongArrayList unscoredTimes = new LongArrayList();
@@ -170,16 +210,28 @@ final class CalendarStream implements PaymentStream {
   }
 
   /** Returns the YAML of the configuration, with a clock that starts at {@code origin}. */
-  static String formatConfig(Instant origin) {
+  static String formatConfig(Set<Effect> effects, Instant origin) {
+    boolean isShort = effects.contains(Effect.SHORT_RETENTION);
+
     return """
           clock: {origin: %s, speed: 7200}
-          features: [{name: amount, type: float32}, {name: country, type: string}, {name: device, type: string}]
+          features: [{name: amount, type: float32}, {name: country, type: string}, {name: device, type: string}%s]
+          aggregates: [%s]
           label_sources: [{name: decision}, {name: customer}, {name: issuer}, {name: chargeback, min_delay: 3d}]
-          windows: [1h, 1d, 7d, 30d, 60d]
-          retention: 180d
+          windows: [1h, 1d, 7d%s]
+          retention: %s
           training: {interval: 15m, completeness_threshold: 0.98}
           """
-        .formatted(origin);
+        .formatted(
+            origin,
+            effects.contains(Effect.VENDOR_SCORE)
+                ? ", {name: vendor_score, type: float32, log_only: true}"
+                : "",
+            effects.contains(Effect.COMPROMISED_MERCHANTS)
+                ? "{name: fraud_count, key: merchant_id, function: fraud_count, window: 7d}"
+                : "",
+            isShort ? "" : ", 30d, 60d",
+            isShort ? "20d" : "180d");
   }
 
   static long toTime(int day) {
@@ -192,7 +244,7 @@ final class CalendarStream implements PaymentStream {
 
   @Override
   public PipelineConfig getConfig() {
-    return CONFIG;
+    return config;
   }
 
   /** Returns the true calendars and coverage. */
@@ -237,10 +289,11 @@ final class CalendarStream implements PaymentStream {
   }
 
   Schema getSchema(long time) {
-    List<Schema.Feature> features = new ArrayList<>(CONFIG.initialSchema().features());
-    Schema.Feature device = features.removeLast();
+    List<Schema.Feature> features = new ArrayList<>(config.initialSchema().features());
+    Schema.Feature device = features.remove(2);
     if (isDeviceAdded(time)) {
-      features.add(new Schema.Feature(device.name(), device.type(), isDeviceRetired(time), false));
+      features.add(
+          2, new Schema.Feature(device.name(), device.type(), isDeviceRetired(time), false));
     }
     return new Schema(features);
   }
@@ -267,7 +320,7 @@ final class CalendarStream implements PaymentStream {
     record.setMerchantId(
         isLargeMerchant(sequence)
             ? LARGE_MERCHANT_ID
-            : "m" + (int) (300 * drawUniform(sequence, 0)));
+            : isSaleMerchant(sequence) ? "sale" : "m" + getMerchantIndex(sequence));
     record.clearFeatures();
     record.setFloat32(0, (float) (500 * drawUniform(sequence, 1)));
     if (!hasEffect(Effect.NULL_FEATURE) || time < toTime(30)) {
@@ -276,15 +329,23 @@ final class CalendarStream implements PaymentStream {
     if (isDeviceAdded(time) && !isDeviceRetired(time)) {
       record.setString(2, "d" + getDevice(sequence));
     }
+    if (hasEffect(Effect.VENDOR_SCORE)) {
+      record.setFloat32(SIGNAL_INDEX, (float) drawUniform(sequence, 10));
+    }
+    if (isEarlyAttack(sequence)) {
+      record.setString(1, "attack");
+    }
   }
 
   @Override
   public Truth getTruth(int sequence) {
     double probability =
         FRAUD_RATE
+            * (hasEffect(Effect.EXPLORE_LIMIT) && isRiskiestCountry(sequence) ? 1.5 : 1)
             * COUNTRY_RISKS[getCountry(sequence)]
             * (drawUniform(sequence, 1) > 0.9 ? 2.8 : 0.8)
-            * (isLargeMerchant(sequence) ? 4 : 1);
+            * (isLargeMerchant(sequence) ? 4 : isSaleMerchant(sequence) ? 8 : 1);
+
     if (hasEffect(Effect.FEATURE_ADDED) || hasEffect(Effect.FEATURE_RETIRED)) {
       probability *= drawUniform(sequence, 3) < 0.1 ? 8.2 : 0.2;
     }
@@ -309,13 +370,20 @@ final class CalendarStream implements PaymentStream {
         && drawUniform(sequence, 1) < 0.1) {
       probability = 0.6;
     }
-    probability = Math.min(0.9, probability);
+    if (hasEffect(Effect.VENDOR_SCORE) && drawUniform(sequence, 10) >= VENDOR_THRESHOLD) {
+      probability = 0.6;
+    }
+    if (hasEffect(Effect.COMPROMISED_MERCHANTS)) {
+      probability = countMerchantAttackDays(sequence) >= 0 ? 0.4 : probability / 5;
+    }
+    probability = isEarlyAttack(sequence) ? 0.9 : Math.min(0.9, probability);
     boolean fraud = drawUniform(sequence, 5) < probability;
     return new Truth(
         probability,
         fraud,
         EnumSet.of(Group.ALL),
-        applyFaults(sequence, fraud ? drawReports(sequence) : List.of()));
+        applyFaults(
+            sequence, fraud ? drawReports(sequence) : drawReversals(sequence, probability)));
   }
 
   @Override
@@ -323,26 +391,53 @@ final class CalendarStream implements PaymentStream {
     return isDeclined(sequence, score) ? getDeclinedTruth(sequence) : getTruth(sequence);
   }
 
-  /** Returns the truth of a payment whose only label is {@code declined}. */
+  /** Returns the truth of a payment that is labelled {@code declined}. */
   Truth getDeclinedTruth(int sequence) {
     Truth truth = getTruth(sequence);
-    return new Truth(
-        truth.probability(),
-        truth.fraud(),
-        truth.groups(),
-        List.of(createDelivery(DECISION, eventTimes[sequence], LabelValue.DECLINED)));
+    List<Delivery> deliveries = new ArrayList<>();
+    deliveries.add(createDelivery(DECISION, eventTimes[sequence], LabelValue.DECLINED));
+    if (drawUniform(sequence, 11) < 0.5) {
+      if (truth.fraud() && hasEffect(Effect.REPORTED_DECLINES)) {
+        deliveries.addAll(truth.deliveries());
+      } else if (!truth.fraud() && hasEffect(Effect.CONFIRMED_DECLINES)) {
+        deliveries.add(createDelivery(CUSTOMER, eventTimes[sequence] + HOUR / 2, LabelValue.LEGIT));
+      }
+    }
+    return new Truth(truth.probability(), truth.fraud(), truth.groups(), deliveries);
+  }
+
+  /**
+   * Returns whether the policy should decline the payment, since its segment has had over twice the
+   * threshold's fraud rate for 10 days or more.
+   */
+  boolean isInBlockedSegment(int sequence) {
+    return hasPolicy(eventTimes[sequence])
+        && getTruth(sequence).probability() > 2 * POLICY_THRESHOLD
+        && (countMerchantAttackDays(sequence) >= 10
+            || (hasEffect(Effect.EXPLORE_LIMIT) && isRiskiestCountry(sequence)));
+  }
+
+  private boolean hasPolicy(long time) {
+    return hasEffect(Effect.POLICY)
+        && time >= toTime(hasEffect(Effect.VENDOR_SCORE) ? 0 : POLICY_DAY)
+        && !(hasEffect(Effect.POLICY_CLEARED) && time >= toTime(POLICY_END_DAY));
   }
 
   /** Returns the decision to log with the payment, packed by {@link Decisions}. */
   float decidePayment(int sequence, float score) {
-    if (!hasEffect(Effect.POLICY) || eventTimes[sequence] < toTime(POLICY_DAY)) {
+    if (!hasPolicy(eventTimes[sequence])) {
       return Decisions.NONE;
     }
-    float probability = score < POLICY_THRESHOLD ? 1 : Policy.DEFAULT_EXPLORE_SHARE;
+    boolean isAboveLimit = hasEffect(Effect.EXPLORE_LIMIT) && isRiskiestCountry(sequence);
+    float probability =
+        score < POLICY_THRESHOLD ? 1 : isAboveLimit ? 0 : Policy.DEFAULT_EXPLORE_SHARE;
     return Decisions.pack(drawUniform(sequence, 8) < probability, probability);
   }
 
   boolean isDeclined(int sequence, float score) {
+    if (hasEffect(Effect.EARLY_ATTACK)) {
+      return score >= 0.3;
+    }
     float decision = decidePayment(sequence, score);
     return Decisions.isPresent(decision)
         ? !Decisions.isApproval(decision)
@@ -381,7 +476,23 @@ final class CalendarStream implements PaymentStream {
         / (1 - getMerchantShare(time));
   }
 
+  private List<Delivery> drawReversals(int sequence, double probability) {
+    if (!hasEffect(Effect.REVERSALS) || drawUniform(sequence, 12) >= probability / 12) {
+      return List.of();
+    }
+    SplittableRandom random = new SplittableRandom(hashDraw(sequence, 6));
+    Delivery report = drawReport(sequence, CHARGEBACK, random);
+    long reversalTime = report.event().labelTime() + random.nextLong(2 * DAY, 10 * DAY);
+    return List.of(report, createDelivery(CHARGEBACK, reversalTime, LabelValue.LEGIT));
+  }
+
   private List<Delivery> applyFaults(int sequence, List<Delivery> reports) {
+    if (hasEffect(Effect.FALSE_DECLINES)
+        && eventTimes[sequence] >= toTime(CHANGE_DAY)
+        && drawUniform(sequence, 7) < 0.6) {
+      Delivery falseDecline = createDelivery(CUSTOMER, eventTimes[sequence], LabelValue.DECLINED);
+      return Stream.concat(Stream.of(falseDecline), reports.stream()).toList();
+    }
     if (hasEffect(Effect.ISSUER_FLOODS)
         && isWithin(eventTimes[sequence], CHANGE_DAY, CHANGE_DAY + 3)
         && drawUniform(sequence, 7) < 0.1) {
@@ -410,7 +521,7 @@ final class CalendarStream implements PaymentStream {
     if (hasEffect(Effect.FAST_ISSUER) || hasEffect(Effect.ONE_SOURCE)) {
       source = ISSUER;
     } else if ((isLargeMerchant(sequence) && !hasEffect(Effect.FULL_COVERAGE))
-        || (hasEffect(Effect.DECLINES) && getCountry(sequence) == COUNTRY_RISKS.length - 1)) {
+        || (hasEffect(Effect.DECLINES) && isRiskiestCountry(sequence))) {
       source = CUSTOMER;
     }
     Delivery report = drawReport(sequence, source, random);
@@ -433,7 +544,17 @@ final class CalendarStream implements PaymentStream {
               ? hours + 7 * 24
               : hasEffect(Effect.ISSUER_FASTER) ? hours / 4 : hours;
     }
-    long time = eventTimes[sequence] + Math.min(52 * DAY, (long) (hours * HOUR));
+    long maxDelay = (hasEffect(Effect.SHORT_RETENTION) ? 6 : 52) * DAY;
+    long time = eventTimes[sequence] + Math.min(maxDelay, (long) (hours * HOUR));
+    if (source == ISSUER && hasEffect(Effect.BATCHES) && random.nextDouble() < 0.9) {
+      time += Math.floorMod(-(time / DAY), 3) * DAY;
+    }
+    if (source == ISSUER
+        && hasEffect(Effect.BACKLOG)
+        && isWithin(time, CHANGE_DAY, CHANGE_DAY + 3)
+        && random.nextDouble() < 0.9) {
+      time = toTime(CHANGE_DAY + 3) + random.nextLong(2 * DAY);
+    }
     if (source != CUSTOMER
         && hasEffect(Effect.PARTIAL_WEEKENDS)
         && getWeekday(time) >= 5
@@ -479,6 +600,31 @@ final class CalendarStream implements PaymentStream {
 
   private boolean isLargeMerchant(int sequence) {
     return drawUniform(sequence, 4) < getMerchantShare(eventTimes[sequence]);
+  }
+
+  private boolean isSaleMerchant(int sequence) {
+    return hasEffect(Effect.MERCHANT_SALE)
+        && drawUniform(sequence, 13) < (isWithin(eventTimes[sequence], 14, 15) ? 0.08 : 0.015);
+  }
+
+  private boolean isEarlyAttack(int sequence) {
+    return hasEffect(Effect.EARLY_ATTACK)
+        && isWithin(eventTimes[sequence], 1, 12)
+        && drawUniform(sequence, 14) < 0.08;
+  }
+
+  private boolean isRiskiestCountry(int sequence) {
+    return getCountry(sequence) == COUNTRY_RISKS.length - 1;
+  }
+
+  private int getMerchantIndex(int sequence) {
+    return (int) (300 * drawUniform(sequence, 0));
+  }
+
+  /** Returns the age of the attack on the payment's merchant, or a negative number without one. */
+  private long countMerchantAttackDays(int sequence) {
+    long dayCount = eventTimes[sequence] / DAY + 45 - 5L * getMerchantIndex(sequence);
+    return hasEffect(Effect.COMPROMISED_MERCHANTS) && dayCount < 45 ? dayCount : -1;
   }
 
   private int getDevice(int sequence) {

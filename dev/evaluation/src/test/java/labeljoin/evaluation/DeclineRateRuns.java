@@ -37,7 +37,7 @@ final class DeclineRateRuns {
     }
   }
 
-  private record FormulaModel(ToDoubleFunction<PredictionRecord> computeMargin) implements Model {
+  record FormulaModel(ToDoubleFunction<PredictionRecord> computeMargin) implements Model {
     @Override
     public void deriveFeatures(PredictionRecord record) {
       Arrays.fill(record.derivedFeatures, Float.NaN);

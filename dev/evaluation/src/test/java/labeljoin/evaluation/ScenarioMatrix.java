@@ -40,7 +40,8 @@ final class ScenarioMatrix {
     }
 
     boolean hasFault() {
-      return CalendarStream.FAULTS.stream().anyMatch(effects::contains);
+      return hasAny(Effect.FALSE_DECLINES)
+          || CalendarStream.FAULTS.stream().anyMatch(effects::contains);
     }
 
     boolean hasAny(Effect... candidates) {
@@ -57,6 +58,21 @@ final class ScenarioMatrix {
           .filter(day -> scenario.hasAny(Effect.HISTORY) || day.index() >= UNJUDGED_DAY_COUNT)
           .filter(day -> day.index() < changeDay || day.index() >= changeDay + UNJUDGED_DAY_COUNT)
           .toList();
+    }
+
+    /** Returns the days of honest feeds that only the gate took beyond 1.25. */
+    long countHarmedDays() {
+      return scenario.hasFault()
+          ? 0
+          : listDaysOffBy(DAY_FACTOR).stream()
+              .filter(day -> !isOffBy(day.ungatedOverallRatio(), DAY_FACTOR))
+              .count();
+    }
+
+    /** Returns the share of the blocked segments' payments that scored below the threshold. */
+    double computeMissedShare() {
+      return (double) days.stream().mapToInt(Day::missedCount).sum()
+          / Math.max(1, days.stream().mapToInt(Day::blockedCount).sum());
     }
 
     long countUngatedDaysOff() {
@@ -92,7 +108,10 @@ final class ScenarioMatrix {
     }
 
     private boolean isCause(String warning) {
-      String faultySource = scenario.hasAny(Effect.CUSTOMER_LOSES_HALF) ? "customer" : "issuer";
+      String faultySource =
+          scenario.hasAny(Effect.CUSTOMER_LOSES_HALF, Effect.FALSE_DECLINES)
+              ? "customer"
+              : "issuer";
       return (scenario.hasFault()
               && warning.startsWith("feed_")
               && warning.contains("source " + faultySource))
@@ -170,7 +189,43 @@ final class ScenarioMatrix {
     if (scenario.hasAny(Effect.MERCHANT_JOINS)) {
       drawEffect(random, effects, 0.3, Effect.FULL_COVERAGE);
     }
+    drawDeclineEffects(random, scenario);
+    drawEffect(random, effects, 0.25, Effect.MERCHANT_SALE, Effect.REVERSALS);
+    if (!scenario.hasAny(Effect.WEEKLY_FILE, Effect.SHORT_RETENTION)) {
+      drawEffect(random, effects, 0.2, Effect.BATCHES, Effect.BACKLOG);
+    }
     return scenario;
+  }
+
+  /** Draws the effects in which declines hide labels. */
+  private static void drawDeclineEffects(SplittableRandom random, Scenario scenario) {
+    Set<Effect> effects = scenario.effects();
+    if (scenario.hasAny(Effect.POLICY)) {
+      drawEffect(
+          random,
+          effects,
+          0.8,
+          Effect.VENDOR_SCORE,
+          Effect.EXPLORE_LIMIT,
+          Effect.COMPROMISED_MERCHANTS,
+          Effect.POLICY_CLEARED);
+    } else if (!scenario.hasAny(Effect.RARE_DECLINES)) {
+      drawEffect(
+          random,
+          effects,
+          0.2,
+          Effect.EARLY_ATTACK,
+          scenario.hasFault() ? Effect.EARLY_ATTACK : Effect.FALSE_DECLINES);
+    }
+    if (scenario.hasAny(Effect.POLICY, Effect.RARE_DECLINES)) {
+      drawEffect(random, effects, 0.5, Effect.CONFIRMED_DECLINES, Effect.REPORTED_DECLINES);
+    }
+    // A longer delay than 6 days would miss the longest window.
+    if (scenario.hasAny(Effect.EXPLORE_LIMIT, Effect.EARLY_ATTACK)
+        && !scenario.hasAny(
+            Effect.WORKING_DAYS, Effect.PARTIAL_WEEKENDS, Effect.WEEKLY_FILE, Effect.HOLIDAY)) {
+      effects.add(Effect.SHORT_RETENTION);
+    }
   }
 
   /** Plays one round a day. */
@@ -205,13 +260,15 @@ final class ScenarioMatrix {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%d %s: %.2f to %.2f, %d days off (ungated %d), %d refused, %d with feed_changed%s%s",
+            "%d %s: %.2f to %.2f, %d days off (ungated %d, harmed %d), %.0f%% missed, %d refused, %d with feed_changed%s%s",
             run.scenario().seed(),
             run.scenario().effects(),
             ratios.getMin(),
             ratios.getMax(),
             run.listDaysOffBy(DAY_FACTOR).size(),
             run.countUngatedDaysOff(),
+            run.countHarmedDays(),
+            100 * run.computeMissedShare(),
             run.listJudgedDays().stream().filter(day -> !day.refusals().isEmpty()).count(),
             run.days().stream()
                 .filter(
@@ -229,12 +286,14 @@ final class ScenarioMatrix {
       lines.add(
           String.format(
               Locale.ROOT,
-              "  day %d: all %.2f, approved %.2f, ungated %.2f, nowcast %.2f %s %s",
+              "  day %d: all %.2f, approved %.2f, ungated %.2f, nowcast %.2f, missed %d of %d %s %s",
               day.index(),
               day.overallRatio(),
               day.ratio(),
               day.ungatedOverallRatio(),
               day.interval().estimate(),
+              day.missedCount(),
+              day.blockedCount(),
               day.refusals(),
               day.warnings()));
     }
@@ -249,11 +308,12 @@ final class ScenarioMatrix {
     double dayPercent = 100.0 / Math.max(1, days.size());
     System.out.printf(
         Locale.ROOT,
-        "%s: %d runs, %.1f%% of days off by over 1.25 (ungated %.1f%%), %.1f%% refused, mean error %.3f, %d runs off by over 1.6 (%d name their cause), interval right on %.0f%% of days, days to follow: %s%n",
+        "%s: %d runs, %.1f%% of days off by over 1.25 (ungated %.1f%%), %d harmed days, %.1f%% refused, mean error %.3f, %d runs off by over 1.6 (%d name their cause), interval right on %.0f%% of days, days to follow: %s%n",
         name,
         runs.size(),
         dayPercent * runs.stream().mapToInt(run -> run.listDaysOffBy(DAY_FACTOR).size()).sum(),
         dayPercent * runs.stream().mapToLong(Run::countUngatedDaysOff).sum(),
+        runs.stream().mapToLong(Run::countHarmedDays).sum(),
         dayPercent * days.stream().filter(day -> !day.refusals().isEmpty()).count(),
         days.stream()
             .mapToDouble(day -> Math.abs(Math.log(day.overallRatio())))
