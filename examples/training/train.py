@@ -37,7 +37,8 @@ def select_features(examples: pd.DataFrame) -> pd.DataFrame:
 def compute_weights(examples: pd.DataFrame) -> "pd.Series[float]":
     """Declined payments weigh 0, and explored ones stand for them. A recent label 0 counts by its exposure."""
     maturity = examples["exposure"].where(examples["label"] == 0, 1)
-    return (examples["weight"] * maturity / examples["approve_probability"].replace(0, 1).fillna(1)).astype("float64")
+    is_observed = examples["weight"].eq(1) & examples["decision"].ne("decline")
+    return (is_observed * maturity / examples["approve_probability"].replace(0, 1).fillna(1)).astype("float64")
 
 
 def train_model(examples_path: Path, model_path: Path) -> None:

@@ -113,7 +113,8 @@ R counts the declines, so explored payments are not part of it. Payments without
 A version that has served for 3 hours is checked every 3 hours, on the newest payments of the join, which need no label or watermark. If another threshold is closer to R by over 3% of it, and by more than chance,
 the same model is published with that threshold and the notes `new_threshold_for` and `model_effective_from`. So `model_version` can rise during a pin or a hold, while `sha256` stays. The check scans up to 2 million rows of 40 features for each of four to seven days.
 
-- Declined payments are left out, and an explored one is sampled with the inverse of its `approve_probability`.
+- Declined payments are left out, and an explored one is sampled with the inverse of its `approve_probability`. Release 0.4.1 also leaves out [those with further labels](../bugs/0.4.1/workflow-2-confirmed-declines-skew-training.md),
+  and imputes those that [a log-only feature declined](../bugs/0.4.1/skew-3-explored-payments-have-no-weight.md), and [old unmeasured ones](../bugs/0.4.1/skew-2-unmeasured-segment-is-forgotten.md).
 - A pattern whose payments are declined stays until the explored ones show its end. Without exploration it stays for good, and `training_warnings`
   has `declines_without_policy` while you decline without a policy, with the share of the predicted fraud that no label can confirm.
 - After the retirement of a feature that decided declines, the payments that it declined train with labels drawn from their logged scores. The explored payments of the same period,

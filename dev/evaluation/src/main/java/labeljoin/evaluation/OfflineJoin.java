@@ -137,6 +137,8 @@ final class OfflineJoin {
                 @Nullable Outcome[] after =
                     LabelResolver.resolveOutcomes(config, eventTime, events, cut.frontiers());
                 if (!Arrays.equals(before, after)) {
+                  removeStoppedWeights(before, sequence, previousCut);
+                  removeStoppedWeights(after, sequence, cut);
                   changes.add(
                       new TrainingChange(
                           idHash,
@@ -150,6 +152,19 @@ final class OfflineJoin {
               }
             });
     return changes;
+  }
+
+  private void removeStoppedWeights(@Nullable Outcome[] outcomes, int sequence, CutSummary asOf) {
+    LabelResolver resolver = new LabelResolver();
+    getEvents(sequence, asOf).forEach(resolver::addEvent);
+    for (int window = 0; window < outcomes.length; window++) {
+      Outcome outcome = outcomes[window];
+      long windowMillis = config.windows().get(window).lengthMillis();
+      if (outcome != null
+          && resolver.hasDeclinedLabel(stream.getEventTime(sequence), windowMillis)) {
+        outcomes[window] = outcome.withoutWeight();
+      }
+    }
   }
 
   /** Adds the daily counts of the payment's labels since the previous cut. */

@@ -86,6 +86,17 @@ public final class LabelResolver {
       return attribution != null && attribution.labelTime() <= eventTime + windowMillis;
     }
 
+    /** Returns the earliest event, if later ones have neither revised nor withdrawn it. */
+    @Nullable LabelEvent findStandingFirstEvent() {
+      LabelEvent first = all.event;
+      return first != null
+              && first.revision() == decidingEvent.revision()
+              && getValue() != LabelValue.WITHDRAWN
+              && first.labelTime() < Math.min(decidingEvent.labelTime(), getTime(all.fraudEvent))
+          ? first
+          : null;
+    }
+
     Stream<LabelEvent> streamEvents() {
       return Stream.of(all.fraudEvent, all.event, timed.fraudEvent, timed.event, decidingEvent)
           .filter(Objects::nonNull)
@@ -208,6 +219,31 @@ public final class LabelResolver {
       }
     }
     return Outcome.UNLABELED;
+  }
+
+  /**
+   * Returns whether any source says in the window that the payment was stopped (rule 15), whatever
+   * label applies. A source's first event without a label id says so until the source withdraws it
+   * or raises the revision, since a later event of the same revision may be a further report.
+   */
+  public boolean hasDeclinedLabel(long eventTime, long windowMillis) {
+    for (Source source : sources) {
+      if (source == null) {
+        continue;
+      }
+      List<Label> labels = new ArrayList<>(source.resolveLabels());
+      LabelEvent first = source.shared == null ? null : source.shared.findStandingFirstEvent();
+      if (first != null) {
+        labels.add(Label.create(first));
+      }
+      for (Label label : labels) {
+        if (label.getValue() == LabelValue.DECLINED
+            && label.entersWindow(eventTime, windowMillis)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the event that dates the source's earliest fraud label, or null if it has none. */

@@ -42,6 +42,7 @@ final class NaiveJoin {
     final List<Logged> records = new ArrayList<>();
     final List<Arrival> labels = new ArrayList<>();
     final List<Example> history = new ArrayList<>();
+    final TreeMap<Long, List<LabelEvent>> eventsByCut = new TreeMap<>();
     long flaggedCut = Long.MAX_VALUE;
     boolean wasLabeled;
 
@@ -329,8 +330,8 @@ final class NaiveJoin {
                     weight,
                     record,
                     replaced ? previous : null,
-                    before,
-                    after)));
+                    removeStoppedWeights(payment, before, query.afterCut()),
+                    removeStoppedWeights(payment, after, query.cut()))));
       }
     }
     return changes;
@@ -548,6 +549,9 @@ final class NaiveJoin {
   }
 
   private void emitExamples(Payment payment) {
+    if (!payment.labels.isEmpty() || !payment.eventsByCut.isEmpty()) {
+      payment.eventsByCut.put(summary.number(), getEvents(payment));
+    }
     for (int window = 0; window < config.windows().size() && isLive(payment.getTime()); window++) {
       Example last = payment.getExample(window, summary.number());
       Outcome outcome = resolve(payment, window);
@@ -581,6 +585,19 @@ final class NaiveJoin {
         .mapToObj(window -> payment.getExample(window, cut))
         .map(example -> example == null ? null : example.outcome())
         .toArray(Outcome[]::new);
+  }
+
+  private Outcome[] removeStoppedWeights(Payment payment, Outcome[] outcomes, long cut) {
+    var events = payment.eventsByCut.floorEntry(cut);
+    for (int window = 0; window < outcomes.length && events != null; window++) {
+      long windowMillis = config.windows().get(window).lengthMillis();
+      if (outcomes[window] != null
+          && outcomes[window].sourceIndex() != Outcome.NO_SOURCE
+          && NaiveLabels.hasDeclinedLabel(events.getValue(), payment.getTime(), windowMillis)) {
+        outcomes[window] = outcomes[window].withoutWeight();
+      }
+    }
+    return outcomes;
   }
 
   private static boolean isSameEvent(LabelEvent first, LabelEvent second) {

@@ -1,5 +1,6 @@
 package labeljoin.join.store;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,40 @@ final class NaiveLabels {
       }
     }
     return Outcome.UNLABELED;
+  }
+
+  static boolean hasDeclinedLabel(List<LabelEvent> events, long eventTime, long windowMillis) {
+    List<List<LabelEvent>> labels = new ArrayList<>();
+    for (int source : events.stream().map(LabelEvent::sourceIndex).distinct().toList()) {
+      labels.addAll(groupByLabel(events, source));
+      List<LabelEvent> shared =
+          events.stream()
+              .filter(event -> event.sourceIndex() == source && event.labelId() == null)
+              .toList();
+      if (!shared.isEmpty() && findValue(shared) != LabelValue.WITHDRAWN) {
+        LabelEvent first = Collections.min(shared, Comparator.comparingLong(LabelEvent::labelTime));
+        boolean isOverruled =
+            shared.stream()
+                .anyMatch(
+                    event ->
+                        event.revision() > first.revision()
+                            || (event.value() == LabelValue.FRAUD
+                                && event.labelTime() == first.labelTime()));
+        if (!isOverruled
+            && shared.stream()
+                .anyMatch(
+                    event ->
+                        event.revision() == first.revision()
+                            && event.labelTime() > first.labelTime())) {
+          labels.add(List.of(first));
+        }
+      }
+    }
+    return labels.stream()
+        .anyMatch(
+            label ->
+                findValue(label) == LabelValue.DECLINED
+                    && isInWindow(label, eventTime, windowMillis));
   }
 
   /** Of simultaneous events it returns that of the lowest label id, where none is the lowest. */

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.Decisions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Predicts each source's labels from the served scores. A caller declines high scores, so its
- * {@code declined} labels rightly stop when an attack ends.
+ * Predicts each source's labels from the served scores and decisions. A caller declines high
+ * scores, so its {@code declined} labels rightly stop when an attack ends.
  */
 final class DeclineForecast {
   /** One source's decayed counts. The fields are the saved state. */
@@ -70,15 +72,24 @@ final class DeclineForecast {
     return new State(paymentCounts, sources, today);
   }
 
-  void addChange(TrainingChange change, float score) {
-    int bin = Math.clamp((long) (-BINS_PER_LOG_UNIT * StrictMath.log(score)), 0, BIN_COUNT - 1);
+  /** {@code decision} is packed by {@link Decisions}. */
+  void addChange(TrainingChange change, float score, float decision) {
+    // Bin 0 has a policy's declines, which end with the policy, whatever the scores.
+    int bin =
+        StoppedPayments.isStopped(decision, false)
+            ? 0
+            : Math.clamp((long) (-BINS_PER_LOG_UNIT * StrictMath.log(score)), 1, BIN_COUNT - 1);
     Outcome before = getNewestOutcome(change.before());
     Outcome after = getNewestOutcome(change.after());
     roundCounts[bin] += before == null ? change.sampleWeight() : 0;
     if (after != null && after.sourceIndex() != Outcome.NO_SOURCE && !after.equals(before)) {
       Source source = sources.get(after.sourceIndex());
       roundLabelCounts[after.sourceIndex()] += change.sampleWeight();
-      if (after.weight() == 0) {
+      if (after.weight() == 0
+          && after.label() == 0
+          && (before == null
+              || before.weight() == 1
+              || before.sourceIndex() == Outcome.NO_SOURCE)) {
         source.declinedCounts[bin] += change.sampleWeight();
       } else {
         source.otherLabelCount += change.sampleWeight();

@@ -250,6 +250,6 @@ final class HighScoreGuard {
   }
 
   private static int getLabel(@Nullable Outcome outcome) {
-    return outcome == null ? 0 : outcome.label();
+    return outcome != null && outcome.isObservedFraud() ? 1 : 0;
   }
 }

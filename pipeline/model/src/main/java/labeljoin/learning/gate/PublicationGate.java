@@ -12,8 +12,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.DailyCount;
@@ -89,6 +91,7 @@ public final class PublicationGate {
   private final RecordSample sample;
   private final RecordSample fraudSample;
   private long acceptedCut;
+  private long imputedEndTime = Times.NONE;
   private Declarations declarations;
 
   /** The logarithm of the last factor on a candidate's odds. */
@@ -170,11 +173,21 @@ public final class PublicationGate {
     declarations = newDeclarations;
   }
 
+  /** Looks up the first payment of each merchant that has become large, by the merchant's id. */
+  public void dateLargeMerchants(ToLongFunction<String> findFirstPaymentTime) {
+    estimator.getMix().dateMerchants(findFirstPaymentTime);
+  }
+
   /**
    * Returns the declarations for the learner, with the coverage that is assumed of new merchants.
    */
   public Declarations completeDeclarations() {
     return estimator.assumeCoverage(declarations);
+  }
+
+  /** Sets {@link RoundResult#getImputedEndTime} of this round's candidate. It is not saved. */
+  public void setImputedEndTime(long time) {
+    imputedEndTime = time;
   }
 
   /** Adds a round's counts. */
@@ -200,7 +213,7 @@ public final class PublicationGate {
       }
       float score = record.decodeHeader(change.record()).score;
       highScores.addChange(change, score, sampled);
-      declines.addChange(change, score);
+      declines.addChange(change, score, PredictionRecord.readDecision(change.record()));
     }
     removeFrauds(retractedIdHashes);
   }
@@ -267,7 +280,10 @@ public final class PublicationGate {
         new LevelGuard.Samples(
             schema, sample.getRows(), labels.measured(), fraudSample.getRows(), sourceFraudRows);
     LevelGuard.Correction correction =
-        candidate == null || labels.support() == null
+        candidate == null
+                || labels.support() == null
+                || (findings.isEmpty()
+                    && DailyCount.toDay(imputedEndTime) >= today - DelayCurve.RECENT_DAY_COUNT)
             ? LevelGuard.Correction.NONE
             : level.reviewCandidate(
                 loadModel(candidate),

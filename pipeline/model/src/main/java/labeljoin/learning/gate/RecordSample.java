@@ -61,10 +61,13 @@ final class RecordSample {
     return Long.numberOfTrailingZeros(change.idHash()) >= sampleShift;
   }
 
-  /** Returns the source of the shortest window with label 1, or {@link Outcome#NO_SOURCE}. */
-  static int findFirstSource(@Nullable Outcome[] outcomes) {
+  /**
+   * Returns the source of the shortest window with label 1 and {@code weight}, or {@link
+   * Outcome#NO_SOURCE}.
+   */
+  static int findFirstSource(@Nullable Outcome[] outcomes, int weight) {
     for (Outcome outcome : outcomes) {
-      if (outcome != null && outcome.label() == 1) {
+      if (outcome != null && outcome.label() == 1 && outcome.weight() == weight) {
         return outcome.sourceIndex();
       }
     }
@@ -89,7 +92,7 @@ final class RecordSample {
             change.eventTime(),
             Arrays.stream(change.after())
                 .anyMatch(outcome -> outcome != null && outcome.weight() == 0),
-            findFirstSource(change.after()),
+            findFirstSource(change.after(), 1),
             change.record()));
     untrimmedBytes += change.record().length;
     if (rows.size() >= 2 * capacity || untrimmedBytes >= (long) capacity * BYTES_PER_ROW) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import labeljoin.learning.learner.sample.OutcomeMasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * since a model's mean score also drifts as it ages and as features do. A source's <i>risk</i> in a
  * stratum compares it with the small merchants on the same event days, so that neither the level
  * nor the source's delays enter it.
+ *
+ * <p>The join's counts include the fraud labels of stopped payments, which say nothing about the
+ * approved ones. So the stopped payments are a further stratum, whose risks explain those labels.
  */
 final class TrafficMix {
   /** One stratum's sums on one event day. The fields are the saved state. */
@@ -44,6 +49,12 @@ final class TrafficMix {
 
     /** By the first source that reported them. */
     private final TreeMap<Integer, Double> fraudCounts = new TreeMap<>();
+
+    private void moveFraud(int oldSource, int newSource) {
+      fraudCounts.merge(oldSource, -1.0, Double::sum);
+      fraudCounts.merge(newSource, 1.0, Double::sum);
+      fraudCounts.remove(Outcome.NO_SOURCE);
+    }
   }
 
   /** The fields are the saved state. */
@@ -55,6 +66,9 @@ final class TrafficMix {
     private double usualExposure;
 
     private Link link = new Link();
+
+    /** The day of the merchant's first payment, which may precede {@code days}; null if unknown. */
+    private @Nullable Integer firstDay;
   }
 
   /** Sums over the payments since the last link. The fields are the saved state. */
@@ -70,7 +84,11 @@ final class TrafficMix {
    * link.
    */
   record State(
-      ReferenceModel current, ReferenceModel next, int linkDay, TreeMap<String, Stratum> strata) {}
+      ReferenceModel current,
+      ReferenceModel next,
+      int linkDay,
+      TreeMap<String, Stratum> strata,
+      @Nullable Stratum stopped) {}
 
   /** A merchant whose fraud a source does not seem to report. */
   record Omission(int sourceIndex, String merchantId, double expectedCount) {}
@@ -92,6 +110,13 @@ final class TrafficMix {
   private static final double MAX_OMITTED_SHARE = 0.1;
 
   private final TreeMap<String, Stratum> strata;
+
+  /**
+   * Has exposures and frauds, in the unit of the small merchants; {@code strata} count its
+   * payments.
+   */
+  private final Stratum stopped;
+
   private ReferenceModel current;
   private ReferenceModel next;
   private int linkDay;
@@ -99,6 +124,7 @@ final class TrafficMix {
   /** By stratum and source, as of {@link #fitRisks}. */
   private final Map<String, double[]> risks = new TreeMap<>();
 
+  private double[] stoppedRisks = {};
   private final List<Omission> omissions = new ArrayList<>();
 
   /** {@code state} is null for a new gate, and for one of release 0.3. */
@@ -107,10 +133,11 @@ final class TrafficMix {
     next = state == null ? ReferenceModel.PRIOR : state.next();
     linkDay = state == null ? 0 : state.linkDay();
     strata = state == null ? new TreeMap<>(Map.of(OTHERS, new Stratum())) : state.strata();
+    stopped = state == null || state.stopped() == null ? new Stratum() : state.stopped();
   }
 
   State getState() {
-    return new State(current, next, linkDay, strata);
+    return new State(current, next, linkDay, strata, stopped);
   }
 
   /** Returns the model whose scores are the exposures. */
@@ -137,6 +164,18 @@ final class TrafficMix {
     }
   }
 
+  /** See {@link PublicationGate#dateLargeMerchants}. */
+  void dateMerchants(ToLongFunction<String> findFirstPaymentTime) {
+    strata
+        .tailMap(OTHERS, false)
+        .forEach(
+            (id, stratum) -> {
+              if (stratum.firstDay == null) {
+                stratum.firstDay = DailyCount.toDay(findFirstPaymentTime.applyAsLong(id));
+              }
+            });
+  }
+
   /** Adds a chunk of a round's changes, which were read with {@code sampleShift}. */
   void addChanges(List<TrainingChange> chunk, Schema schema, int sampleShift) {
     addLargeMerchants(
@@ -153,8 +192,9 @@ final class TrafficMix {
       boolean isNew = RecordSample.isEligible(change, sampleShift);
       int approvalChange =
           sampled ? countApproved(change.after()) - countApproved(change.before()) : 0;
-      int oldSource = RecordSample.findFirstSource(change.before());
-      int newSource = RecordSample.findFirstSource(change.after());
+      addStoppedChange(change, sampled ? 1 << sampleShift : 0, record, model);
+      int oldSource = RecordSample.findFirstSource(change.before(), 1);
+      int newSource = RecordSample.findFirstSource(change.after(), 1);
       if (!isNew && approvalChange == 0 && oldSource == newSource) {
         continue;
       }
@@ -178,9 +218,24 @@ final class TrafficMix {
           stratum.link.nextScoreSum += weight * nextModel.score(record);
         }
       }
-      day.fraudCounts.merge(oldSource, -1.0, Double::sum);
-      day.fraudCounts.merge(newSource, 1.0, Double::sum);
-      day.fraudCounts.remove(Outcome.NO_SOURCE);
+      day.moveFraud(oldSource, newSource);
+    }
+  }
+
+  /** {@code weight} is the number of payments that the change stands for, whatever its labels. */
+  private void addStoppedChange(
+      TrainingChange change, int weight, PredictionRecord record, Model model) {
+    int stopChange =
+        (OutcomeMasks.isStopped(change.after()) ? 1 : 0)
+            - (OutcomeMasks.isStopped(change.before()) ? 1 : 0);
+    int oldSource = RecordSample.findFirstSource(change.before(), 0);
+    int newSource = RecordSample.findFirstSource(change.after(), 0);
+    if (stopChange != 0 || oldSource != newSource) {
+      Day day = stopped.days.computeIfAbsent(DailyCount.toDay(change.eventTime()), _ -> new Day());
+      double exposure =
+          getStratum(OTHERS).exposurePerScore * model.score(record.decode(change.record()));
+      day.exposure = Math.max(0, day.exposure + stopChange * weight * exposure);
+      day.moveFraud(oldSource, newSource);
     }
   }
 
@@ -249,8 +304,9 @@ final class TrafficMix {
         .keySet()
         .forEach(
             id -> risks.put(id, IntStream.range(0, sourceCount).mapToDouble(_ -> 1).toArray()));
-    for (int iteration = 0; iteration < ITERATION_COUNT && strata.size() > 1; iteration++) {
-      Map<Integer, double[][]> totalsByDay = new HashMap<>();
+    Map<Integer, double[][]> totalsByDay = new HashMap<>();
+    for (int iteration = 0; iteration < (strata.size() > 1 ? ITERATION_COUNT : 1); iteration++) {
+      totalsByDay.clear();
       strata.forEach(
           (id, stratum) ->
               stratum.days.forEach(
@@ -266,13 +322,18 @@ final class TrafficMix {
       strata
           .tailMap(OTHERS, false)
           .keySet()
-          .forEach(id -> fitStratum(id, totalsByDay, source -> isCovered.test(source, id)));
+          .forEach(id -> fitMerchant(id, totalsByDay, source -> isCovered.test(source, id)));
+    }
+    stopped.days.headMap(firstDay).clear();
+    stoppedRisks = new double[sourceCount];
+    if (stopped.days.values().stream().anyMatch(day -> !day.fraudCounts.isEmpty())) {
+      fitStratum(stopped, stoppedRisks, totalsByDay, _ -> true);
     }
   }
 
   /** Returns the merchants that a source seems to omit, although it is not declared to. */
   List<Omission> listOmissions() {
-    return strata.size() > 1 ? omissions : List.of();
+    return omissions;
   }
 
   /** Returns the exposure per payment of {@code eventDay}, or of the nearest day with payments. */
@@ -285,7 +346,8 @@ final class TrafficMix {
             .filter(Objects::nonNull)
             .min(Comparator.comparingInt(day -> Math.abs(day - eventDay)))
             .orElse(eventDay);
-    double exposure = 0;
+    double exposure =
+        stoppedRisks[sourceIndex] * stopped.days.getOrDefault(nearestDay, new Day()).exposure;
     double paymentCount = 0;
     for (Map.Entry<String, Stratum> entry : strata.entrySet()) {
       Day day = entry.getValue().days.getOrDefault(nearestDay, new Day());
@@ -360,6 +422,7 @@ final class TrafficMix {
     int fromDay = Math.max(firstDay, streamDays().min().orElse(0) + DelayCurve.RECENT_DAY_COUNT);
     return strata.tailMap(OTHERS, false).keySet().stream()
         .filter(id -> getStratum(id).days.headMap(fromDay).isEmpty())
+        .filter(id -> Objects.requireNonNullElse(getStratum(id).firstDay, fromDay) >= fromDay)
         .toList();
   }
 
@@ -405,27 +468,34 @@ final class TrafficMix {
     return new String(record.merchantId, 0, record.merchantIdLength, StandardCharsets.UTF_8);
   }
 
+  private void fitMerchant(
+      String id, Map<Integer, double[][]> totalsByDay, IntPredicate isCovered) {
+    fitStratum(getStratum(id), getRisks(id), totalsByDay, isCovered)
+        .forEach((source, expectedCount) -> omissions.add(new Omission(source, id, expectedCount)));
+  }
+
   /**
    * Makes one step of iterative proportional fitting. A source whose labels are not due yet takes
    * the lowest risk of the others, since a slow source that omits a merchant is the common case.
+   *
+   * @param own the stratum's risks by source, which it sets
+   * @return by the index of each source that seems to omit the stratum, the frauds that it lacks
    */
-  private void fitStratum(String id, Map<Integer, double[][]> totalsByDay, IntPredicate isCovered) {
-    double[] own = getRisks(id);
+  private static Map<Integer, Double> fitStratum(
+      Stratum stratum, double[] own, Map<Integer, double[][]> totalsByDay, IntPredicate isCovered) {
     double[] counts = new double[own.length];
     double[] expectedCounts = new double[own.length];
-    getStratum(id)
-        .days
-        .forEach(
-            (eventDay, day) -> {
-              double[][] totals = Objects.requireNonNull(totalsByDay.get(eventDay));
-              for (int source = 0; source < own.length; source++) {
-                if (isCovered.test(source) && totals[1][source] > 0) {
-                  counts[source] += Math.max(0, day.fraudCounts.getOrDefault(source, 0.0));
-                  expectedCounts[source] +=
-                      day.exposure * Math.max(0, totals[0][source]) / totals[1][source];
-                }
-              }
-            });
+    stratum.days.forEach(
+        (eventDay, day) -> {
+          double[][] totals = totalsByDay.getOrDefault(eventDay, new double[2][own.length]);
+          for (int source = 0; source < own.length; source++) {
+            if (isCovered.test(source) && totals[1][source] > 0) {
+              counts[source] += Math.max(0, day.fraudCounts.getOrDefault(source, 0.0));
+              expectedCounts[source] +=
+                  day.exposure * Math.max(0, totals[0][source]) / totals[1][source];
+            }
+          }
+        });
     double pooledRisk =
         (Arrays.stream(counts).sum() + 1) / (Arrays.stream(expectedCounts).sum() + 1);
     double priorRisk =
@@ -433,14 +503,16 @@ final class TrafficMix {
             .mapToDouble(source -> (counts[source] + 1) / (expectedCounts[source] + 1 / pooledRisk))
             .min()
             .orElseThrow();
+    Map<Integer, Double> omittedCounts = new TreeMap<>();
     for (int source = 0; source < own.length; source++) {
       own[source] =
           isCovered.test(source) ? (counts[source] + priorRisk) / (expectedCounts[source] + 1) : 0;
       double expectedCount = pooledRisk * expectedCounts[source];
       if (counts[source] + 1 < MAX_OMITTED_SHARE * expectedCount) {
-        omissions.add(new Omission(source, id, expectedCount));
+        omittedCounts.put(source, expectedCount);
       }
     }
+    return omittedCounts;
   }
 
   private Stratum getStratum(String merchantId) {

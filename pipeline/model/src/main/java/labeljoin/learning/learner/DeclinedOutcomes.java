@@ -3,7 +3,12 @@ package labeljoin.learning.learner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import labeljoin.core.config.Times;
 import labeljoin.core.join.DailyCount;
+import labeljoin.core.join.StoppedPayments;
+import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.learner.sample.SampledRow;
@@ -13,10 +18,12 @@ import labeljoin.learning.learner.tree.Column;
 import labeljoin.learning.learner.tree.Observations;
 import labeljoin.learning.learner.tree.TreeGrower;
 import labeljoin.learning.learner.tree.TreeNode;
+import labeljoin.learning.model.Input;
 import labeljoin.learning.model.RetiredFeatures;
 
 /**
- * Imputes the outcomes of the payments that were declined while a retired feature was served.
+ * Imputes the outcomes of the payments that were declined by a <i>hidden</i> feature, which the fit
+ * lacks: one that has since been retired, or a log-only one that an imported model read.
  *
  * <p>As long as a fit has every feature that decided the declines, the approved payments give the
  * fraud rate of each combination of values, and declined rows are left out. Without one of those
@@ -36,6 +43,9 @@ final class DeclinedOutcomes {
 
   /** A day with fewer rows is extended, so that its mean score is stable. */
   private static final int MIN_DAY_ROW_COUNT = 500;
+
+  /** A fit that is further from the retained scores has labels that contradict them. */
+  private static final double MAX_SHRINKAGE_FACTOR = 1.15;
 
   private static final TreeGrower.Options TREE_OPTIONS =
       new TreeGrower.Options(8, 1, 25, TreeGrower.RIDGE, false);
@@ -60,36 +70,90 @@ final class DeclinedOutcomes {
    * Replaces each such decline in {@code rows} by a row with a label.
    *
    * @param exposures by row, the share of its final fraud that its label shows
+   * @return the end of the imputed period, or {@link Times#NONE}
    */
-  static void imputeLabels(
+  static long imputeLabels(
       Schema schema, TrainingSample sample, List<SampledRow> rows, double[] exposures) {
-    List<Integer> retiredIndexes = RetiredFeatures.listIndexes(schema);
-    if (retiredIndexes.isEmpty() || rows.stream().noneMatch(SampledRow::isDeclined)) {
-      return;
+    if (rows.stream().noneMatch(SampledRow::isDeclined)) {
+      return Times.NONE;
     }
     DeclinedOutcomes outcomes = new DeclinedOutcomes(schema, sample, rows, exposures);
-    int endRow = outcomes.findEndRow(retiredIndexes);
-    if (dependsOnRetiredFeature(schema, rows.subList(0, endRow))) {
-      double[] mixFactors = outcomes.computeMixFactors(endRow);
-      while (endRow > 0) {
-        endRow = outcomes.imputePeriod(endRow, mixFactors);
+    List<Integer> hiddenIndexes = new ArrayList<>(RetiredFeatures.listIndexes(schema));
+    int endRow = outcomes.findEndRow(hiddenIndexes);
+    List<Integer> logOnlyIndexes =
+        IntStream.range(0, schema.features().size())
+            .filter(index -> schema.features().get(index).logOnly())
+            .boxed()
+            .toList();
+    int importedEndRow = logOnlyIndexes.isEmpty() ? 0 : outcomes.findImportedEndRow();
+    if (importedEndRow > 0) {
+      hiddenIndexes.addAll(logOnlyIndexes);
+      endRow = Math.max(endRow, importedEndRow);
+    }
+    if (!dependsOnFeature(schema, hiddenIndexes, rows.subList(0, endRow))) {
+      return Times.NONE;
+    }
+    double[] mixFactors = outcomes.computeMixFactors(endRow);
+    for (int row = endRow; row > 0; ) {
+      row = outcomes.imputePeriod(row, mixFactors);
+    }
+    return rows.get(endRow - 1).eventTime();
+  }
+
+  /**
+   * Passes a fit's scores of {@code rows} to {@link TrainingSample#retainScore}. Regularization
+   * lowers a high score by some percent, which would add up from one generation of rows to the
+   * next. So the scores are scaled by what the fit took from the scores that were retained before.
+   */
+  static void retainScores(
+      TrainingSample sample, List<SampledRow> rows, IntToDoubleFunction getScore) {
+    double retainedSum = Double.MIN_NORMAL;
+    double fittedSum = Double.MIN_NORMAL;
+    for (int index = 0; index < rows.size(); index++) {
+      double retainedScore = rows.get(index).retainedScore();
+      retainedSum += retainedScore * retainedScore;
+      fittedSum += retainedScore * getScore.applyAsDouble(index);
+    }
+    double factor =
+        Math.clamp(retainedSum / fittedSum, 1 / MAX_SHRINKAGE_FACTOR, MAX_SHRINKAGE_FACTOR);
+    for (int index = 0; index < rows.size(); index++) {
+      sample.retainScore(rows.get(index), Math.min(1, factor * getScore.applyAsDouble(index)));
+    }
+  }
+
+  /** Draws a label for each of {@code rows} that is still unmeasured, and has a retained score. */
+  static void imputeRetainedScores(
+      Schema schema, TrainingSample sample, List<SampledRow> rows, double[] exposures) {
+    DeclinedOutcomes outcomes = new DeclinedOutcomes(schema, sample, rows, exposures);
+    for (int index = 0; index < rows.size(); index++) {
+      SampledRow row = rows.get(index);
+      if (row.retainedScore() > 0 && row.isUnmeasured() && sample.getWeight(row) > 0) {
+        outcomes.drawLabel(index, row.retainedScore());
       }
     }
   }
 
   /**
-   * Returns whether a tree that predicts which of {@code rows} were declined splits on a retired
-   * feature. If not, the approved rows suffice, and logged scores that may be wrong stay unused.
+   * Returns whether a tree that predicts which of {@code rows} were declined splits on one of
+   * {@code featureIndexes}. If not, the approved rows suffice, and logged scores that may be wrong
+   * stay unused.
    */
-  private static boolean dependsOnRetiredFeature(Schema schema, List<SampledRow> rows) {
+  private static boolean dependsOnFeature(
+      Schema schema, List<Integer> featureIndexes, List<SampledRow> rows) {
     long declinedCount = rows.stream().filter(SampledRow::isDeclined).count();
     if (declinedCount == 0) {
       return false;
     }
     Schema servedSchema =
         new Schema(
-            schema.features().stream()
-                .map(feature -> feature.withRetirement(false, List.of()))
+            IntStream.range(0, schema.features().size())
+                .mapToObj(
+                    index -> {
+                      Schema.Feature feature = schema.features().get(index);
+                      return featureIndexes.contains(index)
+                          ? new Schema.Feature(feature.name(), feature.type(), false)
+                          : feature;
+                    })
                 .toList());
     ColumnBuilder.Result binned = ColumnBuilder.buildColumns(servedSchema, rows, null);
     List<Column> columns = new ArrayList<>(binned.orderedColumns());
@@ -101,17 +165,31 @@ final class DeclinedOutcomes {
     Arrays.fill(declines.margins, Observations.computeLogit(declinedCount / (rows.size() + 1.0)));
     Booster booster = new Booster(columns, declines, TREE_OPTIONS);
     booster.addTrees(Booster.Scope.ALL_COLUMNS, 1);
-    return RetiredFeatures.isAnyRead(
+    List<Input> inputs =
         booster.finishTrees().stream()
             .flatMap(TreeNode::streamSplits)
             .map(split -> columns.get(split.columnIndex()).input())
-            .toList(),
-        schema);
+            .toList();
+    return featureIndexes.stream().anyMatch(index -> RetiredFeatures.isRead(inputs, index));
+  }
+
+  /**
+   * Returns the index after the last row that a policy declined by the score of an imported model.
+   * Such a model has no merchant tables.
+   */
+  private int findImportedEndRow() {
+    for (int row = rows.size() - 1; row >= 0; row--) {
+      if (StoppedPayments.isStopped(rows.get(row).getDecision(), false)
+          && DerivedFeatures.areMissing(record.decodeHeader(rows.get(row).record()))) {
+        return row + 1;
+      }
+    }
+    return 0;
   }
 
   /** Returns the index after the last row that has a feature of {@code retiredIndexes}. */
   private int findEndRow(List<Integer> retiredIndexes) {
-    for (int row = rows.size() - 1; row >= 0; row--) {
+    for (int row = rows.size() - 1; row >= 0 && !retiredIndexes.isEmpty(); row--) {
       record.decode(rows.get(row).record());
       if (retiredIndexes.stream().anyMatch(record::isPresent)) {
         return row + 1;
@@ -175,12 +253,16 @@ final class DeclinedOutcomes {
       SampledRow row = rows.get(index);
       if (row.isDeclined() && sample.getWeight(row) > 0) {
         double probability = row.servedScore() * (row.isUnmeasured() ? 1 : ratio);
-        fraudRemainder += Math.min(1, probability) * mixFactors[index] * exposures[index];
-        boolean fraud = fraudRemainder >= 1;
-        fraudRemainder -= fraud ? 1 : 0;
-        rows.set(index, sample.assignLabel(row, fraud));
+        drawLabel(index, Math.min(1, probability) * mixFactors[index]);
       }
     }
     return startRow;
+  }
+
+  private void drawLabel(int index, double probability) {
+    fraudRemainder += probability * exposures[index];
+    boolean fraud = fraudRemainder >= 1;
+    fraudRemainder -= fraud ? 1 : 0;
+    rows.set(index, sample.assignLabel(rows.get(index), fraud));
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One fit of a forest to the training sample, from the start. Of earlier models it uses only the
- * {@link BlockedPatterns}.
+ * {@link BlockedPatterns}, and the scores of {@link TrainingSample#retainScore}, to which it adds.
  */
 final class ForestFit {
 
@@ -53,6 +53,7 @@ final class ForestFit {
   private final Calibration.Rates recentRates;
   private final List<BlockedPatterns.StoredPattern> patterns;
   private final double blendWeight;
+  private final long imputedEndTime;
   private final @Nullable String refusalReason;
   private final List<String> predictiveAbsences = new ArrayList<>();
   private long workCount;
@@ -82,6 +83,7 @@ final class ForestFit {
             rows,
             MerchantHistory.computeFraudRates(config, schema, sample, rows, merchants));
     List<Column> columns = new ArrayList<>(binned.orderedColumns());
+    BlockedMerchants.lowerFraudCounts(schema, sample, rows, columns);
     for (StringValues strings : binned.strings()) {
       Input input = strings.getInput();
       columns.add(
@@ -114,7 +116,9 @@ final class ForestFit {
             stage -> getFactors().computePriorExposure(config, stage));
     sourceMix.correctExposures(columns, exposures);
     coverage.replaceExposures(factors, exposures);
-    DeclinedOutcomes.imputeLabels(schema, sample, rows, exposures);
+    imputedEndTime = DeclinedOutcomes.imputeLabels(schema, sample, rows, exposures);
+    List<SampledRow> rowsWithDeclines = List.copyOf(rows);
+    DeclinedOutcomes.imputeRetainedScores(schema, sample, rows, exposures);
     holdout = Holdout.choose(rows);
 
     int[] labeledRows = selectRows(sample::isLabeled);
@@ -142,7 +146,7 @@ final class ForestFit {
     List<Column> trainingColumns =
         columns.stream().map(column -> column.selectRows(trainingRows)).toList();
     EnsembleFit ensemble = new EnsembleFit(trainingColumns, observations, intercept);
-    BlockedPatterns blocked = new BlockedPatterns(sample, rows, columns);
+    BlockedPatterns blocked = new BlockedPatterns(sample, rowsWithDeclines, columns);
     int[] holdoutRows =
         Arrays.stream(labeledRows).filter(row -> holdout.containsRow(rows.get(row))).toArray();
     Dataset holdoutSet = createDataset(columns, holdoutRows);
@@ -173,6 +177,10 @@ final class ForestFit {
     Dataset gateSet = createDataset(pointInTimeColumns, holdoutRows);
     gateSet.resetMargins(intercept, trees);
     refusalReason = QualityGate.findRefusalReason(forest, gateSet.observations(), intercept);
+    if (refusalReason == null) {
+      DeclinedOutcomes.retainScores(
+          sample, sampledRows, row -> Observations.computeSigmoid(margins[row] + shift));
+    }
     workCount +=
         maturity.getWorkCount()
             + sourceMix.getWorkCount()
@@ -238,6 +246,11 @@ final class ForestFit {
   /** See {@link MissingValues#listPredictiveAbsences}. */
   List<String> getPredictiveAbsences() {
     return predictiveAbsences;
+  }
+
+  /** See {@link DeclinedOutcomes#imputeLabels}. */
+  long getImputedEndTime() {
+    return imputedEndTime;
   }
 
   double getBlendWeight() {

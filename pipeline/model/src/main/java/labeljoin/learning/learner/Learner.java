@@ -13,7 +13,10 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.Outcome;
+import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.core.record.Window;
@@ -53,7 +56,7 @@ public final class Learner {
    * Rises with each change that makes the same rounds give other bytes. Release 0.1.0 recorded no
    * version, which decodes as 0.
    */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   /** The recommended number of changes in a chunk. */
   public static final int CHUNK_SIZE = 65_536;
@@ -269,19 +272,43 @@ public final class Learner {
               declined ? 0 : Math.max(0, rateChange) * change.sampleWeight(),
               paymentCount);
       sample.applyChange(change, record.score, floors);
-      if (change.previousRecord() != null) {
+      double previousCount;
+      if (change.previousRecord() == null) {
+        previousCount = estimateFraudCount(change.before(), record, change.sampleWeight());
+      } else {
+        previousCount = 0;
+        record.decode(change.previousRecord());
         merchants.addCounts(
-            MerchantTable.computeKey(record.decodeHeader(change.previousRecord())),
+            MerchantTable.computeKey(record),
             change.idHash(),
             change.eventTime(),
             0,
-            -previousLabel);
-        previousLabel = 0;
+            -estimateFraudCount(change.before(), record, change.sampleWeight()));
+        record.decode(change.record());
       }
       merchants.addCounts(
-          merchantKey, change.idHash(), change.eventTime(), paymentCount, label - previousLabel);
+          merchantKey,
+          change.idHash(),
+          change.eventTime(),
+          paymentCount,
+          estimateFraudCount(change.after(), record, change.sampleWeight()) - previousCount);
       fitOutdated = true;
     }
+  }
+
+  /**
+   * Returns the frauds that a payment adds to its merchant's count. An explored one stands for
+   * those that were declined at random. An unmeasured one leaves the merchant's rate as it is.
+   */
+  private double estimateFraudCount(
+      @Nullable Outcome[] outcomes, PredictionRecord record, int sampleWeight) {
+    if (!OutcomeMasks.isStopped(outcomes)) {
+      return OutcomeMasks.getNewestLabel(outcomes)
+          * StoppedPayments.getInversePropensity(record.decision);
+    }
+    return Decisions.isRandomDecline(record.decision)
+        ? 0
+        : sampleWeight * merchants.getFraudRate(MerchantTable.computeKey(record));
   }
 
   /** Removes erased predictions from the sample. The counts, which name no payment, keep them. */
@@ -322,6 +349,16 @@ public final class Learner {
         fitState.rates().predictedFraudRate(),
         fitState.rates().observedFraudRate(),
         refitted);
+  }
+
+  /** Returns the event time of the merchant's oldest sampled payment, or {@link Long#MAX_VALUE}. */
+  public long findFirstPaymentTime(String merchantId) {
+    PredictionRecord record = new PredictionRecord(schema);
+    return sample.listRows().stream()
+        .filter(row -> record.decodeHeader(row.record()).getMerchantId().equals(merchantId))
+        .mapToLong(SampledRow::eventTime)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Call it between rounds. It changes no state. */
@@ -412,6 +449,9 @@ public final class Learner {
     }
     if (!fit.getPredictiveAbsences().isEmpty()) {
       notes.put("predictive_absence", String.join(", ", fit.getPredictiveAbsences()));
+    }
+    if (fit.getImputedEndTime() != Times.NONE) {
+      notes.put(RoundResult.IMPUTED_UNTIL_NOTE, Times.formatTime(fit.getImputedEndTime()));
     }
     notes.put("blend_weight", Double.toString(fit.getBlendWeight()));
     notes.put("fit_time", Times.formatTime(cutTime));

@@ -51,7 +51,9 @@ final class MerchantHistory {
         SampledRow fraud = frauds.get(fraudIndex++);
         fraudCounts.addTo(
             MerchantTable.computeKey(record.decodeHeader(fraud.record())),
-            merchants.computeScale(fraud.eventTime()) / sample.getFlaggedProbability(fraud));
+            merchants.computeScale(fraud.eventTime())
+                * fraud.getInversePropensity()
+                / sample.getFlaggedProbability(fraud));
       }
       if (Float.isNaN(
           record.decodeHeader(rows.get(row).record())

@@ -118,7 +118,8 @@ final class MerchantStatistics {
    *
    * @param idHash the prediction's, which seeds the rounding
    */
-  void addCounts(long merchantKey, long idHash, long eventTime, int paymentCount, int fraudCount) {
+  void addCounts(
+      long merchantKey, long idHash, long eventTime, int paymentCount, double fraudCount) {
     adoptTruncatedKey(merchantKey);
     if ((paymentCount == 0 && fraudCount == 0)
         || (counts.size() >= MAX_MERCHANT_COUNT && !counts.containsKey(merchantKey))) {
@@ -162,6 +163,12 @@ final class MerchantStatistics {
         overlayKeys.add(key);
       }
     }
+  }
+
+  /** Returns the merchant's frauds per payment, or 0 if it has no payment. */
+  double getFraudRate(long merchantKey) {
+    long packed = counts.get(merchantKey);
+    return Math.min(1, getFraudCount(packed) / (getVolume(packed) + computeScale(newestTime)));
   }
 
   /** Returns the merchant's decayed count of payments, as of the newest one of any merchant. */

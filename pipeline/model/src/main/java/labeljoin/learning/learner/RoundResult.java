@@ -2,6 +2,7 @@ package labeljoin.learning.learner;
 
 import java.util.List;
 import java.util.Map;
+import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,17 @@ public record RoundResult(
     boolean refitted) {
   /** The key of the note that says that the fraud rate rests on an assumption. */
   static final String COLD_START_NOTE = "cold_start";
+
+  static final String IMPUTED_UNTIL_NOTE = "declines_imputed_until";
+
+  /**
+   * Returns the last event time at which a feature that the model lacks decided declines, or {@link
+   * Times#NONE}. Until then, the approved payments had less fraud than the model rightly predicts.
+   */
+  public long getImputedEndTime() {
+    String note = notes.get(IMPUTED_UNTIL_NOTE);
+    return note == null ? Times.NONE : Times.parseTime(IMPUTED_UNTIL_NOTE, note);
+  }
 
   /** Returns why the model's fraud rate may be wrong, each as a code, a colon and details. */
   public List<String> listWarnings() {

@@ -1,5 +1,6 @@
 package labeljoin.learning.quality;
 
+import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.record.Decisions;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public record Payment(
   }
 
   boolean isObserved() {
-    return !stopped && (!Decisions.isPresent(decision) || Decisions.isApproval(decision));
+    return !StoppedPayments.isStopped(decision, stopped);
   }
 
   /** Returns whether a draw approved it, whatever the caller then did. */

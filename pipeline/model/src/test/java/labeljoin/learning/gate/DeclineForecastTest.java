@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.Decisions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,14 +72,33 @@ class DeclineForecastTest {
     addChanges(100, 0.01f, new Outcome(0, 1, 1));
     Outcome[] before = {new Outcome(1, 1, 0), null};
     Outcome[] after = {new Outcome(0, 1, 2), null};
-    forecast.addChange(new TrainingChange(0, 0, 100, new byte[0], null, before, after), 0.01f);
+    forecast.addChange(
+        new TrainingChange(0, 0, 100, new byte[0], null, before, after), 0.01f, Decisions.NONE);
     assertThat(forecast.listAdditiveSources()).containsExactly(1);
   }
 
+  @Test
+  void aSourceOfDeclinesIsIdleOnceThePolicyHasEnded() {
+    for (int day = 0; day < 20; day++) {
+      addChanges(2000, 0.01f, Outcome.UNLABELED);
+      if (day < 10) {
+        addChanges(150, 0.3f, DECLINED, Decisions.pack(false, 0.05f));
+      } else {
+        addChanges(150, 0.3f, Outcome.UNLABELED);
+      }
+      assertThat(forecast.finishRound(day)).isEqualTo(day < 10 ? List.of() : List.of(0));
+    }
+  }
+
   private void addChanges(int count, float score, Outcome outcome) {
+    addChanges(count, score, outcome, Decisions.NONE);
+  }
+
+  private void addChanges(int count, float score, Outcome outcome, float decision) {
     forecast.addChange(
         new TrainingChange(
             0, 0, count, new byte[0], null, new Outcome[2], new Outcome[] {outcome, null}),
-        score);
+        score,
+        decision);
   }
 }

@@ -116,6 +116,21 @@ class DeclinedOutcomesTest {
     assertThat(retireBothAndScore(4, 0, 1500)).isCloseTo(0.01, withinPercentage(25));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {15, 30})
+  void aSegmentWithoutLabelsKeepsItsScoreForSeveralRetentions(int daysPerRound) {
+    LearnerDriver driver = new LearnerDriver();
+    driver.trainRound(createDeclinedChanges(driver, 5000));
+    for (int day = 0; day < 720; day += daysPerRound) {
+      driver.advanceTime(daysPerRound * 24L * LearnerDriver.HOUR);
+      driver.learner = Learner.restore(LearnerDriver.CONFIG, driver.learner.saveState());
+      driver.trainRound(driver.learner, createDeclinedChanges(driver, 50 * daysPerRound), 0);
+      assertThat(driver.computeMeanScore(record -> record.setString(1, "risky")))
+          .as("day %d", day)
+          .isBetween(0.35, 0.65);
+    }
+  }
+
   @Test
   void exploredPaymentsCorrectInflatedScoresOfDeclinedOnes() {
     LearnerDriver driver = new LearnerDriver();

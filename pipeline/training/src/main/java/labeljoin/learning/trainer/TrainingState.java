@@ -161,7 +161,8 @@ final class TrainingState {
       gate.removeRecords(erasedIdHashes);
       chunk = changes.stream().filter(change -> !change.isErasure()).toList();
     }
-    List<TrainingChange> trainedChunk = windows.selectChanges(chunk);
+    List<TrainingChange> trainedChunk =
+        windows.selectChanges(chunk).stream().map(TrainingChange::applyDecision).toList();
     gate.addChanges(cut.adaptToConfig(config), trainedChunk, schema, sampleShift);
     for (TrainingChange change : chunk) {
       firstEventTime = Math.min(firstEventTime, change.eventTime());
@@ -178,8 +179,10 @@ final class TrainingState {
     Declarations declarations =
         round.declarations() == null ? gate.getDeclarations() : round.declarations();
     gate.setDeclarations(declarations);
+    gate.dateLargeMerchants(learner::findFirstPaymentTime);
     learner.setDeclarations(gate.completeDeclarations());
     RoundResult result = learner.finishRound();
+    gate.setImputedEndTime(result.getImputedEndTime());
     Verdict verdict =
         gate.reviewRound(
             round.cut().adaptToConfig(config),

@@ -10,4 +10,16 @@ package labeljoin.core.join;
 public record Outcome(int label, int weight, int sourceIndex) {
   public static final int NO_SOURCE = -1;
   public static final Outcome UNLABELED = new Outcome(0, 1, NO_SOURCE);
+
+  /**
+   * Returns this label with a weight of 0, as a {@link TrainingChange} of a stopped payment has.
+   */
+  public Outcome withoutWeight() {
+    return new Outcome(label, 0, sourceIndex);
+  }
+
+  /** Returns whether it has label 1 and was observed. */
+  public boolean isObservedFraud() {
+    return label == 1 && weight == 1;
+  }
 }

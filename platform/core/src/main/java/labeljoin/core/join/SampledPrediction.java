@@ -9,8 +9,8 @@ import labeljoin.core.format.ByteWriter;
  *
  * @param weight the inverse of its probability of being sampled
  * @param record the encoded record that its examples carry
- * @param stopped whether the label that applies is {@code declined}, or its records differ in
- *     {@code approve_probability}
+ * @param stopped whether it has a {@code declined} label, overridden or not, or its records differ
+ *     in {@code approve_probability}
  * @param labelChangeTimes the ascending times at which its label became 1, then 0, and so on. Each
  *     is a {@code label_time} plus its source's lag. Empty unless it has had a fraud label
  * @param lagMillis the longest lag among the sources of its fraud events

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The net change of one prediction's examples between two cuts. {@code (eventTime, idHash, record)}
  * orders changes independently of the partitioning.
  *
+ * <p>Unlike an example, an outcome has weight 0 also if another label has overridden a {@code
+ * declined}, and keeps the label that applies.
+ *
  * @param sampleWeight 1 if the prediction had ever had a fraud label by the later cut, otherwise
  *     2^sampleShift
  * @param record the encoded {@link PredictionRecord} at the later cut. It has no decision if the
@@ -27,6 +30,30 @@ public record TrainingChange(
   public static TrainingChange createErasure(long idHash, long eventTime) {
     return new TrainingChange(
         idHash, eventTime, 0, new byte[0], null, new Outcome[0], new Outcome[0]);
+  }
+
+  /** Returns this change with weight 0 in each outcome whose record's decision is a decline. */
+  public TrainingChange applyDecision() {
+    return new TrainingChange(
+        idHash,
+        eventTime,
+        sampleWeight,
+        record,
+        previousRecord,
+        applyDecision(before, previousRecord == null ? record : previousRecord),
+        applyDecision(after, record));
+  }
+
+  private static @Nullable Outcome[] applyDecision(@Nullable Outcome[] outcomes, byte[] record) {
+    if (!StoppedPayments.isStopped(PredictionRecord.readDecision(record), false)) {
+      return outcomes;
+    }
+    @Nullable Outcome[] stopped = outcomes.clone();
+    for (int window = 0; window < outcomes.length; window++) {
+      Outcome outcome = outcomes[window];
+      stopped[window] = outcome == null ? null : outcome.withoutWeight();
+    }
+    return stopped;
   }
 
   public boolean isErasure() {

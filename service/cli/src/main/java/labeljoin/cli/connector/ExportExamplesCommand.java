@@ -44,7 +44,8 @@ final class ExportExamplesCommand extends ConnectorCommand {
 
   @Option(
       names = "--for-training",
-      description = "Leaves out the log-only and the retired features.")
+      description =
+          "Leaves out the log-only and the retired features, and gives weight 0 to each payment whose decision is decline.")
   private boolean forTraining;
 
   @Option(
@@ -89,7 +90,10 @@ final class ExportExamplesCommand extends ConnectorCommand {
           ParquetExport.export(
               client,
               () -> query.apply(client),
-              forTraining ? listUntrainableNames(LabelSink.await(client.getDiscovery())) : Set.of(),
+              forTraining
+                  ? new ParquetExport.Options(
+                      listUntrainableNames(LabelSink.await(client.getDiscovery())), true)
+                  : ParquetExport.Options.NONE,
               output);
       System.out.println(
           "Wrote " + result.rowCount() + " examples as of cut " + result.cut() + " to " + output);

@@ -42,7 +42,8 @@ final class ExampleColumns {
 
   /** {@code first} is the stream's first batch. */
   static List<Column> create(
-      List<FeatureInfo> features, Set<String> omittedNames, ExampleBatch first) {
+      List<FeatureInfo> features, ParquetExport.Options options, ExampleBatch first) {
+    Set<String> omittedNames = options.omittedNames();
     List<Column> columns =
         new ArrayList<>(
             List.of(
@@ -75,7 +76,11 @@ final class ExampleColumns {
                     createString(Types.optional(BINARY), "label_source"),
                     ExampleBatch::getSourceNamesList,
                     ExampleBatch::getLabelSources),
-                createNumber(Types.required(INT32).named("weight"), ExampleBatch::getWeights),
+                createNumber(
+                    Types.required(INT32).named("weight"),
+                    options.forTraining()
+                        ? ExampleColumns::getTrainingWeight
+                        : ExampleBatch::getWeights),
                 createNumber(Types.required(INT32).named("revision"), ExampleBatch::getRevisions),
                 createNumber(Types.required(INT64).named("cut"), ExampleBatch::getCuts),
                 createName(
@@ -149,6 +154,12 @@ final class ExampleColumns {
             }
           }
         });
+  }
+
+  private static int getTrainingWeight(ExampleBatch batch, int row) {
+    return batch.getDecisionsCount() > 0 && batch.getDecisions(row) == Decision.DECISION_DECLINE
+        ? 0
+        : batch.getWeights(row);
   }
 
   private static int getDecisionIndex(ExampleBatch batch, int row) {

@@ -31,17 +31,24 @@ public final class ParquetExport {
   /** What was written. */
   public record Result(long cut, long rowCount) {}
 
-  private ParquetExport() {}
-
   /**
-   * Replaces {@code output}. A stream that fails part-way is opened again.
+   * How the file differs from the examples.
    *
    * @param omittedNames the features and aggregates that get no column
+   * @param forTraining whether a payment whose decision is a decline has weight 0, whatever its
+   *     label
    */
+  public record Options(Set<String> omittedNames, boolean forTraining) {
+    public static final Options NONE = new Options(Set.of(), false);
+  }
+
+  private ParquetExport() {}
+
+  /** Replaces {@code output}. A stream that fails part-way is opened again. */
   public static Result export(
       LabeljoinClient client,
       Supplier<Iterator<ExampleBatch>> openStream,
-      Set<String> omittedNames,
+      Options options,
       Path output)
       throws IOException {
     Path target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
@@ -55,7 +62,7 @@ public final class ParquetExport {
     // SIGTERM and SIGINT run no finally block.
     temporary.toFile().deleteOnExit();
     try {
-      Result result = writeWithRetries(client, openStream, omittedNames, temporary);
+      Result result = writeWithRetries(client, openStream, options, temporary);
       try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
         channel.force(true);
       }
@@ -84,13 +91,13 @@ public final class ParquetExport {
   private static Result writeWithRetries(
       LabeljoinClient client,
       Supplier<Iterator<ExampleBatch>> openStream,
-      Set<String> omittedNames,
+      Options options,
       Path file)
       throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         List<FeatureInfo> features = LabelSink.await(client.fetchSchema()).getFeatures();
-        return write(openStream.get(), features, omittedNames, file);
+        return write(openStream.get(), features, options, file);
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() != Status.Code.UNAVAILABLE || attempt == MAX_ATTEMPT_COUNT) {
           throw new ConnectorException(
@@ -101,13 +108,10 @@ public final class ParquetExport {
   }
 
   private static Result write(
-      Iterator<ExampleBatch> batches,
-      List<FeatureInfo> features,
-      Set<String> omittedNames,
-      Path file)
+      Iterator<ExampleBatch> batches, List<FeatureInfo> features, Options options, Path file)
       throws IOException {
     ExampleBatch first = batches.next();
-    List<ExampleColumns.Column> columns = ExampleColumns.create(features, omittedNames, first);
+    List<ExampleColumns.Column> columns = ExampleColumns.create(features, options, first);
     long rowCount = 0;
     try (ExampleFileWriter writer =
         new ExampleFileWriter(columns, file, ExampleFileWriter.ROW_GROUP_BYTES)) {

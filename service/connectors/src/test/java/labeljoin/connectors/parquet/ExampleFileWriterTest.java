@@ -52,11 +52,13 @@ class ExampleFileWriterTest {
       KINDS.size() * DISTINCT_COUNTS.length * MISSING_SHARES.length;
 
   private final Map<String, List<Object>> expectedColumns = new HashMap<>();
+  private boolean forTraining;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void writesEveryValueOfRandomBatches(long seed, @TempDir Path directory) throws IOException {
     Random random = new Random(seed);
+    forTraining = seed > 3;
     List<FeatureInfo> features = new ArrayList<>();
     for (int index = 0; index < FEATURE_COUNT; index++) {
       features.add(FeatureInfo.newBuilder().setName("f" + index).setKind(getKind(index)).build());
@@ -68,7 +70,8 @@ class ExampleFileWriterTest {
     Path path = directory.resolve("examples.parquet");
     try (ExampleFileWriter writer =
         new ExampleFileWriter(
-            ExampleColumns.create(features, Set.of(), batches.getFirst()),
+            ExampleColumns.create(
+                features, new ParquetExport.Options(Set.of(), forTraining), batches.getFirst()),
             path,
             seed % 2 == 0 ? 1 : ExampleFileWriter.ROW_GROUP_BYTES)) {
       for (ExampleBatch batch : batches) {
@@ -97,6 +100,7 @@ class ExampleFileWriterTest {
       float probability = random.nextFloat();
       expect("window", hasLabel ? "1d" : "1h");
       expect("label_source", hasLabel ? "café" : null);
+      expect("weight", forTraining && hasDecision ? 0 : 1);
       expect("decision", hasDecision ? "decline" : null);
       expect("approve_probability", hasDecision ? probability : null);
       batch
@@ -105,7 +109,7 @@ class ExampleFileWriterTest {
           .addWindows(hasLabel ? 1 : 0)
           .addLabels(expect("label", random.nextInt(2)))
           .addLabelSources(hasLabel ? 0 : -1)
-          .addWeights(expect("weight", 1))
+          .addWeights(1)
           .addRevisions(expect("revision", random.nextInt(-1, 3)))
           .addCuts(expect("cut", 1L << 40))
           .addDecisions(hasDecision ? Decision.DECISION_DECLINE : Decision.DECISION_UNSPECIFIED)

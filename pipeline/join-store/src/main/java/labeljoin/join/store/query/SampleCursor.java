@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import labeljoin.core.join.JoinReader.SampleQuery;
+import labeljoin.core.join.Outcome;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
@@ -117,13 +118,15 @@ public final class SampleCursor implements Cursor<SampledPrediction> {
     List<LabelEvent> events = flagged ? history.listLabelEvents(query.cut()) : List.of();
     RevisionHistory.Snapshot snapshot = history.getSnapshot(query.cut());
     byte[] record = row.readRecord(snapshot);
+    Outcome[] outcomes = snapshot.outcomes().clone();
+    history.removeStoppedWeights(outcomes, query.cut());
     output.add(
         new SampledPrediction(
             row.getIdHash(),
             row.eventTime,
             flagged ? blockWeight : blockWeight * unflaggedWeight,
             record,
-            snapshot.outcomes()[query.windowIndex()].weight() == 0
+            outcomes[query.windowIndex()].weight() == 0
                 || row.hasVaryingProbability(record, history, query.cut()),
             flagged ? listLabelChangeTimes(row.eventTime, events) : NO_TIMES,
             events.stream()

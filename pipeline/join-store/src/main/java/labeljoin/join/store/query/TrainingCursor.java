@@ -85,6 +85,8 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     if (!changed) {
       return 0;
     }
+    history.removeStoppedWeights(before, range.afterCut);
+    history.removeStoppedWeights(after, range.cut);
     // The row may have been planned in this page, and its attempts may have expired before it.
     checkRowsAreKept();
     byte[] record = row.readTrainingRecord(history, range.cut);

@@ -7,6 +7,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.join.store.LabelResolver;
 import org.jspecify.annotations.Nullable;
 
 /** What a prediction's examples would say at each cut, from which their revisions follow. */
@@ -95,6 +96,26 @@ public final class RevisionHistory {
     Prediction prediction = new Prediction(eventTime);
     deltas.stream().filter(item -> item.cut() <= cut).forEach(prediction::applyDelta);
     return prediction.labels.values().stream().map(RowDelta.Label::event).toList();
+  }
+
+  /**
+   * Sets the weight of each of {@code outcomes}, which are by window and as of {@code cut}, to 0 if
+   * the label that applies has overridden a {@code declined}.
+   */
+  public void removeStoppedWeights(@Nullable Outcome[] outcomes, long cut) {
+    LabelResolver resolver = null;
+    for (int window = 0; window < outcomes.length; window++) {
+      Outcome outcome = outcomes[window];
+      if (outcome != null && outcome.weight() == 1 && outcome.sourceIndex() != Outcome.NO_SOURCE) {
+        if (resolver == null) {
+          resolver = new LabelResolver();
+          listLabelEvents(cut).forEach(resolver::addEvent);
+        }
+        if (resolver.hasDeclinedLabel(eventTime, config.windows().get(window).lengthMillis())) {
+          outcomes[window] = outcome.withoutWeight();
+        }
+      }
+    }
   }
 
   /** Returns the highest number among {@link #listAttempts} up to {@code cut}, or 0. */

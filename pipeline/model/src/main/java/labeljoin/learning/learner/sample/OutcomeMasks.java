@@ -18,14 +18,19 @@ public final class OutcomeMasks {
   }
 
   static int getFraudMask(@Nullable Outcome[] outcomes) {
-    return computeMask(outcomes, outcome -> outcome.label() == 1);
+    return computeMask(outcomes, Outcome::isObservedFraud);
   }
 
   public static int getDeclinedMask(@Nullable Outcome[] outcomes) {
     return computeMask(outcomes, outcome -> outcome.weight() == 0);
   }
 
-  /** Returns the label of the longest emitted window, or 0 if none is emitted. */
+  /** Returns whether the longest emitted window shows the payment as stopped. */
+  public static boolean isStopped(@Nullable Outcome[] outcomes) {
+    return (getDeclinedMask(outcomes) & Integer.highestOneBit(getEmittedMask(outcomes))) != 0;
+  }
+
+  /** Returns the observed label of the longest emitted window, or 0 if there is none. */
   public static int getNewestLabel(@Nullable Outcome[] outcomes) {
     return Integer.bitCount(
         getFraudMask(outcomes) & Integer.highestOneBit(getEmittedMask(outcomes)));

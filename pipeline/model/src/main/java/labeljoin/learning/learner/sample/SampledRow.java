@@ -1,5 +1,7 @@
 package labeljoin.learning.learner.sample;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 
@@ -15,6 +17,7 @@ import labeljoin.core.record.PredictionRecord;
  * @param negativeImportance the same if its label is 0
  * @param firstSourceNumber 1 + the source index of its shortest window with label 1; 0 without one,
  *     and in a row of release 0.3.0
+ * @param retainedScore see {@link TrainingSample#retainScore}; 0 without one
  */
 public record SampledRow(
     long eventTime,
@@ -28,7 +31,24 @@ public record SampledRow(
     int firstWatchedStage,
     float flaggedImportance,
     float negativeImportance,
-    int firstSourceNumber) {
+    int firstSourceNumber,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) float retainedScore) {
+  SampledRow withRetainedScore(float score) {
+    return new SampledRow(
+        eventTime,
+        idHash,
+        record,
+        servedScore,
+        emittedMask,
+        fraudMask,
+        declinedMask,
+        reversedMask,
+        firstWatchedStage,
+        flaggedImportance,
+        negativeImportance,
+        firstSourceNumber,
+        score);
+  }
 
   SampledRow withImportances(double flagged, double negative) {
     return new SampledRow(
@@ -43,7 +63,8 @@ public record SampledRow(
         firstWatchedStage,
         (float) flagged,
         (float) negative,
-        firstSourceNumber);
+        firstSourceNumber,
+        retainedScore);
   }
 
   /** Returns this row with {@code fraud} as the label of every emitted window. */
@@ -60,7 +81,26 @@ public record SampledRow(
         firstWatchedStage,
         flaggedImportance,
         negativeImportance,
-        firstSourceNumber);
+        firstSourceNumber,
+        retainedScore);
+  }
+
+  /** Returns this row as stopped in every emitted window. */
+  SampledRow withoutLabel() {
+    return new SampledRow(
+        eventTime,
+        idHash,
+        record,
+        servedScore,
+        emittedMask,
+        0,
+        emittedMask,
+        0,
+        firstWatchedStage,
+        flaggedImportance,
+        negativeImportance,
+        0,
+        retainedScore);
   }
 
   /** Returns the record's decision, packed by {@link Decisions}. */
@@ -70,8 +110,7 @@ public record SampledRow(
 
   /** Returns the number of payments that this one stands for, if a policy explored it; else 1. */
   public double getInversePropensity() {
-    float decision = getDecision();
-    return Decisions.isApproval(decision) ? 1 / Decisions.getApproveProbability(decision) : 1;
+    return StoppedPayments.getInversePropensity(getDecision());
   }
 
   /** Returns whether the row was declined, and no explored payment stands for it (rule 15). */

@@ -7,6 +7,7 @@ import java.util.Set;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Schema;
 
@@ -66,7 +67,10 @@ public final class TrainingSample {
 
   public TrainingSample(PipelineConfig config, State state) {
     this.config = config;
-    for (SampledRow row : state.rows()) {
+    for (SampledRow stored : state.rows()) {
+      // Release 0.4.0 stored the labels that followed a decline.
+      SampledRow row =
+          StoppedPayments.isStopped(stored.getDecision(), false) ? stored.withoutLabel() : stored;
       // Releases before 0.3.0 stored no importances, and used these.
       rows.putRow(
           row.flaggedImportance() > 0
@@ -157,7 +161,8 @@ public final class TrainingSample {
                 : 1
                     + Objects.requireNonNull(
                             change.after()[Integer.numberOfTrailingZeros(fraudMask)])
-                        .sourceIndex());
+                        .sourceIndex(),
+            previous == null ? 0 : previous.retainedScore());
     row = assignImportances(row, floors);
     if (row.emittedMask() == 0 || !(isSampledAsFlagged(row) || isSampledAsNegative(row))) {
       if (previous != null) {
@@ -237,6 +242,19 @@ public final class TrainingSample {
     return rows.listSortedRows().stream()
         .filter(row -> isSampledAsFlagged(row) || isSampledAsNegative(row))
         .toList();
+  }
+
+  /**
+   * Stores a fit's {@code score} of {@code row} if that is unmeasured, has none yet, and has passed
+   * a quarter of its time in the sample. The labelled rows behind that score have matured by then,
+   * and once they have expired, later fits have only the stored scores.
+   */
+  public void retainScore(SampledRow row, double score) {
+    if (row.retainedScore() == 0
+        && newestTime - row.eventTime() > getMaxAgeMillis() / 4
+        && row.isUnmeasured()) {
+      rows.putRow(row.withRetainedScore((float) score));
+    }
   }
 
   /** Returns a declined row with an imputed label, on which its inclusion has not depended. */

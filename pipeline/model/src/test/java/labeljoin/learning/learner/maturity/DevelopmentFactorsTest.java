@@ -50,6 +50,7 @@ class DevelopmentFactorsTest {
                         0,
                         1,
                         1,
+                        0,
                         0))
             .toList();
     return new DevelopmentFactors(rows, List.of(evidence)).earlyShares[0];

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.Schema;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,7 +17,8 @@ class TrainingSampleExpiryTest {
   @CsvSource({"7d, 252", "14d, 336"})
   void aRowExpiresAfterTheRetentionAndOneAndAHalfWindows(String retention, long maxAgeHours) {
     TrainingSample.State empty = TrainingSample.createState();
-    var row = new SampledRow(0, 1, new byte[0], 0.5f, 3, 0, 0, 0, 0, 1, 1, 0);
+    byte[] record = new PredictionRecord(new Schema(List.of())).encode();
+    var row = new SampledRow(0, 1, record, 0.5f, 3, 0, 0, 0, 0, 1, 1, 0, 0);
     var sample =
         new TrainingSample(
             ConfigParser.parse(
