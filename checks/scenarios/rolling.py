@@ -94,7 +94,8 @@ def upgrade_with_aggregates(session: Session) -> None:
     require_success("/v1/score", client.score(erased, client.choose_url()))
     client.flush()
     session.expect_error("an erased id stays erased", client.call("GET", get_lookup_path(erased.request_id)), 404)
-    session.expect("the policy stays", "decision" in client.score(Payment("decided", client.get_now())).parse_json())
+    reply = client.call("POST", "/v1/score", Payment("decided", client.get_now()).to_json())
+    session.expect("the policy stays", "decision" in reply.parse_json(), reply)
 
 
 def roll_and_finalize(session: Session, select_release: Callable[[Node, bool], None]) -> None:

@@ -20,6 +20,16 @@ A record that equals the carried one is dropped, unless a send may lie between t
 
 ## Costs
 
+`bench --pending 2400000 --seconds 24 --fault pause --seed 5` at 40,000/s on 32 vCPUs, in three runs that alternate with 0.4.0. Every audit passed, and no request failed.
+The fix's second run waited nearly three times as long for its host's CPUs as any of 0.4.0's, and is its worst in each column.
+
+| Caller | Build | p99, ms | p99.9, ms | Worst second's p99, ms | Over 25 ms, of 960,000 |
+|---|---|---|---|---|---|
+| Java client | 0.4.0 | 11.2, 12.0, 11.9 | 16.6, 17.2, 17.8 | 16.9, 16.3, 19.3 | 0, 0, 0 |
+| | Fix | 9.9, 11.7, 10.7 | 17.9, 18.8, 15.7 | 16.8, 23.2, 15.0 | 0, 324, 0 |
+| Gateways | 0.4.0 | 11.2, 10.6, 9.2 | 19.3, 19.7, 13.9 | 19.2, 21.1, 11.3 | 197, 156, 0 |
+| | Fix | 10.1, 14.0, 10.1 | 19.2, 23.9, 17.8 | 19.2, 23.8, 18.6 | 190, 694, 116 |
+
 - A hedged call waits for its hedge, even if the first scorer answers a moment later.
 - If every scorer becomes slow at once, each reply would find a newer send outstanding, and no call would ever end. So after such a reply, the next hedge waits for twice its latency.
 - The number is stored only after `upgrade finalize`. Until then, and with a client of 0.4.0, the bug remains.

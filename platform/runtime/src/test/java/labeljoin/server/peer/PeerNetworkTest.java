@@ -325,7 +325,7 @@ public class PeerNetworkTest {
 
   /** A node exits once most coordinators have refused it with {@code CONFLICT}. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 6})
+  @ValueSource(ints = {2, 3, 4, ProtocolVersions.RELEASE_0_4_1 + 1})
   void refusesAnotherProtocolVersion(int protocolVersion) throws IOException {
     start("a", 1);
     Frames.Hello hello =
