@@ -6,6 +6,8 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,6 +48,8 @@ class LocalCluster:
         self.environments: dict[str, dict[str, str]] = {}
         """Further environment variables for `restart`, by node id."""
         self.volumes: dict[str, Volume] = {}
+        self._runtime_directories: dict[str, str] = {}
+        self._boot_commands: dict[str, list[str]] = {}
         self._directory = directory
         self.base_port = base_port
         self._children: dict[str, subprocess.Popen[bytes]] = {}
@@ -78,6 +82,8 @@ class LocalCluster:
         self.stop()
         for volume in self.volumes.values():
             volume.close()
+        for directory in self._runtime_directories.values():
+            shutil.rmtree(directory)
 
     def move_to_volumes(self) -> None:
         """Stops the cluster, and moves each node's data and identity directories to a file system of its own."""
@@ -86,6 +92,20 @@ class LocalCluster:
             volume = self.volumes[node.id] = Volume(self._directory / "volumes" / node.id)
             volume.move_in(Path(node.data_dir), "data")
             volume.move_in(self._directory / "cluster" / "identities" / node.id, "identity")
+
+    def reboot_machine(self, node: Node) -> None:
+        """Makes `restart` run the stopped `node` with an empty tmpfs, and with clocks that count from now."""
+        if previous_directory := self._runtime_directories.get(node.id):
+            shutil.rmtree(previous_directory)
+        self._runtime_directories[node.id] = tempfile.mkdtemp(prefix="labeljoin-checks-", dir="/dev/shm")
+        self.environments.setdefault(node.id, {})["RUNTIME_DIRECTORY"] = self._runtime_directories[node.id]
+        offset_seconds = -int(time.monotonic())
+        self._boot_commands[node.id] = [
+            "unshare",
+            "--time",
+            f"--monotonic={offset_seconds}",
+            f"--boottime={offset_seconds}",
+        ]
 
     def select(self, role: str | None = None, zone: str | None = None) -> list[Node]:
         return [node for node in self.nodes if (role is None or role in node.roles) and zone in (None, node.zone)]
@@ -110,8 +130,9 @@ class LocalCluster:
         for node in nodes:
             with self.get_restart_log(node).open("ab") as log:
                 environment = os.environ | BUCKET_ENVIRONMENT | self.environments.get(node.id, {})
+                command = self._boot_commands.get(node.id, []) + node.command
                 child = subprocess.Popen(
-                    node.command, cwd="/", env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                    command, cwd="/", env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
                 )
             self._children[node.id] = child
             node.pid = child.pid

@@ -75,7 +75,8 @@ class Volume:
         _run("umount", str(self._mount_point))
 
     def _mount(self) -> None:
-        _run("mount", "-o", "loop", str(self._image_file), str(self._mount_point))
+        # With the default of 5 s, a periodic commit of the journal would store some unsynced writes.
+        _run("mount", "-o", "loop,commit=600", str(self._image_file), str(self._mount_point))
 
     def _control(self, request: int, argument: int = 0) -> None:
         # On a directory that is not mounted, the request would reach the machine's own file system.

@@ -23,6 +23,8 @@ from checks.session import Session
 # Longer than the 20 s after which the log replaces a member that cannot write.
 FAULT_SECONDS = 25
 POWER_LOSS_COUNT = 4
+# Longer than the 10 s for which a starting coordinator waits for an absent one.
+UNCONFIRMED_SECONDS = 15
 
 
 def create_volume_run(steps: Sequence[Step], ignores_fsync: bool = False) -> Callable[[Session], None]:
@@ -64,6 +66,7 @@ def lose_zone_beside_full_disks(session: Session, generator: random.Random) -> N
         cut_power(session, full + lost)
     cluster.wipe(lost)
     restart(session, down + full)
+    confirm_disks(session, full)
     expect_progress(session, lost)
     restart(session, lost)
 
@@ -107,6 +110,9 @@ def lose_zone_in_power_loss(session: Session, generator: random.Random) -> None:
     cut_power(session, kept + lost)
     cluster.wipe(lost)
     restart(session, down + kept)
+    reply = session.client.try_flush(kept[0].http_url, timeout=UNCONFIRMED_SECONDS)
+    session.expect("cuts wait for rebooted machines while a zone is away", reply.status != 200, reply)
+    confirm_disks(session, down + kept)
     expect_progress(session, lost)
     restart(session, lost)
 
@@ -142,6 +148,7 @@ def fill_disks(session: Session, nodes: list[Node]) -> Iterator[None]:
 
 
 def cut_power(session: Session, nodes: list[Node]) -> None:
+    """Drops the unsynced writes of `nodes`. Their next start is one after a reboot."""
     cluster = session.cluster
     cluster.send_signal(nodes, signal.SIGSTOP)
     for node in nodes:
@@ -149,6 +156,13 @@ def cut_power(session: Session, nodes: list[Node]) -> None:
     cluster.kill(nodes)
     for node in nodes:
         cluster.volumes[node.id].remount()
+        cluster.reboot_machine(node)
+
+
+def confirm_disks(session: Session, nodes: list[Node]) -> None:
+    """Releases the cuts that wait for machines which have rebooted while a zone is away (promise 1)."""
+    url = next(node.http_url for node in nodes if "scorer" in node.roles)
+    session.cluster.run_command("nodes", "confirm", *(node.id for node in nodes), "--yes", f"--url={url}")
 
 
 def expect_recovery(session: Session) -> None:
