@@ -11,6 +11,8 @@ import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
@@ -18,6 +20,7 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Pages;
 import labeljoin.core.model.ServedModels;
+import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RetryPolicy;
@@ -45,13 +48,20 @@ final class CutFollower {
    * @param targetCut the end of the range that may be partly applied. A restart repeats that range,
    *     since a longer one would not remove what was only true at its end
    * @param targetTime that cut's time, which tells it from the same number in another history
+   * @param hasCurrentRules the opposite of {@link #isOutdated}. Release 0.4.0 did not store it
    */
-  private record Progress(long appliedCut, long targetCut, long targetTime, long minRequestTime) {
-    static final Progress EMPTY = new Progress(0, 0, Times.NONE, Long.MIN_VALUE / 2);
+  private record Progress(
+      long appliedCut,
+      long targetCut,
+      long targetTime,
+      long minRequestTime,
+      boolean hasCurrentRules) {
+    static final Progress EMPTY = new Progress(0, 0, Times.NONE, Long.MIN_VALUE / 2, true);
   }
 
   private final NodeContext context;
   private final EventLoop loop;
+  private final ClusterState state;
   private final Cuts cuts;
   private final JoinReader join;
   private final Layout layout;
@@ -76,6 +86,7 @@ final class CutFollower {
       Runnable onObsolete) {
     context = copyContext.node();
     this.loop = loop;
+    state = copyContext.state();
     cuts = copyContext.cuts();
     join = copyContext.join();
     this.layout = layout;
@@ -128,6 +139,14 @@ final class CutFollower {
   /** Returns 0 until the stored cuts are known to be of this cluster's history. */
   long getAppliedCut() {
     return appliedCut;
+  }
+
+  /**
+   * Returns whether a shard was built before protocol version 6. A copy or a joiner of release
+   * 0.4.0 may then have left rows of attempts that no later cut removes.
+   */
+  boolean isOutdated() {
+    return !progressByShard.stream().allMatch(Progress::hasCurrentRules);
   }
 
   void followCut(long cut) {
@@ -188,14 +207,39 @@ final class CutFollower {
   }
 
   private void startRange(Progress progress, CutSummary cut) {
-    // A request that was current at its scorer may be older when it arrives.
-    long horizonMillis = ServedModels.getRetryHorizon(context.getClusterClock());
-    long minRequestTime = Math.max(progress.minRequestTime, cut.time() - 2 * horizonMillis);
+    ClusterClock clock = context.getClusterClock();
+    long now = clock.getLatestPossibleTime();
+    if (clock.isConfirmed() && progress.minRequestTime > now) {
+      // The clock was ahead, and the rows that current requests need may be deleted.
+      onObsolete.run();
+      return;
+    }
+    long minRequestTime =
+        Math.max(
+            progress.minRequestTime,
+            computeMinRequestTime(cut.time(), now, ServedModels.getRetryHorizon(clock)));
     listShardIndexes(progress)
         .forEach(index -> shards.get(index).raiseExpiryTimes(minRequestTime, cut.getExpiryTime()));
+    boolean hasCurrentRules =
+        !isOutdated()
+            && (progress.appliedCut > 0
+                || state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1);
     saveProgress(
-        progress, new Progress(progress.appliedCut, cut.number(), cut.time(), minRequestTime));
+        progress,
+        new Progress(
+            progress.appliedCut, cut.number(), cut.time(), minRequestTime, hasCurrentRules));
     continueRanges();
+  }
+
+  /**
+   * A request that was current at its scorer may be older when it arrives, so the rows are kept for
+   * two horizons. The cuts' time stays ahead after a correction of the clock, which then bounds it.
+   * That bound is rounded, so that the copies still read equal ranges, and is beyond ordinary skew.
+   */
+  private static long computeMinRequestTime(long cutTime, long now, long horizonMillis) {
+    long stepMillis = horizonMillis / 4;
+    long maxTime = (Math.floorDiv(now, stepMillis) + 2) * stepMillis;
+    return Math.min(cutTime, maxTime) - 2 * horizonMillis;
   }
 
   private void readRange(Progress range) {
@@ -243,7 +287,12 @@ final class CutFollower {
   private void finishRange(Progress range) {
     saveProgress(
         range,
-        new Progress(range.targetCut, range.targetCut, range.targetTime, range.minRequestTime));
+        new Progress(
+            range.targetCut,
+            range.targetCut,
+            range.targetTime,
+            range.minRequestTime,
+            !isOutdated()));
     continueRanges();
   }
 

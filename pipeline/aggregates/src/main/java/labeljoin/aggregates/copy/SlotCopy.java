@@ -113,6 +113,11 @@ final class SlotCopy {
     return follower.getAppliedCut();
   }
 
+  /** See {@link CutFollower#isOutdated}. */
+  boolean isOutdated() {
+    return follower.isOutdated();
+  }
+
   private boolean isInSync() {
     return links.stream().anyMatch(this::isInSync);
   }
