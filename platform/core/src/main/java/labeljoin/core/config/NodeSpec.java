@@ -2,6 +2,7 @@ package labeljoin.core.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import labeljoin.core.ServiceException;
 
 /**
  * A node's identity and address. It listens on up to six ports from {@code basePort}.
@@ -25,6 +26,16 @@ public record NodeSpec(
   /** Returns whether {@code host} is a DNS name or an IP address, by its syntax. */
   public static boolean isValidHost(String host) {
     return host.matches("\\w[\\w.-]{0,252}|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}");
+  }
+
+  /** Throws unless a TLS client accepts {@code host}, which must have the syntax of RFC 1123. */
+  public static void checkTlsHost(String host) {
+    String label = "\\p{Alnum}([\\p{Alnum}-]{0,61}\\p{Alnum})?";
+    if (!host.contains(":") && !host.matches("(" + label + "\\.)*" + label + "\\.?")) {
+      throw ServiceException.invalid(
+          "host %s cannot be verified over TLS; each of its labels must have 1 to 63 letters, digits or inner hyphens, and no underscore"
+              .formatted(ServiceException.quoteName(host)));
+    }
   }
 
   public static NodeSpec selectNewer(NodeSpec first, NodeSpec second) {

@@ -76,6 +76,9 @@ record ReplacementRoute(AdminClient admin, ClusterSpec cluster, boolean usesTls)
       throw ServiceException.invalid(
           "base_port must be from 1 to %d, but is %d".formatted(MAX_BASE_PORT, basePort));
     }
+    if (usesTls) {
+      NodeSpec.checkTlsHost(host);
+    }
     return new AdminService.Replacement(nodeId, host, basePort, generation);
   }
 }
