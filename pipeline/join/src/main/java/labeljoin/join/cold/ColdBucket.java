@@ -13,13 +13,17 @@ public record ColdBucket(
     ColdStorage settings, MeteredBlobStore blobs, Supplier<String> uploadNamePrefix) {
   public static ColdBucket open(
       NodeContext context, ColdStorage settings, Supplier<String> uploadNamePrefix) {
-    BlobStore blobs =
-        context.getBlobStore(settings.getClusterLocation(context.getCluster().clusterId()));
     return new ColdBucket(
         settings,
-        new MeteredBlobStore(
-            context.isCopy() ? new ReadOnlyBlobStore(blobs) : blobs, context.getMetrics()),
+        new MeteredBlobStore(openBlobs(context, settings), context.getMetrics()),
         uploadNamePrefix);
+  }
+
+  /** Returns a client whose requests count in no metric. */
+  static BlobStore openBlobs(NodeContext context, ColdStorage settings) {
+    BlobStore blobs =
+        context.getBlobStore(settings.getClusterLocation(context.getCluster().clusterId()));
+    return context.isCopy() ? new ReadOnlyBlobStore(blobs) : blobs;
   }
 
   /** The bucket of a copy of the data directories belongs to the original. */

@@ -11,11 +11,14 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.config.BucketLocation;
+import labeljoin.core.config.ColdStorage;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Clock;
@@ -39,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A foreign upload shows that another copy of the cluster may name any of the objects, so a pass
  * that finds one deletes nothing.
+ *
+ * <p>Each former location has a collector of its own. It follows the same rules, since it may be
+ * the current location under another name.
  */
 public final class ColdCollector {
   private static final long MIN_PERIOD_MILLIS = 10_000;
@@ -69,6 +75,11 @@ public final class ColdCollector {
   private final NodeContext context;
   private final Map<HashRange, Findings> findingsByRange = new HashMap<>();
   private final Map<HashRange, String> problemsByRange = new LinkedHashMap<>();
+  private final Map<BucketLocation, ColdCollector> formerCollectors = new ConcurrentHashMap<>();
+
+  /** Null in the collector of the current location. */
+  private final @Nullable BlobStore formerBlobs;
+
   private volatile @Nullable ColdBucket bucket;
   private volatile List<HashRange> ownedRanges = List.of();
   private volatile @Nullable String problem;
@@ -76,6 +87,16 @@ public final class ColdCollector {
   /** {@code loop} must be that of {@code replica}. */
   public ColdCollector(
       NodeContext context, ClusterState state, EventLoop loop, CheckpointReplica replica) {
+    this(context, state, loop, replica, null);
+  }
+
+  private ColdCollector(
+      NodeContext context,
+      ClusterState state,
+      EventLoop loop,
+      CheckpointReplica replica,
+      @Nullable BlobStore formerBlobs) {
+    this.formerBlobs = formerBlobs;
     clock = context.getClock();
     this.state = state;
     this.loop = loop;
@@ -103,7 +124,24 @@ public final class ColdCollector {
 
   /** Returns why the last passes failed or what they found missing, or null. Thread-safe. */
   public @Nullable String getProblem() {
-    return problem;
+    return problem != null
+        ? problem
+        : formerCollectors.values().stream()
+            .map(ColdCollector::getProblem)
+            .filter(Objects::nonNull)
+            .sorted()
+            .findFirst()
+            .orElse(null);
+  }
+
+  private void collectFormerLocation(ColdStorage settings) {
+    formerCollectors
+        .computeIfAbsent(
+            settings.location(),
+            _ ->
+                new ColdCollector(
+                    context, state, loop, replica, ColdBucket.openBlobs(context, settings)))
+        .setScope(Objects.requireNonNull(bucket), ownedRanges);
   }
 
   private void startPasses() {
@@ -116,7 +154,10 @@ public final class ColdCollector {
   private void runNextPass(Iterator<HashRange> ranges) {
     problem = problemsByRange.values().stream().findFirst().orElse(null);
     if (ranges.hasNext()) {
-      new Pass(Objects.requireNonNull(bucket).blobs(), ranges.next(), () -> runNextPass(ranges))
+      new Pass(
+              formerBlobs != null ? formerBlobs : Objects.requireNonNull(bucket).blobs(),
+              ranges.next(),
+              () -> runNextPass(ranges))
           .startListing();
     } else {
       loop.scheduleMillis(
@@ -127,7 +168,7 @@ public final class ColdCollector {
 
   /** One pass over one range. A failed step is repeated, and then the pass is given up. */
   private final class Pass {
-    private final MeteredBlobStore blobs;
+    private final BlobStore blobs;
     private final HashRange range;
     private final Runnable onEnd;
     private final Map<ColdFileId, BitSet> listedParts = new LinkedHashMap<>();
@@ -135,7 +176,7 @@ public final class ColdCollector {
     private int failureCount;
     private long backupCut;
 
-    Pass(MeteredBlobStore blobs, HashRange range, Runnable onEnd) {
+    Pass(BlobStore blobs, HashRange range, Runnable onEnd) {
       this.blobs = blobs;
       this.range = range;
       this.onEnd = onEnd;
@@ -186,6 +227,11 @@ public final class ColdCollector {
                   partitions -> {
                     partitions.origins().forEach(references::addOrigin);
                     backupCut = partitions.backupCut();
+                    if (formerBlobs == null) {
+                      partitions
+                          .formerSettings()
+                          .forEach(ColdCollector.this::collectFormerLocation);
+                    }
                     return Futures.collectAll(
                         partitions.records().stream()
                             .map(record -> addCheckpoint(record, references))
@@ -257,10 +303,12 @@ public final class ColdCollector {
                                   id, new Garbage(nowMillis, backupCut)))),
               references.getNamedFiles().stream()
                   .filter(file -> file.id().range().startSlot() <= range.startSlot())
-                  .filter(file -> !listMissingKeys(file).isEmpty())
+                  .filter(file -> formerBlobs == null && !listMissingKeys(file).isEmpty())
                   .collect(Collectors.toSet()));
       findingsByRange.put(range, current);
-      current.incompleteFiles.forEach(file -> listMissingKeys(file).forEach(blobs::addSuspect));
+      if (blobs instanceof MeteredBlobStore metered) {
+        current.incompleteFiles.forEach(file -> listMissingKeys(file).forEach(metered::addSuspect));
+      }
       problemsByRange.remove(range);
       current.incompleteFiles.stream()
           .filter(previous.incompleteFiles::contains)
@@ -339,7 +387,10 @@ public final class ColdCollector {
       if (++failureCount < MAX_ATTEMPT_COUNT) {
         loop.scheduleMillis(RETRY_DELAY_MILLIS, retry);
       } else {
-        problemsByRange.put(range, "expired objects are not deleted: " + failure.getMessage());
+        // A former location that cannot be listed may be a misspelled one that never existed.
+        if (formerBlobs == null || !listedParts.isEmpty()) {
+          problemsByRange.put(range, "expired objects are not deleted: " + failure.getMessage());
+        }
         onEnd.run();
       }
     }

@@ -2,6 +2,7 @@ package labeljoin.join.cold;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.partition.PartitionRecord;
@@ -64,9 +65,17 @@ public final class ColdStorageProtocol {
    *
    * @param origins the last one of each term
    * @param backupCut {@code JoinBackup.BACKUP_CUT} when {@code records} were read
+   * @param formerSettings those of each earlier location; release 0.4.0 sends none
    */
   public record Partitions(
-      List<PartitionRecord> records, List<UploadOrigin> origins, long backupCut) {}
+      List<PartitionRecord> records,
+      List<UploadOrigin> origins,
+      long backupCut,
+      List<ColdStorage> formerSettings) {
+    public Partitions {
+      formerSettings = Objects.requireNonNullElse(formerSettings, List.of());
+    }
+  }
 
   private ColdStorageProtocol() {}
 }

@@ -38,7 +38,8 @@ final class ColdStorageHandler {
                         .map(partition -> partition.record)
                         .toList(),
                     ledger.listOrigins(),
-                    Objects.requireNonNullElse(term.get(JoinBackup.BACKUP_CUT), 0L))));
+                    Objects.requireNonNullElse(term.get(JoinBackup.BACKUP_CUT), 0L),
+                    ledger.listFormerColdStorage())));
     ColdStorage initial = term.getContext().getCluster().config().initialColdStorage();
     if (ledger.getColdStorage() == null && initial != null) {
       term.getLoop().onComplete(updateSettings(CommandGuard.NONE, initial), _ -> {}, _ -> {});
@@ -56,7 +57,7 @@ final class ColdStorageHandler {
 
   /**
    * Commits the settings with a new epoch of every partition. So each store reopens with them, and
-   * no upload to the former location is ever committed.
+   * no upload to the former location is ever committed. The collectors delete those uploads.
    */
   private CompletableFuture<ColdStorageProtocol.Status> updateSettings(
       CommandGuard guard, ColdStorage settings) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ColdStorage;
@@ -43,6 +44,7 @@ final class PartitionLedger {
 
   private @Nullable UploadOrigin writtenOrigin;
   private @Nullable ColdStorage coldStorage;
+  private List<ColdStorage> formerColdStorage = List.of();
 
   PartitionLedger(ControllerTerm term) {
     this.term = term;
@@ -65,6 +67,7 @@ final class PartitionLedger {
       Map<String, byte[]> values, Supplier<List<PartitionRecord>> createRecords) {
     progress.load(values);
     coldStorage = JoinMetadata.findColdStorage(values);
+    formerColdStorage = JoinMetadata.findFormerColdStorage(values);
     UploadOrigin.readAll(values).forEach(origin -> originsByTerm.put(origin.termId(), origin));
 
     List<PartitionRecord> stored = JoinMetadata.decodeRecords(values);
@@ -122,6 +125,11 @@ final class PartitionLedger {
     return coldStorage;
   }
 
+  /** Returns the settings of each earlier location, which may hold uploads that were abandoned. */
+  List<ColdStorage> listFormerColdStorage() {
+    return formerColdStorage;
+  }
+
   /** Returns the last committed origin of each term. */
   List<UploadOrigin> listOrigins() {
     return List.copyOf(originsByTerm.values());
@@ -156,8 +164,19 @@ final class PartitionLedger {
 
   /** Commits {@code settings} together with the successors of all partitions. */
   CompletableFuture<?> writeColdStorage(ColdStorage settings, List<PartitionRecord> records) {
+    List<ColdStorage> former =
+        Stream.concat(formerColdStorage.stream(), Stream.ofNullable(coldStorage))
+            .filter(earlier -> !earlier.location().equals(settings.location()))
+            .toList();
+    Map<String, byte[]> values = new TreeMap<>(JoinMetadata.encodeColdStorage(settings));
+    values.putAll(JoinMetadata.encodeFormerColdStorage(former));
     return writeRecords(
-        records, JoinMetadata.encodeColdStorage(settings), () -> coldStorage = settings);
+        records,
+        values,
+        () -> {
+          coldStorage = settings;
+          formerColdStorage = former;
+        });
   }
 
   /** Commits the successors, or the parts, of partitions that are not being written. */

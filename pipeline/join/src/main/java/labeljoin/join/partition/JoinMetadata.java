@@ -19,6 +19,11 @@ public final class JoinMetadata {
   private static final String COLD_STORAGE_KEY = KEY_PREFIX + "cold-storage";
   private static final Envelope COLD_STORAGE_ENVELOPE = new Envelope("LJCS", 1);
 
+  /** Release 0.4.0 ignores it. */
+  private static final String FORMER_COLD_STORAGE_KEY = KEY_PREFIX + "former-cold-storage";
+
+  private record FormerColdStorage(List<ColdStorage> settings) {}
+
   private JoinMetadata() {}
 
   public static List<PartitionRecord> decodeRecords(Map<String, byte[]> values) {
@@ -66,6 +71,19 @@ public final class JoinMetadata {
   public static @Nullable ColdStorage findColdStorage(Map<String, byte[]> values) {
     byte[] value = values.get(COLD_STORAGE_KEY);
     return value == null ? null : COLD_STORAGE_ENVELOPE.decode(value, ColdStorage.class);
+  }
+
+  /** Returns the settings of each earlier location. */
+  public static List<ColdStorage> findFormerColdStorage(Map<String, byte[]> values) {
+    byte[] value = values.get(FORMER_COLD_STORAGE_KEY);
+    return value == null
+        ? List.of()
+        : COLD_STORAGE_ENVELOPE.decode(value, FormerColdStorage.class).settings();
+  }
+
+  public static Map<String, byte[]> encodeFormerColdStorage(List<ColdStorage> settings) {
+    return Map.of(
+        FORMER_COLD_STORAGE_KEY, COLD_STORAGE_ENVELOPE.encode(new FormerColdStorage(settings)));
   }
 
   public static Map<String, byte[]> encodeColdStorage(ColdStorage settings) {

@@ -35,6 +35,8 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The join with a bucket. A day lasts 10 s, and the reference store has no bucket. */
 class ColdStorageTest {
@@ -75,6 +77,33 @@ class ColdStorageTest {
     cluster.control.startTerm();
     simulator.runForMillis(4000);
     assertThat(getStatus().settings().hotPeriodMillis()).isEqualTo(2000);
+  }
+
+  /** With another region alone, both settings name the same objects. */
+  @ParameterizedTest
+  @ValueSource(strings = {"s3://bucket/misspelled", JoinFixture.COLD_URL})
+  void aCorrectedLocationKeepsOnlyTheCommittedUploads(String firstUrl) {
+    startCluster(ConfigParser.parse(TestClusters.CONFIG_YAML), 30_000);
+    cluster.callController(
+        ColdStorageProtocol.UPDATE,
+        new ColdStorage(new BucketLocation(firstUrl, null, "other"), 1000));
+    simulator.waitUntil(
+        "an upload exists",
+        () -> bucket.getObjects().keySet().stream().anyMatch(path -> !path.endsWith("probe")),
+        30_000);
+
+    assertThat(updateSettings(JoinFixture.COLD_URL, 1000).coldByteCount()).isZero();
+    cluster.control.startTerm();
+    simulator.runForMillis(20_000);
+    cluster.log.predictionsPerSegment = 0;
+    simulator.runForMillis(60_000);
+
+    assertThat(bucket.getObjects().keySet())
+        .filteredOn(path -> !path.endsWith("probe"))
+        .isNotEmpty()
+        .allMatch(path -> path.startsWith(JoinFixture.COLD_URL));
+    assertThat(listReasons()).isEmpty();
+    cluster.assertAllReadsMatch();
   }
 
   @Test
