@@ -1,4 +1,4 @@
-# Disk space of the log and the join
+# Disk space
 
 ## Problem
 
@@ -78,5 +78,24 @@ Only a new checkpoint lets the trainer delete its larger ones, and the join what
 The other guess was that the minimum itself stops the join, since a joiner below it reports a full disk. With a quarter of it as the threshold, the same tests passed and failed:
 a joiner keeps its partitions while no other is available, and works until a write fails.
 
-So a disk on which the log has stopped has an exit, a shorter retention, as long as one checkpoint fits. `RetentionChangeTest` has both cases. Without that space, only more helps:
-the join deletes a file only after a checkpoint, and reaches the shorter retention only through its backlog.
+So a disk on which the log has stopped has an exit, a shorter retention, as long as one checkpoint fits. `RetentionChangeTest` has both cases. The join deletes a file only after a checkpoint,
+and reaches the shorter retention only through its backlog. So each joiner now [holds that space in a file](../bugs/0.4.1/disk-1-no-space-for-a-checkpoint.md).
+
+## One budget
+
+That exit needed a watermark, which the [log refused](../bugs/0.4.1/volume-2-full-disk-refuses-watermarks.md), and the [aggregates](../bugs/0.4.1/volume-1-aggregates-fill-the-disks.md) took the reserve. Each writer had its own rule, or none.
+`DiskBudget` now orders them. The *backlog* is the log that is not truncated, up to four cuts.
+
+| Stops, in this order | Leaves free on a joiner's disk | On another |
+|---|---|---|
+| New copies of aggregates, spill files, log files that are kept for reuse | 384 MiB and the backlog | 192 MiB |
+| Serving copies, old model versions | 264 MiB and the backlog | 72 MiB |
+| Predictions | 256 MiB and the backlog | 64 MiB |
+| Labels, aliases, the log's repair | 192 MiB and the backlog | 48 MiB |
+| Watermarks, tombstones | 64 MiB | 16 MiB |
+| The join, the archive, the metadata | Nothing | Nothing |
+
+These are limits on the measured free space, and no accounts: the join's and the archive's sizes are not known in advance, and other programs share the disk. The last row has no limit, for the reason of the previous section.
+The steps are fractions of the joiner's minimum, and were not tuned.
+
+A source whose labels up to its next watermark exceed their 64 MiB cannot move the frontier. An erasure or a shorter `retention` still frees whatever the frontier has passed.

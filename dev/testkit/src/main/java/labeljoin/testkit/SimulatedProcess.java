@@ -7,6 +7,8 @@ import java.util.random.RandomGenerator;
 import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.Role;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.Limits;
 import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Clock;
@@ -29,6 +31,7 @@ public final class SimulatedProcess implements NodeContext {
   private final boolean firstStart;
   private final Disk disk;
   private final Disk identityDisk;
+  private final DiskBudget diskBudget;
   private final RuntimeStore runtimeStore;
   private final SimulatedNetwork.Host host;
   private final Clock clock;
@@ -68,6 +71,7 @@ public final class SimulatedProcess implements NodeContext {
     clusterClock = new ClusterClock(clock, simulator.getCluster());
     disk = machine.getDisk().mount(this::isAlive);
     identityDisk = machine.getIdentityDisk().mount(this::isAlive);
+    diskBudget = new DiskBudget(SimulatedLimits.LIMITS, machine.getSpec().hasRole(Role.JOINER));
     runtimeStore = machine.getRuntimeStore();
     host = simulator.getNetwork().connect(machine, this::isAlive);
   }
@@ -227,5 +231,10 @@ public final class SimulatedProcess implements NodeContext {
   @Override
   public Limits getLimits() {
     return SimulatedLimits.LIMITS;
+  }
+
+  @Override
+  public DiskBudget getDiskBudget() {
+    return diskBudget;
   }
 }

@@ -88,9 +88,6 @@ class RetentionChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "disk-1: expired files are deleted only after a checkpoint, which needs space",
-      withExceptions = AssertionError.class)
   void aShorterRetentionFreesDisksWithoutSpaceForACheckpoint() {
     assertShorterRetentionFreesDisks(0.05);
   }

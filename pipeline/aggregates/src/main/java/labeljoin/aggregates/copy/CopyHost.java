@@ -21,11 +21,14 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Codec;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.limits.DiskBudget.Use;
+import labeljoin.core.limits.Limits;
 import labeljoin.core.limits.MemoryBudget;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.EventLoop;
@@ -49,7 +52,9 @@ public final class CopyHost {
     final String storeName;
     final List<EventLoop> shardLoops = new ArrayList<>();
     ScopedLoop scope = new ScopedLoop(loop);
+    List<HashStore> shardStores = List.of();
     boolean isOpened;
+    boolean isEvicted;
     @Nullable SlotCopy copy;
 
     /** Completes once the last copy that was stopped no longer uses the stores. */
@@ -67,6 +72,10 @@ public final class CopyHost {
         stopped = copy.stop();
         copy = null;
       }
+    }
+
+    long getProjectedDiskBytes() {
+      return shardStores.stream().mapToLong(HashStore::getProjectedDiskBytes).sum();
     }
 
     long getAppliedCut() {
@@ -87,6 +96,8 @@ public final class CopyHost {
   private final EventLoop loop;
   private final CopyStores stores;
   private final ShardLoops shardLoops;
+  private final CopyEviction newEviction;
+  private final CopyEviction servingEviction;
   private final Map<Long, Assignment> assignmentsBySlotId = new TreeMap<>();
   private int stoppingCount;
   private long epoch = -1;
@@ -119,6 +130,10 @@ public final class CopyHost {
     loop = context.createLoop(Loop.AGGREGATES);
     shardLoops = new ShardLoops(context, loop);
     stores = new CopyStores(context);
+    Limits.Join limits = context.getLimits().join();
+    newEviction = new CopyEviction(limits, /* graceMillis= */ 0);
+    // The log's allocated files outlast this, and the eviction of new copies may suffice.
+    servingEviction = new CopyEviction(limits, /* graceMillis= */ limits.stableMillis());
   }
 
   public void start() {
@@ -227,6 +242,7 @@ public final class CopyHost {
     assignment.scope.onComplete(
         stores.openStores(assignment.storeName, shardLoops.getShardsPerCopy()),
         shardStores -> {
+          assignment.shardStores = shardStores;
           boolean isServing = view.getPlacement().serving().slots().contains(assignment.slot);
           shardStores.forEach(_ -> assignment.shardLoops.add(shardLoops.acquireLoop(isServing)));
           startCopy(assignment, shardStores);
@@ -276,6 +292,61 @@ public final class CopyHost {
         failure -> {
           throw failure;
         });
+  }
+
+  /** Deletes the copies that lack disk space, the new ones first, and builds them again later. */
+  private void applyDiskBudget(List<Assignment> serving) {
+    List<Assignment> building =
+        assignmentsBySlotId.values().stream().filter(item -> !serving.contains(item)).toList();
+    // After a retirement, the new copies may fit where the serving ones do not.
+    Use newUse = servingEviction.isEvicted() ? Use.DERIVED_DATA : Use.OPTIONAL_DATA;
+    applyEviction(newEviction, building, newUse, /* mayRetry= */ true);
+    applyEviction(
+        servingEviction,
+        serving,
+        Use.DERIVED_DATA,
+        /* mayRetry= */ building.isEmpty() || newEviction.isEvicted());
+  }
+
+  private void applyEviction(
+      CopyEviction eviction, List<Assignment> assignments, Use use, boolean mayRetry) {
+    long nowMillis = context.getClock().getMonotonicMillis();
+    eviction.setSlotIds(assignments.stream().map(item -> item.slot.id()).toList(), nowMillis);
+    long copyBytes = assignments.stream().mapToLong(Assignment::getProjectedDiskBytes).sum();
+    eviction.updateState(stores.getSpareBytes(use), copyBytes, mayRetry, nowMillis);
+    for (Assignment assignment : assignments) {
+      if (assignment.isEvicted != eviction.isEvicted() && !assignment.shardStores.isEmpty()) {
+        assignment.isEvicted = eviction.isEvicted();
+        if (assignment.isEvicted) {
+          evictCopy(assignment);
+        } else {
+          rebuildCopy(assignment, assignment.shardStores, "which had lacked disk space");
+        }
+      }
+    }
+  }
+
+  private void evictCopy(Assignment assignment) {
+    LOG.warn(
+        "deleting slot {} of the aggregates, which lacks disk space", assignment.slot.formatName());
+    assignment.stopCopy();
+    assignment.stopped =
+        assignment.stopped.thenCompose(_ -> stores.clearStores(assignment.shardStores));
+  }
+
+  private List<WaitReason> listWaitReasons() {
+    String nodeId = context.getSelf().id();
+    List<WaitReason> reasons = new ArrayList<>();
+    if (unsyncedCount > 0) {
+      reasons.add(WaitReason.Code.AGGREGATES_UNSYNCED.createReason(nodeId));
+    }
+    if ((servingEviction.isEvicted() || newEviction.isEvicted())
+        && state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+      reasons.add(
+          WaitReason.Code.AGGREGATES_DISK_FULL.createReason(
+              servingEviction.isEvicted() ? "serving" : "new", nodeId));
+    }
+    return reasons;
   }
 
   private void configureCopy(Assignment assignment, Placement placement) {
@@ -339,6 +410,7 @@ public final class CopyHost {
   private void reportState() {
     Placement placement = applyPlacement();
     List<Assignment> serving = listAssignments(List.of(placement.serving()));
+    applyDiskBudget(serving);
     buildingCount = assignmentsBySlotId.size() - serving.size();
     unsyncedCount =
         (int) serving.stream().filter(item -> item.listSyncedPeerIds().isEmpty()).count();
@@ -359,9 +431,7 @@ public final class CopyHost {
             serving.stream()
                 .filter(item -> item.listSyncedPeerIds().size() < item.slot.nodeIds().size() - 1)
                 .count(),
-            unsyncedCount == 0
-                ? List.of()
-                : List.of(WaitReason.Code.AGGREGATES_UNSYNCED.createReason(context.getSelf().id())),
+            listWaitReasons(),
             List.of());
     if (!current.equals(health)) {
       health = current;

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.aggregates.store.HashStore;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
@@ -28,11 +29,18 @@ final class CopyStores {
   private static final Pattern NAME =
       Pattern.compile("(?<copy>(?<epoch>\\d{1,18})-.*)-\\d-of-(?<shardCount>[1-9])");
 
+  private static final long SPACE_CHECK_PERIOD_MILLIS = 100;
+
+  /** {@code availableBytes} is the free space, and that which the runs of {@code stores} took. */
+  private record Measurement(List<HashStore> stores, long availableBytes) {}
+
   private final NodeContext context;
   private final Disk disk;
   private final EventLoop loop;
   private final List<EventLoop> compactionLoops = new ArrayList<>();
   private final Map<String, HashStore> openStoresByName = new TreeMap<>();
+  private volatile Measurement measurement = new Measurement(List.of(), Long.MAX_VALUE);
+  private boolean isCheckingSpace;
 
   CopyStores(NodeContext context) {
     this.context = context;
@@ -50,6 +58,10 @@ final class CopyStores {
   CompletableFuture<List<HashStore>> openStores(String copyName, int newShardCount) {
     return loop.submit(
         () -> {
+          if (!isCheckingSpace) {
+            isCheckingSpace = true;
+            loop.repeatMillis(SPACE_CHECK_PERIOD_MILLIS, this::measureSpace);
+          }
           int shardCount =
               disk.list(DIRECTORY).stream()
                   .map(NAME::matcher)
@@ -57,10 +69,14 @@ final class CopyStores {
                   .mapToInt(matcher -> Integer.parseInt(matcher.group("shardCount")))
                   .min()
                   .orElse(newShardCount);
-          return IntStream.range(0, shardCount)
-              .mapToObj(
-                  index -> openStore("%s-%d-of-%d".formatted(copyName, index, shardCount), index))
-              .toList();
+          List<HashStore> stores =
+              IntStream.range(0, shardCount)
+                  .mapToObj(
+                      index ->
+                          openStore("%s-%d-of-%d".formatted(copyName, index, shardCount), index))
+                  .toList();
+          measureSpace();
+          return stores;
         });
   }
 
@@ -69,8 +85,41 @@ final class CopyStores {
       compactionLoops.add(
           Loop.AGGREGATE_COMPACTION.createInstance(context, "-" + compactionLoops.size()));
     }
-    return openStoresByName.computeIfAbsent(
-        name, _ -> new HashStore(disk, DIRECTORY + "/" + name, compactionLoops.get(shardIndex)));
+    HashStore store =
+        openStoresByName.computeIfAbsent(
+            name,
+            _ -> new HashStore(disk, DIRECTORY + "/" + name, compactionLoops.get(shardIndex)));
+    store.setSpareDiskBytes(() -> getSpareBytes(Use.DERIVED_DATA));
+    return store;
+  }
+
+  private void measureSpace() {
+    List<HashStore> stores = List.copyOf(openStoresByName.values());
+    long runBytes = stores.stream().mapToLong(HashStore::getDiskBytes).sum();
+    measurement = new Measurement(stores, runBytes + disk.getUsableBytes());
+  }
+
+  /**
+   * Returns the free space beyond the reserve of {@code use}, or a negative number. The memtables
+   * count as written, since a flush cannot wait. Thread-safe.
+   */
+  long getSpareBytes(Use use) {
+    Measurement last = measurement;
+    long spareBytes = last.availableBytes - context.getDiskBudget().getReserveBytes(use);
+    for (HashStore store : last.stores) {
+      spareBytes -= store.getProjectedDiskBytes();
+    }
+    return spareBytes;
+  }
+
+  /** Deletes the content of stores that no shard uses. */
+  CompletableFuture<?> clearStores(List<HashStore> stores) {
+    return loop.submit(
+        () -> {
+          stores.forEach(HashStore::clear);
+          measureSpace();
+          return true;
+        });
   }
 
   /** Keeps the stores of later epochs, which this node may have known before a restart. */
@@ -92,6 +141,7 @@ final class CopyStores {
           disk.list(DIRECTORY).stream()
               .filter(isObsolete)
               .forEach(name -> disk.deleteDirectory(DIRECTORY + "/" + name));
+          measureSpace();
         });
   }
 }

@@ -44,6 +44,21 @@ record ScorerReports(Map<String, Report> reportsByNodeId) {
     return unreadyIds;
   }
 
+  /** Returns whether an empty copy leaves a slot that does not serve yet with fewer than two. */
+  boolean hasLostNewCopies(Placement placement) {
+    for (Slot slot : placement.getNewestLayout().slots()) {
+      List<CopyReport> copies =
+          slot.nodeIds().stream().flatMap(nodeId -> findCopy(slot, nodeId).stream()).toList();
+      long builtCount = copies.stream().filter(copy -> copy.appliedCut() > 0).count();
+      if (builtCount < 2
+          && builtCount < copies.size()
+          && !placement.serving().slots().contains(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the members that could still form a quorum of a serving slot in an earlier epoch. */
   Set<String> listUnfencedIds(Placement placement, Set<String> memberIds) {
     Set<String> unfencedIds = new TreeSet<>();

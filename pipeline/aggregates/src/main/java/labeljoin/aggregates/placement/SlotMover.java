@@ -39,7 +39,9 @@ import org.slf4j.LoggerFactory;
  *       layout also writes to two of the new copies, and so learns of any request that it lacks.
  * </ol>
  *
- * <p>Before the last step, a move can be dropped for another. Scoring waits for no step.
+ * <p>Before the last step, a move can be dropped for another. It returns to the first step if new
+ * copies are emptied, since requests would lack values until those are built again. Scoring waits
+ * for no step.
  */
 public final class SlotMover {
   public static final String KEY = "aggregates.placement";
@@ -181,6 +183,8 @@ public final class SlotMover {
       return awaitedIds.isEmpty()
           ? new Placement(epoch, serving, placement.minCut(), target, true)
           : placement;
+    } else if (reports.hasLostNewCopies(placement)) {
+      return new Placement(epoch, serving, placement.minCut(), target, false);
     } else if (!isFenced) {
       awaitedIds = reports.listUnfencedIds(placement, listScorerIds());
       isFenced = awaitedIds.isEmpty();

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import labeljoin.aggregates.store.StoreFiles.Content;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A long merge is suspended for merges of the runs that are flushed meanwhile. Those would
  * otherwise reach their limit, and the owner would block until the long one ends.
+ *
+ * <p>A merge starts only if its inputs fit into the spare disk space once more, and is abandoned if
+ * other writers take that space meanwhile.
  */
 final class Compactor {
   /** A read costs about as much CPU time as merging this many bytes. */
@@ -69,6 +73,7 @@ final class Compactor {
   private volatile @Nullable DamagedStoreException damage;
   private volatile boolean isIdle = true;
   private volatile long maxDirectoryBytes = Long.MAX_VALUE;
+  private volatile LongSupplier spareBytes = () -> Long.MAX_VALUE;
   private @Nullable Reducer reducer;
   private @Nullable Merge flushMerge;
 
@@ -108,7 +113,7 @@ final class Compactor {
 
   /** Returns whether merges can reduce the runs, and bulk writes should wait for that. */
   boolean isMergeOverdue() {
-    return state.flushCount > 0 && getRuns().size() >= URGENT_RUN_COUNT;
+    return state.flushCount > 0 && getRuns().size() >= URGENT_RUN_COUNT && !isIdle;
   }
 
   boolean hasObsoleteRuns() {
@@ -122,6 +127,14 @@ final class Compactor {
 
   void setMaxDirectoryBytes(long byteCount) {
     maxDirectoryBytes = byteCount;
+  }
+
+  void setSpareBytes(LongSupplier supplier) {
+    spareBytes = supplier;
+  }
+
+  boolean lacksSpace() {
+    return spareBytes.getAsLong() < 0;
   }
 
   /** The previous flush must have finished. */
@@ -252,6 +265,9 @@ final class Compactor {
   }
 
   private boolean continueMerge() {
+    if (lacksSpace()) {
+      abandonMerges();
+    }
     startMergeIfDue();
     RunMerge newest = merges.peekFirst();
     if (newest == null) {
@@ -264,12 +280,33 @@ final class Compactor {
     return true;
   }
 
+  private void abandonMerges() {
+    for (RunMerge open; (open = merges.pollFirst()) != null; ) {
+      isFullMergeDue |= open.merge.isFull;
+      open.merge.writer.deleteFile();
+    }
+  }
+
+  /** Returns how many of the newest runs fit into the spare disk space once more. */
+  private int countFittingRuns(List<Run> runs) {
+    long remainingBytes = spareBytes.getAsLong();
+    for (int index = 0; index < runs.size(); index++) {
+      remainingBytes -= runs.get(index).summary.byteCount() + runs.get(index).getDirectoryBytes();
+      if (remainingBytes < 0) {
+        return index;
+      }
+    }
+    return runs.size();
+  }
+
   private void startMergeIfDue() {
     List<Run> runs = getRuns();
     int idleCount =
         merges.isEmpty() ? runs.size() : runs.indexOf(merges.getFirst().runs.getFirst());
-    int count = isFullMergeDue && merges.isEmpty() ? runs.size() : selectRunCount(runs, idleCount);
-    isFullMergeDue &= !merges.isEmpty();
+    int mergeableCount = Math.min(idleCount, countFittingRuns(runs));
+    boolean mayMergeAll = mergeableCount == runs.size();
+    int count = isFullMergeDue && mayMergeAll ? runs.size() : selectRunCount(runs, mergeableCount);
+    isFullMergeDue &= !mayMergeAll;
     if (count == 0 || reducer == null) {
       return;
     }

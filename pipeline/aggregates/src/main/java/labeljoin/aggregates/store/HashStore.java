@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.runtime.Disk;
@@ -56,6 +57,11 @@ public final class HashStore implements AutoCloseable {
 
   private int recentStepCount;
 
+  /** The size of the runs and of the frozen memtable, as of the last change of either. */
+  private long storedBytes;
+
+  private volatile long projectedDiskBytes;
+
   /** Opens or creates the store that owns {@code directory}. Its tasks block on the disk. */
   public HashStore(Disk disk, String directory, Executor background) {
     this(new StoreFiles(disk, directory, MAX_RECYCLED_BYTES), background);
@@ -79,6 +85,14 @@ public final class HashStore implements AutoCloseable {
   public void setMaxMemoryBytes(long byteCount) {
     maxMemtableBytes = Math.clamp(byteCount / 4, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
     compactor.setMaxDirectoryBytes(byteCount - 2 * Memtable.getMaxAllocatedBytes(maxMemtableBytes));
+  }
+
+  /**
+   * {@code supplier} gives the disk space that merges may use, on any thread and without blocking.
+   * While that is negative, bulk writes wait. By default there is no limit.
+   */
+  public void setSpareDiskBytes(LongSupplier supplier) {
+    compactor.setSpareBytes(supplier);
   }
 
   /** Returns how many parts the key's value has in the memtable. */
@@ -154,6 +168,7 @@ public final class HashStore implements AutoCloseable {
    * previous one is not yet flushed, it blocks on the disk.
    */
   public void endWriteGroup() {
+    projectedDiskBytes = storedBytes + memtable.getRecordBytes();
     if (memtable.getRecordBytes() - pacedRecordBytes >= RECORD_BYTES_PER_STEP) {
       int stepCount =
           (int) ((memtable.getRecordBytes() - pacedRecordBytes) / RECORD_BYTES_PER_STEP);
@@ -177,6 +192,9 @@ public final class HashStore implements AutoCloseable {
    */
   public boolean tryAdmitBulkWrites() {
     adoptCompactions();
+    if (compactor.lacksSpace()) {
+      return false;
+    }
     if (memtable.getUsedBytes() < maxMemtableBytes / 4 * 3
         || !(isFlushing || compactor.isMergeOverdue())) {
       return true;
@@ -234,6 +252,7 @@ public final class HashStore implements AutoCloseable {
     adoptState(compactor.getState());
     if (state.flushCount() > flushCount) {
       isFlushing = false;
+      updateStoredBytes();
       otherMemtable.markRetired();
       background.execute(otherMemtable::clearIfRetired);
     }
@@ -248,6 +267,12 @@ public final class HashStore implements AutoCloseable {
     for (Run run : runs) {
       otherBytes += run.getDirectoryBytes();
     }
+    updateStoredBytes();
+  }
+
+  private void updateStoredBytes() {
+    storedBytes = countRunBytes(state) + (isFlushing ? otherMemtable.getRecordBytes() : 0);
+    projectedDiskBytes = storedBytes + memtable.getRecordBytes();
   }
 
   /** Returns the {@link Reducer#getTime} as of which every value was last reduced. */
@@ -261,7 +286,16 @@ public final class HashStore implements AutoCloseable {
 
   /** Returns the size of the runs. Any thread may call it. */
   public long getDiskBytes() {
-    return compactor.getState().content().runs().stream()
+    return countRunBytes(compactor.getState());
+  }
+
+  /** Returns about that size once the memtables are flushed. Any thread may call it. */
+  public long getProjectedDiskBytes() {
+    return projectedDiskBytes;
+  }
+
+  private static long countRunBytes(Compactor.State state) {
+    return state.content().runs().stream()
         .mapToLong(run -> run.summary.byteCount() + run.getDirectoryBytes())
         .sum();
   }

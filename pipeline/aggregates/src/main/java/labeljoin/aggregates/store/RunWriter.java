@@ -58,8 +58,7 @@ final class RunWriter implements AutoCloseable {
   /** Syncs and closes the file, and returns its run; or deletes it, if it has no entry. */
   @Nullable Run finishRun() {
     if (entryCount == 0) {
-      close();
-      disk.delete(path);
+      deleteFile();
       return null;
     }
     finishBucketsBefore(directory.bucketCount);
@@ -78,6 +77,11 @@ final class RunWriter implements AutoCloseable {
         new Run.Summary(number, directory.bucketCount, entryCount, byteCount),
         directory,
         disk.openForRandomReads(path));
+  }
+
+  void deleteFile() {
+    close();
+    disk.delete(path);
   }
 
   @Override

@@ -191,6 +191,39 @@ class HashStoreTest {
   }
 
   @Test
+  void aMergeUsesOnlySpareDiskSpaceAndIsRepeatedOnceItFits() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    store.setMaxMemoryBytes(256 << 20);
+    byte[] bytes = new byte[10_000];
+    random.longs(1000).forEach(low -> store.appendBytes(2, low, bytes, 0, bytes.length));
+    writeValues(store, 100);
+    store.startFlush(false);
+    IntStream.range(0, 20).forEach(_ -> store.runTick());
+    long storeBytes = machine.getDisk().getUsedBytes();
+    long[] maxBytes = {3 * storeBytes};
+    store.setSpareDiskBytes(() -> maxBytes[0] - machine.getDisk().getUsedBytes());
+    store.startFlush(true);
+    assertThat(machine.getDisk().getUsedBytes()).isGreaterThan(storeBytes + (1 << 20));
+
+    maxBytes[0] = storeBytes + (1 << 19);
+    assertThat(store.tryAdmitBulkWrites()).isFalse();
+    for (int count = 0; count < 50; count++) {
+      writeValues(store, 10);
+      store.startFlush(false);
+      store.runTick();
+      assertThat(machine.getDisk().getUsedBytes()).isLessThan(maxBytes[0]);
+    }
+    assertThat(store.tryAdmitBulkWrites()).isTrue();
+    assertThat(machine.getDisk().listPaths()).contains("store/1.run").hasSizeLessThan(12);
+
+    maxBytes[0] = 3 * storeBytes;
+    store.startFlush(true);
+    IntStream.range(0, 200).forEach(_ -> store.runTick());
+    assertThat(machine.getDisk().listPaths()).doesNotContain("store/1.run");
+    checkValues(store);
+  }
+
+  @Test
   void keepsItsDirectoriesWithinTheBudgetUnderNewKeys() {
     HashStore store = openStore(machine.start(), Runnable::run);
     int memoryBytes = 512 << 10;

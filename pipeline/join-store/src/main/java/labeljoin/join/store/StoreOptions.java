@@ -1,7 +1,9 @@
 package labeljoin.join.store;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.Limits;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Disk;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxFileBytes the scale of file sizes: a block file has about half of it until the
  *     partition has 32 times as much
  * @param pageBytes the size of a cursor's page
+ * @param spillReserveBytes gives the free disk space that spill files must leave
  * @param cold null to keep all blocks on the disk
  */
 public record StoreOptions(
@@ -35,6 +38,7 @@ public record StoreOptions(
     int blockRowCount,
     long maxFileBytes,
     int pageBytes,
+    LongSupplier spillReserveBytes,
     @Nullable ColdOptions cold) {
   public static final int MAX_BLOCK_ROW_COUNT = 4096;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
@@ -68,6 +72,7 @@ public record StoreOptions(
         blockRowCount,
         maxFileBytes,
         pageBytes,
+        () -> 0,
         null);
   }
 
@@ -87,6 +92,7 @@ public record StoreOptions(
         blockRowCount,
         maxFileBytes,
         pageBytes,
+        spillReserveBytes,
         cold);
   }
 
@@ -139,6 +145,7 @@ public record StoreOptions(
         blockRowCount,
         maxFileBytes,
         pageBytes,
+        spillReserveBytes,
         cold);
   }
 
@@ -154,6 +161,7 @@ public record StoreOptions(
         blockRowCount,
         maxFileBytes,
         pageBytes,
+        spillReserveBytes,
         newCold);
   }
 
@@ -170,12 +178,14 @@ public record StoreOptions(
         context.getDisk(),
         directory,
         filePrefix,
-        config,
+        () -> config,
         hasher,
         range,
         limits.bufferBytes(),
         Math.min(MAX_BLOCK_ROW_COUNT, limits.maxBlockRowCount()),
         limits.maxFileBytes(),
-        limits.pageBytes());
+        limits.pageBytes(),
+        () -> context.getDiskBudget().getReserveBytes(DiskBudget.Use.OPTIONAL_DATA),
+        null);
   }
 }

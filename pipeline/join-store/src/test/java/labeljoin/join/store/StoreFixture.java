@@ -122,6 +122,7 @@ final class StoreFixture {
         blockRowCount,
         16 * memoryBytes,
         (int) (memoryBytes / 4),
+        () -> 0,
         cold);
   }
 

@@ -3,6 +3,7 @@ package labeljoin.join.checkpoint;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.join.store.HashRange;
@@ -19,6 +20,7 @@ public final class CheckpointPolicy {
   private final Clock clock;
   private final RandomGenerator random;
   private final Supplier<Membership> membership;
+  private final DiskBudget budget;
   private final long maxBytes;
   private final long minUsableBytes;
   private final long maxAgeMillis;
@@ -33,6 +35,7 @@ public final class CheckpointPolicy {
     this.membership = membership;
     clock = context.getClock();
     random = context.createRandom();
+    budget = context.getDiskBudget();
     maxBytes = context.getLimits().join().checkpointBytes();
     minUsableBytes = context.getLimits().join().minUsableBytes();
     maxAgeMillis = context.getLimits().join().checkpointAgeMillis();
@@ -59,11 +62,12 @@ public final class CheckpointPolicy {
 
   /**
    * The byte limit is doubled while {@code replaying}, so that a failover does not wait for a
-   * checkpoint.
+   * checkpoint. Expired files are deleted only after one, so a partition does not count as idle
+   * while its disk is too full for predictions.
    */
-  public boolean isCheckpointDue(boolean replaying) {
+  public boolean isCheckpointDue(boolean replaying, long usableBytes) {
     long ageMillis = clock.getMonotonicMillis() - lastCheckpointMillis;
-    if (appliedBytes == 0) {
+    if (appliedBytes == 0 && usableBytes >= budget.getReserveBytes(DiskBudget.Use.DERIVED_DATA)) {
       return ageMillis >= limitFactor * maxIdleAgeMillis && !mayDeferIdleCheckpoint();
     }
     return appliedBytes >= maxBytes * (replaying ? 2 : limitFactor)

@@ -16,6 +16,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.log.LogLocator;
 import labeljoin.core.runtime.EventLoop;
@@ -76,6 +77,7 @@ public final class Joiner {
   private final OwnedPartitions partitions;
   private final CheckpointReplica replica;
   private final JoinerMonitor monitor;
+  private final CheckpointReserve reserve;
   private final ColdCollector collector;
   private final BucketProbe probe;
   private final JoinerHealth health;
@@ -106,6 +108,7 @@ public final class Joiner {
     replica =
         new CheckpointReplica(context, fileLoop, () -> loop.execute(this::handleCopyStatusChange));
     monitor = new JoinerMonitor(context);
+    reserve = new CheckpointReserve(context);
     snapshots = new BackupSnapshots(state);
     collector = new ColdCollector(context, state, fileLoop, replica);
     probe = new BucketProbe(loop, () -> Objects.requireNonNull(bucket));
@@ -395,6 +398,9 @@ public final class Joiner {
           List<String> names = replica.listNames();
           long usableBytes = context.getDisk().getUsableBytes();
           loop.execute(() -> collectFiles(names, usableBytes));
+          JoinProgress progress = state.get(StateKeys.JOIN_PROGRESS);
+          reserve.adjustSize(
+              usableBytes, progress == null || names.isEmpty() ? 0 : progress.diskBytes());
         });
   }
 

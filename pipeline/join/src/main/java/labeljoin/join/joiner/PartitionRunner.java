@@ -318,12 +318,13 @@ final class PartitionRunner implements CutFeed.Sink {
             listener.onSnapshot(checkpoints.writeSnapshot(openStore, cutHash));
           }
           publishReport(openStore);
-          boolean lacksSpace =
-              policy.isCheckpointNeededForSpace(getRange(), context.getDisk().getUsableBytes());
+          long usableBytes = context.getDisk().getUsableBytes();
+          boolean lacksSpace = policy.isCheckpointNeededForSpace(getRange(), usableBytes);
           if (!isBackupCut
               && checkpoints.getNewestCheckpoint().cut() <= committedCut
               && (lacksSpace
-                  || policy.isCheckpointDue(openStore.getAppliedCut() <= state.getJoinedCut()))) {
+                  || policy.isCheckpointDue(
+                      openStore.getAppliedCut() <= state.getJoinedCut(), usableBytes))) {
             checkpoints.writeCheckpoint(openStore, cutHash);
             policy.recordCheckpoint();
             publishReport(openStore);

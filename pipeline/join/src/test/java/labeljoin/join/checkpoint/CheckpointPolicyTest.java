@@ -25,7 +25,18 @@ class CheckpointPolicyTest {
     assertThat(listCheckpointCuts(30, /* draining= */ true)).hasSize(CUT_COUNT);
   }
 
+  @Test
+  void aPartitionOnAFullDiskIsNotIdle() {
+    assertThat(listCheckpointCuts(30, /* draining= */ false, /* usableBytes= */ 0))
+        .hasSize(CUT_COUNT);
+  }
+
   private static List<Integer> listCheckpointCuts(int nodeCount, boolean draining) {
+    return listCheckpointCuts(nodeCount, draining, Long.MAX_VALUE);
+  }
+
+  private static List<Integer> listCheckpointCuts(
+      int nodeCount, boolean draining, long usableBytes) {
     Simulator simulator = new Simulator(1, TestClusters.createSpec(nodeCount));
     var membership =
         new Membership(
@@ -39,7 +50,7 @@ class CheckpointPolicyTest {
     for (int cut = 1; cut <= CUT_COUNT; cut++) {
       simulator.runForMillis(IDLE_CUT_MILLIS);
       policy.recordCut();
-      if (policy.isCheckpointDue(/* replaying= */ false)) {
+      if (policy.isCheckpointDue(/* replaying= */ false, usableBytes)) {
         policy.recordCheckpoint();
         cuts.add(cut);
       }

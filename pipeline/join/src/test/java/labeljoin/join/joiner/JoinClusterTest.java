@@ -509,6 +509,8 @@ class JoinClusterTest {
   void repairsADiskOnWhichEveryFileIsDamaged() {
     cluster.damagedZones.add(joiner.getSpec().zone());
     Map<String, byte[]> intact = joiner.getDisk().takeSnapshot();
+    // Nothing reads the reserve's content, and its size varies.
+    intact.remove(CheckpointReserve.PATH);
     intact.keySet().forEach(joiner.getDisk()::flipBit);
     simulator.runForMillis(30_000);
     cluster.waitUntilSettled();

@@ -128,7 +128,10 @@ public final class LogProtocol {
   /**
    * A peer's inventory.
    *
-   * @param writable whether its write-ahead log takes appends
+   * @param writable whether its write-ahead log takes appends of every kind
+   * @param acceptsLabels whether it takes labels, perhaps on a disk that is too full for
+   *     predictions. Release 0.4.0 omits this component and the next
+   * @param acceptsWatermarks the same for watermarks and tombstones
    * @param recovered whether it has indexed its files; if not, {@code streams} is incomplete
    * @param rememberedPosition the last position that the caller sent
    * @param newerGroups the peer's groups, if their version is above the caller's
@@ -137,6 +140,8 @@ public final class LogProtocol {
   public record SyncReply(
       long incarnation,
       boolean writable,
+      boolean acceptsLabels,
+      boolean acceptsWatermarks,
       boolean recovered,
       @Nullable DiskPosition rememberedPosition,
       @Nullable ReplicaGroups newerGroups,

@@ -1,6 +1,7 @@
 package labeljoin.log.replica;
 
 import java.util.List;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.log.protocol.LogProtocol.SyncReply;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ final class Peer {
 
   private int failureCount = MAX_FAILURE_COUNT;
   private boolean writable;
+  private boolean acceptsLabels;
+  private boolean acceptsWatermarks;
   private List<Long> trustedGroupIds = List.of();
 
   Peer(String nodeId, long nowMillis) {
@@ -59,6 +62,13 @@ final class Peer {
 
   boolean isAccepting() {
     return isResponsive() && writable;
+  }
+
+  boolean isAccepting(DiskBudget.Use use) {
+    return isResponsive()
+        && (writable
+            || (use == DiskBudget.Use.LABELS && acceptsLabels)
+            || (use == DiskBudget.Use.WATERMARKS && acceptsWatermarks));
   }
 
   boolean isRecovered() {
@@ -77,6 +87,8 @@ final class Peer {
     hasAnswered = true;
     failureCount = 0;
     writable = reply.writable();
+    acceptsLabels = reply.acceptsLabels();
+    acceptsWatermarks = reply.acceptsWatermarks();
     trustedGroupIds = reply.trustedGroupIds();
     unrecoveredSinceMillis =
         reply.recovered() ? Long.MAX_VALUE : Math.min(unrecoveredSinceMillis, nowMillis);

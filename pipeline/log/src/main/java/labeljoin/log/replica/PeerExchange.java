@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.log.ReplicaGroups.Group;
@@ -37,8 +38,8 @@ final class PeerExchange {
 
     void onPeerUpdate();
 
-    /** Returns whether this replica acknowledges appends to its open groups. */
-    boolean acceptsAppends();
+    /** Returns whether this replica acknowledges appends of {@code use} to its open groups. */
+    boolean acceptsAppends(DiskBudget.Use use);
   }
 
   private static final long POSITION_SAVE_INTERVAL_MILLIS = 1000;
@@ -94,9 +95,9 @@ final class PeerExchange {
     return Objects.requireNonNull(peers.get(nodeId), nodeId);
   }
 
-  boolean isAccepting(String nodeId) {
+  boolean isAccepting(String nodeId, DiskBudget.Use use) {
     Peer peer = peers.get(nodeId);
-    return peer != null && peer.isAccepting();
+    return peer != null && peer.isAccepting(use);
   }
 
   boolean hasAnswered(String nodeId) {
@@ -211,7 +212,9 @@ final class PeerExchange {
     ReplicaGroups groups = storage.catalog().getGroups();
     return new SyncReply(
         recovery.getIncarnation(),
-        listener.acceptsAppends(),
+        listener.acceptsAppends(DiskBudget.Use.PREDICTIONS),
+        listener.acceptsAppends(DiskBudget.Use.LABELS),
+        listener.acceptsAppends(DiskBudget.Use.WATERMARKS),
         storage.scrubber().isRecovered(),
         peerPositions.get(senderId),
         groups.version() > request.groupsVersion() ? groups : null,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
@@ -56,7 +57,7 @@ final class Repairer {
    * last.
    */
   void fetchNextGap() {
-    if (fetching || !storage.wal().isWritable()) {
+    if (fetching || !storage.wal().isWritable(DiskBudget.Use.LABELS)) {
       return;
     }
     List<Peer> sources = new ArrayList<>(exchange.getPeers());

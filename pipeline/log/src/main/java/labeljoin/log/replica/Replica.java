@@ -8,6 +8,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogReader;
 import labeljoin.core.log.PeerViewReader;
@@ -187,12 +188,14 @@ public final class Replica implements ReplicaView {
   }
 
   @Override
-  public boolean isAccepting(String nodeId) {
-    return nodeId.equals(context.getSelf().id()) ? acceptsAppends() : exchange.isAccepting(nodeId);
+  public boolean isAccepting(String nodeId, DiskBudget.Use use) {
+    return nodeId.equals(context.getSelf().id())
+        ? acceptsAppends(use)
+        : exchange.isAccepting(nodeId, use);
   }
 
-  private boolean acceptsAppends() {
-    return storage.wal().isWritable() && sealGuard.knowsOwnSeals();
+  private boolean acceptsAppends(DiskBudget.Use use) {
+    return storage.wal().isWritable(use) && sealGuard.knowsOwnSeals();
   }
 
   @Override
@@ -372,8 +375,8 @@ public final class Replica implements ReplicaView {
     }
 
     @Override
-    public boolean acceptsAppends() {
-      return Replica.this.acceptsAppends();
+    public boolean acceptsAppends(DiskBudget.Use use) {
+      return Replica.this.acceptsAppends(use);
     }
   }
 }

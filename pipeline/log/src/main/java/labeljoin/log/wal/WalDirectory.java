@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.PipelineConfig;
-import labeljoin.core.config.Role;
+import labeljoin.core.limits.DiskBudget;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.Disk;
@@ -33,8 +34,9 @@ import org.slf4j.LoggerFactory;
  * recycled. So a listed file that is missing is always lost data. A new file is filled with zeros,
  * so that a commit's fsync has no file metadata to write, and a recycled one needs not even that.
  *
- * <p>Only the join's checkpoints truncate the log. So on a joiner's disk the log neither takes nor
- * keeps the space that the join needs to write them.
+ * <p>Once predictions have used their part of the {@link DiskBudget}, further files are small and
+ * come from its reserve. They take the data that lets the join free space, and they let the last
+ * large file be released.
  */
 public final class WalDirectory {
   /** The persistent state. */
@@ -52,8 +54,13 @@ public final class WalDirectory {
     }
   }
 
-  /** An open file whose first {@code capacity} bytes are allocated. */
-  record PreparedFile(WalFile file, WalFileWriter writer, long capacity, boolean recycled) {}
+  /**
+   * An open file whose first {@code capacity} bytes are allocated.
+   *
+   * @param isFromReserve whether it left less free space than predictions must
+   */
+  record PreparedFile(
+      WalFile file, WalFileWriter writer, long capacity, boolean recycled, boolean isFromReserve) {}
 
   private record FreeFile(WalFileId id, long releasedMillis) {}
 
@@ -61,11 +68,8 @@ public final class WalDirectory {
   private static final long FREE_FILE_LIFETIME_MILLIS = 60_000;
   private static final long TARGET_FILE_MILLIS = 10_000;
 
-  /**
-   * Two cuts may share a truncation point, the join applies a third meanwhile, and a checkpoint's
-   * merged files coexist with their inputs until it is committed (journal/decisions/disk-space.md).
-   */
-  private static final int JOIN_RESERVE_CUT_COUNT = 4;
+  /** Two files are allocated ahead, and the join's reserve grows by as much while they fill. */
+  private static final int FILES_PER_SPARE_SPACE = 4;
 
   /** Larger writes create large folios, and each commit then costs the kernel a pass over one. */
   private static final int ZERO_WRITE_BYTES = 16 << 10;
@@ -88,8 +92,13 @@ public final class WalDirectory {
    */
   private final LongSupplier maxFileAgeMillis;
 
-  /** The free space that this node's joiner needs, or 0 if none uses this disk. */
-  private final long joinerMinBytes;
+  private final DiskBudget nodeBudget;
+
+  /** That of the log's disk, which differs from the node's if the log has its own device. */
+  private final DiskBudget budget;
+
+  /** The last measurement of the free space. */
+  private volatile long usableBytes;
 
   private long nextSequence;
   private long nextFileBytes;
@@ -104,6 +113,8 @@ public final class WalDirectory {
   private @Nullable PreparedFile preallocatedFile;
   private boolean outOfSpace;
   private boolean checkingSpace;
+  private boolean isIndexed;
+  private boolean wasFromReserve;
   private Runnable onFileReady = () -> {};
 
   /**
@@ -129,10 +140,11 @@ public final class WalDirectory {
               limits.truncationSlackMillis(),
               (long) (config.retentionMillis() / config.clockSpeed() / 48));
         };
-    this.joinerMinBytes =
-        context.getSelf().hasRole(Role.JOINER) && context.isLogDiskShared()
-            ? context.getLimits().join().minUsableBytes()
-            : 0;
+    this.nodeBudget = context.getDiskBudget();
+    this.budget =
+        context.isLogDiskShared()
+            ? nodeBudget
+            : new DiskBudget(context.getLimits(), /* hasJoiner= */ false);
     this.random = context.createRandom();
     this.loop = loop;
     this.maintenanceLoop = maintenanceLoop;
@@ -204,22 +216,34 @@ public final class WalDirectory {
         || (freeFiles.size() > files.size() / 2 && ageMillis > FREE_FILE_LIFETIME_MILLIS)) {
       deleteOldestFreeFile();
     }
-    if (joinerMinBytes > 0 && !freeFiles.isEmpty() && !checkingSpace) {
-      deleteFreeFilesIfJoinNeedsSpace();
+    isIndexed = true;
+    reportLogBytes();
+    if (!freeFiles.isEmpty()) {
+      checkSpace();
     }
   }
 
-  private void deleteFreeFilesIfJoinNeedsSpace() {
+  /** Measures the free space, and deletes the files that are kept for reuse if it is short. */
+  void checkSpace() {
+    if (checkingSpace) {
+      return;
+    }
     checkingSpace = true;
     loop.onComplete(
         maintenanceLoop.submit(disk::getUsableBytes),
-        usableBytes -> {
+        byteCount -> {
           checkingSpace = false;
-          while (usableBytes < computeJoinReserveBytes() && !freeFiles.isEmpty()) {
+          usableBytes = byteCount;
+          while (!hasSpace(Use.OPTIONAL_DATA) && !freeFiles.isEmpty()) {
             deleteOldestFreeFile();
           }
         },
         _ -> checkingSpace = false);
+  }
+
+  /** Returns whether the last measurement left a further file for {@code use}. */
+  boolean hasSpace(Use use) {
+    return usableBytes >= budget.getReserveBytes(use) + limits.minFileBytes();
   }
 
   private void deleteOldestFreeFile() {
@@ -227,15 +251,14 @@ public final class WalDirectory {
     maintenanceLoop.execute(() -> deleteFile(id));
   }
 
-  /**
-   * Returns the free space in which the join can store this log, or as much of it as the join needs
-   * before the first truncation.
-   */
-  private long computeJoinReserveBytes() {
-    return joinerMinBytes == 0
-        ? 0
-        : joinerMinBytes
-            + Math.min(getStoredBytes(), JOIN_RESERVE_CUT_COUNT * limits.maxCutBytes());
+  /** The join needs space for this log on its own disk, even if the log has another. */
+  private void reportLogBytes() {
+    nodeBudget.setLogBytes(
+        isIndexed
+            ? files.values().stream()
+                .mapToLong(file -> file.estimateReferencedBytes(limits.extentBytes()))
+                .sum()
+            : getStoredBytes());
   }
 
   private void freeFile(WalFile file) {
@@ -288,10 +311,16 @@ public final class WalDirectory {
     WalFileId id = new WalFileId(nextSequence++, random.nextLong());
     FreeFile free = freeFiles.pollLast();
     long fileBytes = nextFileBytes;
-    long joinReserveBytes = computeJoinReserveBytes();
+    reportLogBytes();
     loop.onComplete(
-        maintenanceLoop.submit(() -> prepareFile(id, free, fileBytes, joinReserveBytes)),
+        maintenanceLoop.submit(() -> prepareFile(id, free, fileBytes)),
         prepared -> {
+          if (prepared.isFromReserve && !wasFromReserve) {
+            LOG.warn(
+                "for predictions, {}",
+                describeShortage(id, usableBytes, budget.getReserveBytes(Use.PREDICTIONS)));
+          }
+          wasFromReserve = prepared.isFromReserve;
           outOfSpace = false;
           files.put(id.sequence(), prepared.file());
           listedEndSequence = id.sequence() + 1;
@@ -311,38 +340,56 @@ public final class WalDirectory {
         });
   }
 
-  private PreparedFile prepareFile(
-      WalFileId id, @Nullable FreeFile free, long fileBytes, long joinReserveBytes) {
+  private PreparedFile prepareFile(WalFileId id, @Nullable FreeFile free, long maxFileBytes) {
     try {
-      if (free != null && disk.getUsableBytes() < joinReserveBytes) {
+      if (free != null && disk.getUsableBytes() < budget.getReserveBytes(Use.DERIVED_DATA)) {
         disk.delete(free.id().getPath());
       }
-      boolean recycled = false;
-      if (free != null && disk.exists(free.id().getPath())) {
-        recycled = true;
+      boolean recycled = free != null && disk.exists(free.id().getPath());
+      if (free != null && recycled) {
         disk.rename(free.id().getPath(), id.getPath());
       } else {
-        createZeroFilledFile(id, fileBytes, Math.max(joinReserveBytes, limits.reservedDiskBytes()));
+        createZeroFilledFile(id, chooseFileBytes(id, maxFileBytes));
       }
       disk.syncDirectory(WalFileId.DIRECTORY);
+      long remainingBytes = disk.getUsableBytes();
+      usableBytes = remainingBytes;
       DiskFile handle = disk.open(id.getPath());
       long capacity = handle.getSize();
       WalFileWriter writer = new WalFileWriter(handle, id, capacity, limits.blockBytes());
       return new PreparedFile(
-          new WalFile(new WalFile.Summary(id, 0, 0)), writer, capacity, recycled);
+          new WalFile(new WalFile.Summary(id, 0, 0)),
+          writer,
+          capacity,
+          recycled,
+          /* isFromReserve= */ remainingBytes < budget.getReserveBytes(Use.PREDICTIONS));
     } catch (UncheckedIOException e) {
       deleteFile(id);
       throw ServiceException.unavailable("cannot allocate " + id.getPath() + ": " + e.getMessage());
     }
   }
 
-  private void createZeroFilledFile(WalFileId id, long fileBytes, long reserveBytes) {
-    long usableBytes = disk.getUsableBytes();
-    if (usableBytes < fileBytes + reserveBytes) {
-      throw ServiceException.unavailable(
-          "cannot allocate %s: only %d bytes are free, and the other components need %d"
-              .formatted(id.getPath(), usableBytes, reserveBytes));
+  /** Files shrink with the free space, so that allocating one evicts no derived data. */
+  private long chooseFileBytes(WalFileId id, long maxFileBytes) {
+    long freeBytes = disk.getUsableBytes();
+    long reserveBytes = budget.getReserveBytes(Use.WATERMARKS);
+    if (freeBytes < limits.minFileBytes() + reserveBytes) {
+      throw ServiceException.unavailable(describeShortage(id, freeBytes, reserveBytes));
     }
+    long spareBytes = freeBytes - budget.getReserveBytes(Use.DERIVED_DATA);
+    long fileBytes = maxFileBytes;
+    while (fileBytes > limits.minFileBytes() && fileBytes > spareBytes / FILES_PER_SPARE_SPACE) {
+      fileBytes /= 2;
+    }
+    return fileBytes;
+  }
+
+  private static String describeShortage(WalFileId id, long freeBytes, long reserveBytes) {
+    return "cannot allocate %s: only %d bytes are free, and the other components need %d"
+        .formatted(id.getPath(), freeBytes, reserveBytes);
+  }
+
+  private void createZeroFilledFile(WalFileId id, long fileBytes) {
     ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(fileBytes, ZERO_WRITE_BYTES));
     try (DiskFile file = disk.create(id.getPath())) {
       for (long position = 0; position < fileBytes; position += zeros.capacity()) {

@@ -70,6 +70,11 @@ public final class WalFile {
     extentCount += delta;
   }
 
+  /** Returns an upper bound on the data that is not truncated, if the file has been indexed. */
+  long estimateReferencedBytes(long extentBytes) {
+    return Math.min(length, extentCount * extentBytes);
+  }
+
   boolean isReferenced() {
     return extentCount > 0;
   }

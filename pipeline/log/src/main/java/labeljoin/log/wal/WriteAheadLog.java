@@ -9,6 +9,7 @@ import java.util.function.DoubleConsumer;
 import java.util.function.ObjLongConsumer;
 import labeljoin.core.ServiceException;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.Endpoint;
@@ -127,7 +128,10 @@ public final class WriteAheadLog {
   public CompletableFuture<Endpoint.Empty> append(
       List<Chunk> chunks, boolean bulk, int slackMicros) {
     ChunkQueue queue = bulk ? bulkQueue : urgentQueue;
-    if (isDiskFull()) {
+    String streamId = chunks.getFirst().streamId();
+    boolean isPredictions = !bulk && StreamIds.hasKind(streamId, StreamKind.PREDICTIONS);
+    // Tombstones share a stream with labels, so writers and repairs observe the limit of labels.
+    if (!hasSpace(isPredictions ? Use.PREDICTIONS : Use.WATERMARKS)) {
       return CompletableFuture.failedFuture(ServiceException.unavailable("the log's disk is full"));
     }
     if (queue.byteCount >= limits.bufferBytes() || queue.chunks.size() >= MAX_QUEUED_CHUNKS) {
@@ -139,8 +143,7 @@ public final class WriteAheadLog {
       queue.chunks.add(new PendingChunk(chunks.get(index), durable, index == chunks.size() - 1));
       queue.byteCount += chunks.get(index).data().getLength();
     }
-    String streamId = chunks.getFirst().streamId();
-    if (!bulk && StreamIds.hasKind(streamId, StreamKind.PREDICTIONS)) {
+    if (isPredictions) {
       scheduler.recordPredictions(streamId, slackMicros);
     } else {
       scheduler.recordOtherData();
@@ -149,11 +152,16 @@ public final class WriteAheadLog {
     return durable;
   }
 
-  /** Returns whether an append would probably succeed within the call timeout. */
+  /** Returns whether an append of predictions would probably succeed within the call timeout. */
   public boolean isWritable() {
+    return isWritable(Use.PREDICTIONS);
+  }
+
+  /** Does the same for data of {@code use}. */
+  public boolean isWritable(Use use) {
     boolean stalled =
         committing && clock.getMonotonicMillis() - commitStartMillis > limits.callTimeoutMillis();
-    return active != null && !stalled && !lastWriteFailed && !isDiskFull();
+    return active != null && !stalled && !lastWriteFailed && hasSpace(use);
   }
 
   /** Returns the end of the last commit, or null before the first file is ready. */
@@ -176,6 +184,9 @@ public final class WriteAheadLog {
 
   /** Replaces an old file, and after a failed write tests the disk with an empty commit. */
   public void runPeriodicTasks() {
+    if (active != null && active.isFromReserve()) {
+      directory.checkSpace();
+    }
     if (!committing && hasOldData()) {
       switchFileIfDue();
     }
@@ -191,8 +202,14 @@ public final class WriteAheadLog {
         && (active == null || active.recycled() || active.file().getSummary().length() > 0);
   }
 
-  private boolean isDiskFull() {
-    return directory.isOutOfSpace() && needsNewFile();
+  private boolean hasSpace(Use use) {
+    if (directory.isOutOfSpace() && needsNewFile()) {
+      return false;
+    }
+    return active == null
+        || !active.isFromReserve()
+        || use == Use.WATERMARKS
+        || directory.hasSpace(use);
   }
 
   private boolean needsNewFile() {

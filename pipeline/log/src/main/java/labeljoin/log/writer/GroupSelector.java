@@ -3,6 +3,7 @@ package labeljoin.log.writer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.log.ReplicaGroups.State;
 import labeljoin.core.runtime.Clock;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * whose groups have no quorum, writes to another group as a non-member writer. It watches only a
  * few such groups at a time, and moves on to the next ones while none has a quorum. This needs no
  * controller: barriers already cover every stream of a group, whoever writes it.
+ *
+ * <p>If no group has space for predictions, the other kinds of data go to one of the scorer's own.
  */
 final class GroupSelector {
   private static final int MAX_NON_MEMBER_GROUPS = 2;
@@ -29,6 +32,10 @@ final class GroupSelector {
   private final ReplicaView replica;
   private final long firstFallbackMillis;
   private @Nullable Group selected;
+
+  /** The group for the other kinds, which is {@link #selected} unless that is null. */
+  private @Nullable Group reserveGroup;
+
   private long nextRotationMillis;
   private long firstNonMemberIndex;
 
@@ -41,9 +48,12 @@ final class GroupSelector {
     firstNonMemberIndex = selfId.hashCode();
   }
 
-  /** Returns the best group, or null if none has a quorum that accepts appends. */
-  @Nullable Group getSelected() {
-    return selected;
+  /** Returns the best group, or null if none has a quorum that accepts appends of {@code use}. */
+  @Nullable Group getSelected(Use use) {
+    if (selected != null || use == Use.PREDICTIONS) {
+      return selected;
+    }
+    return reserveGroup != null && hasQuorum(reserveGroup, use) ? reserveGroup : null;
   }
 
   /** Keeps the selected group unless another is strictly better. */
@@ -57,16 +67,25 @@ final class GroupSelector {
     }
     List<Group> candidates = listCandidates(nowMillis);
     replica.setCandidateGroups(candidates);
-    long previousId = selected == null ? -1 : selected.id();
-    selected =
-        candidates.stream()
-            .filter(this::hasQuorum)
-            .max(
-                Comparator.comparing(Group::acceptsStreams)
-                    .thenComparing(this::isMember)
-                    .thenComparingLong(this::countAcceptingMembers)
-                    .thenComparing(group -> group.id() == previousId))
-            .orElse(null);
+    selected = chooseGroup(candidates, Use.PREDICTIONS, selected);
+    reserveGroup =
+        selected != null
+            ? selected
+            : chooseGroup(
+                candidates.stream().filter(this::isMember).toList(), Use.WATERMARKS, reserveGroup);
+  }
+
+  private @Nullable Group chooseGroup(List<Group> candidates, Use use, @Nullable Group previous) {
+    long previousId = previous == null ? -1 : previous.id();
+    return candidates.stream()
+        .filter(group -> hasQuorum(group, use))
+        .max(
+            Comparator.comparing(Group::acceptsStreams)
+                .thenComparing(this::isMember)
+                .thenComparing(group -> hasQuorum(group, Use.LABELS))
+                .thenComparingLong(group -> countAcceptingMembers(group, use))
+                .thenComparing(group -> group.id() == previousId))
+        .orElse(null);
   }
 
   private List<Group> listCandidates(long nowMillis) {
@@ -82,7 +101,7 @@ final class GroupSelector {
     if (candidates.stream().noneMatch(Group::acceptsStreams)
         || (nowMillis >= firstFallbackMillis
             && candidates.stream()
-                .noneMatch(group -> group.acceptsStreams() && hasQuorum(group)))) {
+                .noneMatch(group -> group.acceptsStreams() && hasQuorum(group, Use.PREDICTIONS)))) {
       for (int index = 0;
           index < Math.min(MAX_NON_MEMBER_GROUPS, nonMemberGroups.size());
           index++) {
@@ -98,11 +117,11 @@ final class GroupSelector {
     return group.nodeIds().contains(selfId);
   }
 
-  private boolean hasQuorum(Group group) {
-    return countAcceptingMembers(group) >= OutgoingStream.QUORUM_SIZE;
+  private boolean hasQuorum(Group group, Use use) {
+    return countAcceptingMembers(group, use) >= OutgoingStream.QUORUM_SIZE;
   }
 
-  private long countAcceptingMembers(Group group) {
-    return group.nodeIds().stream().filter(replica::isAccepting).count();
+  private long countAcceptingMembers(Group group, Use use) {
+    return group.nodeIds().stream().filter(nodeId -> replica.isAccepting(nodeId, use)).count();
   }
 }

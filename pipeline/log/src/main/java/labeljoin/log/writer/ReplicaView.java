@@ -2,6 +2,7 @@ package labeljoin.log.writer;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.StreamKind;
@@ -20,9 +21,10 @@ public interface ReplicaView {
   ReplicaGroups getGroups();
 
   /**
-   * Returns whether a replica, this node's included, answers and has a working disk. It is a hint.
+   * Returns whether a replica, this node's included, answers and has a working disk with space for
+   * {@code use}. It is a hint.
    */
-  boolean isAccepting(String nodeId);
+  boolean isAccepting(String nodeId, DiskBudget.Use use);
 
   /** Sets the groups that the writer may use, so that {@link #isAccepting} covers their members. */
   void setCandidateGroups(List<ReplicaGroups.Group> groups);

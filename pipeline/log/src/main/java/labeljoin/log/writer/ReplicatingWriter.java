@@ -3,8 +3,10 @@ package labeljoin.log.writer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.ServiceException;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.LogWriter;
 import labeljoin.core.runtime.EventLoop;
@@ -23,6 +25,9 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
   private final StreamWriter watermarks;
   private final List<StreamWriter> streamWriters;
   private volatile boolean writable;
+
+  /** Whether the remaining disk space is left to watermarks and tombstones. */
+  private volatile boolean lacksLabelSpace;
 
   public ReplicatingWriter(
       NodeContext context, LogLimits limits, EventLoop loop, ReplicaView replica) {
@@ -60,6 +65,10 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
    */
   @Override
   public CompletableFuture<?> appendLabels(byte[] entries, int feedIndex, long watermark) {
+    if (lacksLabelSpace && entries.length > 0) {
+      return CompletableFuture.failedFuture(
+          ServiceException.unavailable("the log's disks in two zones have no space for labels"));
+    }
     if (watermark == Times.NONE) {
       return labels.append(entries, 1);
     }
@@ -67,6 +76,11 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
         Watermarks.encodeUpdate(
             Objects.checkIndex(feedIndex, PipelineConfig.MAX_FEED_COUNT), watermark);
     return labels.append(entries, 1).thenCompose(_ -> watermarks.append(update, 1));
+  }
+
+  @Override
+  public CompletableFuture<?> appendErasures(byte[] entries) {
+    return labels.append(entries, 1);
   }
 
   /** Watermarks merge by their maximum, so the lowest one has no effect. */
@@ -83,7 +97,9 @@ public final class ReplicatingWriter implements LogWriter, ReplicaView.Listener 
   @Override
   public void onViewChange() {
     selector.updateSelection();
-    writable = selector.getSelected() != null;
+    writable = selector.getSelected(Use.PREDICTIONS) != null;
+    lacksLabelSpace =
+        selector.getSelected(Use.LABELS) == null && selector.getSelected(Use.WATERMARKS) != null;
   }
 
   @Override

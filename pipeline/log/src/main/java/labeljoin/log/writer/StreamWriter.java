@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.limits.LogLimits;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Endpoint;
@@ -186,9 +187,11 @@ final class StreamWriter {
    * works.
    */
   private @Nullable OutgoingStream selectStream() {
-    ReplicaGroups.Group group = selector.getSelected();
+    // A stream of labels also has the tombstones of erasures.
+    Use use = kind == StreamKind.PREDICTIONS ? Use.PREDICTIONS : Use.WATERMARKS;
+    ReplicaGroups.Group group = selector.getSelected(use);
     if (current != null
-        && (current.needsReplacement(replica::isAccepting)
+        && (current.needsReplacement(nodeId -> replica.isAccepting(nodeId, use))
             || (group != null && group.id() != current.getGroupId()))) {
       current = null;
     }

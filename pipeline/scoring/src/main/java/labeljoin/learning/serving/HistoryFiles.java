@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import labeljoin.core.ServiceException;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.runtime.Disk;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
@@ -170,7 +171,8 @@ final class HistoryFiles {
 
   private void storeFile(String hash, byte[] content) {
     try {
-      if (disk.getUsableBytes() - content.length < context.getLimits().join().minUsableBytes()) {
+      if (disk.getUsableBytes() - content.length
+          < context.getDiskBudget().getReserveBytes(DiskBudget.Use.DERIVED_DATA)) {
         scheduleRetry(hash, "the remaining disk space is left to the log");
         return;
       }

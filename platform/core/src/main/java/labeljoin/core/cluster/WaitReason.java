@@ -58,6 +58,8 @@ public record WaitReason(Code code, List<String> arguments) {
         "the aggregates on node %s catch up, which needs the join and a scorer of another zone"),
     AGGREGATES_MOVING(
         "the aggregates move to new copies, which needs the join and waits for the scorers %s"),
+    AGGREGATES_DISK_FULL(
+        "the %s copies of aggregates on node %s wait for disk space; add space or scorers, or retire aggregates"),
 
     // Sources
     WATERMARK_LOWERED(

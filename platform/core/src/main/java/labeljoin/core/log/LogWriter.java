@@ -50,11 +50,16 @@ public interface LogWriter {
    */
   CompletableFuture<?> appendLabels(byte[] entries, int feedIndex, long watermark);
 
+  /** Appends the tombstones of an erasure, for which a disk has space after it refuses labels. */
+  default CompletableFuture<?> appendErasures(byte[] entries) {
+    return appendLabels(entries, 0, Times.NONE);
+  }
+
   /** Replicates an entry that changes nothing, so that a warm-up can run the real append path. */
   default CompletableFuture<?> appendNoOp() {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** Returns whether a peer in another zone is accepting appends. */
+  /** Returns whether a peer in another zone is accepting appends of predictions. */
   boolean isWritable();
 }

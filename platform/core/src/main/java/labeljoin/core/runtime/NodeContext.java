@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.Limits;
 
 /**
@@ -116,4 +117,7 @@ public interface NodeContext {
   }
 
   Limits getLimits();
+
+  /** Returns the budget of {@link #getDisk}, which all roles of the node share. */
+  DiskBudget getDiskBudget();
 }

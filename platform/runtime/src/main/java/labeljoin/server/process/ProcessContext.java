@@ -16,6 +16,8 @@ import java.util.random.RandomGenerator;
 import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.config.Role;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.Limits;
 import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Clock;
@@ -86,6 +88,7 @@ public final class ProcessContext implements NodeContext {
   private final ClusterClock clusterClock;
   private final boolean firstStart;
   private final Limits limits = Limits.createDefault(Runtime.getRuntime().maxMemory());
+  private final DiskBudget diskBudget;
   private final SecureRandom seeds = new SecureRandom();
   private final Map<BucketLocation, BlobStore> blobStores = new ConcurrentHashMap<>();
   private volatile boolean diskSlow;
@@ -106,6 +109,7 @@ public final class ProcessContext implements NodeContext {
     this.network = network;
     this.metrics = metrics;
     this.firstStart = firstStart;
+    diskBudget = new DiskBudget(limits, self.hasRole(Role.JOINER));
     disk = new FileDisk(dataDirectory, ProcessContext::halt);
     logDisk = logDirectory == null ? disk : new FileDisk(logDirectory, ProcessContext::halt);
     logDiskShared = logDirectory == null || isSameDevice(dataDirectory, logDirectory);
@@ -254,6 +258,11 @@ public final class ProcessContext implements NodeContext {
   @Override
   public Limits getLimits() {
     return limits;
+  }
+
+  @Override
+  public DiskBudget getDiskBudget() {
+    return diskBudget;
   }
 
   @Override

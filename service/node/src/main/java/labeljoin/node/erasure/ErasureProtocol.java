@@ -2,7 +2,6 @@ package labeljoin.node.erasure;
 
 import java.util.List;
 import labeljoin.core.aggregate.Aggregates;
-import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.log.LogWriter;
@@ -120,7 +119,7 @@ public final class ErasureProtocol {
             (_, request) -> {
               ByteWriter entries = new ByteWriter(0);
               request.requestIds().forEach(id -> LogEntries.writeErasure(entries, hasher, id));
-              return log.appendLabels(entries.toByteArray(), 0, Times.NONE)
+              return log.appendErasures(entries.toByteArray())
                   .thenApply(_ -> Endpoint.Empty.INSTANCE);
             });
     context.getNetwork().serve(READ_AGGREGATE_CUT, loop, (_, _) -> aggregates.readAppliedCut());

@@ -23,6 +23,7 @@ import labeljoin.core.cluster.StateKey;
 import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
+import labeljoin.core.limits.DiskBudget;
 import labeljoin.core.limits.Limits;
 import labeljoin.core.runtime.BlobStore;
 import labeljoin.core.runtime.Clock;
@@ -326,6 +327,11 @@ final class RoleContext implements NodeContext {
   @Override
   public Limits getLimits() {
     return node.getLimits();
+  }
+
+  @Override
+  public DiskBudget getDiskBudget() {
+    return node.getDiskBudget();
   }
 
   /** Runs {@code action} as a task of the supervisor's loop once the role is stopped. */

@@ -54,6 +54,12 @@ public final class RunSet<R extends Run> {
   private static final int MAX_INPUT_COUNT = 32;
   private static final int BACKLOG_RUN_COUNT = 12;
 
+  /**
+   * A merge's inputs stay until the next checkpoint, and all partitions of a disk merge at once.
+   * One that filled the disk would fail, and start again with every reopening of its store.
+   */
+  private static final int USABLE_BYTES_PER_OUTPUT_BYTE = 16;
+
   private final StoreDirectory directory;
   private final Policy policy;
   private final Merger<R> merger;
@@ -232,7 +238,12 @@ public final class RunSet<R extends Run> {
   private void startMerges() {
     long olderBytes = 0;
     for (int start = 0; start < runs.size(); start++) {
-      int end = findMergeEnd(start, policy.getMaxOutputBytes(olderBytes));
+      long maxBytes = policy.getMaxOutputBytes(olderBytes);
+      int end = findMergeEnd(start, maxBytes);
+      if (end > start) {
+        long fittingBytes = directory.getUsableBytes() / USABLE_BYTES_PER_OUTPUT_BYTE;
+        end = fittingBytes < maxBytes ? findMergeEnd(start, fittingBytes) : end;
+      }
       olderBytes += runs.get(start).getSizeBytes();
       if (end > start) {
         List<R> inputs = List.copyOf(runs.subList(start, end));

@@ -104,6 +104,10 @@ public final class StoreDirectory {
     return filePrefix + "-" + createdCount++ + "." + extension;
   }
 
+  long getUsableBytes() {
+    return disk.getUsableBytes();
+  }
+
   private String getPath(String name) {
     return directory.isEmpty() ? name : directory + "/" + name;
   }

@@ -102,7 +102,11 @@ final class SpillFiles {
 
   /** Drops files while they exceed their part of the usable space. */
   void limitSize() {
-    long maxBytes = files.isEmpty() ? 0 : options.disk().getUsableBytes() / USABLE_SPACE_DIVISOR;
+    if (files.isEmpty()) {
+      return;
+    }
+    long spareBytes = options.disk().getUsableBytes() - options.spillReserveBytes().getAsLong();
+    long maxBytes = Math.max(0, spareBytes) / USABLE_SPACE_DIVISOR;
     while (totalBytes > maxBytes) {
       dropFile(files.getFirst());
     }

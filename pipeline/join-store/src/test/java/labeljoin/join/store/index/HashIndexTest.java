@@ -60,6 +60,24 @@ class HashIndexTest {
   }
 
   @Test
+  void aMergeWaitsUntilItFitsIntoTheFreeSpace() {
+    openIndex(HashIndex.State.EMPTY);
+    machine.getDisk().setUsableBytes(16 << 10);
+    while (hour < 200) {
+      addEntries();
+      index.saveState(new ArrayList<>());
+      assertThat(index.getRuns().mergeSlice()).isFalse();
+    }
+    int runCount = index.getRuns().getRuns().size();
+
+    machine.getDisk().setUsableBytes(1 << 30);
+    index.getRuns().invalidateSelection();
+    while (index.getRuns().mergeSlice()) {}
+
+    assertThat(index.getRuns().getRuns()).hasSizeLessThan(runCount);
+  }
+
+  @Test
   void aCompactionSurvivesRestartsAndSplits() {
     maxFileBytes = 2 << 10;
     openIndex(HashIndex.State.EMPTY);
