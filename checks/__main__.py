@@ -70,8 +70,10 @@ def run_reported(
     try:
         run(report)
     except CheckAbortedError as error:
-        # A failure to stop the cluster must not hide the error that preceded it.
-        earlier = f"; it followed {error.__context__!r}" if error.__context__ else ""
+        # A failure to stop the cluster or the traffic must not hide the errors that preceded it.
+        earlier, cause = "", error.__context__
+        while cause:
+            earlier, cause = f"{earlier}; it followed {cause!r}", cause.__context__
         report.add_violation("aborted", f"{error}{earlier}")
     if expected_violations:
         if not report.violation_counts.keys() & expected_violations:

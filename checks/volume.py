@@ -69,6 +69,12 @@ class Volume:
 
     def remount(self) -> None:
         _run("umount", str(self._mount_point))
+        # A mount namespace that another program has created meanwhile keeps the file system alive, shut down.
+        # Mounting the same image would return that instance, so a copy takes its place.
+        if _run("losetup", "--associated", str(self._image_file)):
+            copy_file = self._image_file.with_suffix(".copy")
+            _run("cp", "--sparse=always", str(self._image_file), str(copy_file))
+            copy_file.replace(self._image_file)
         self._mount()
 
     def close(self) -> None:
@@ -88,7 +94,8 @@ class Volume:
             fcntl.ioctl(descriptor, request, struct.pack("I", argument))
 
 
-def _run(*command: str) -> None:
+def _run(*command: str) -> str:
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:
         raise CheckAbortedError(f"{' '.join(command)} exited with {result.returncode}: {result.stderr}")
+    return result.stdout
