@@ -36,5 +36,5 @@ A writer asks `getProtocolVersion`, which is a lower bound: a peer may have lear
 
 | Change | Before `upgrade finalize` |
 |---|---|
-| A record's resend number | The scorer drops it. A 409 would fail the scores of a client that was upgraded first |
+| A record's send id | The scorer drops it. A 409 would fail the scores of a client that was upgraded first |
 | `lastOverdueCut` in the join's manifest, `clockLagMillis` in a backup | Written. 0.4.0 ignores both, and their absence gives its behaviour |

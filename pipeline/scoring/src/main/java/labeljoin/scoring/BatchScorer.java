@@ -16,6 +16,7 @@ import labeljoin.core.format.ByteWriter;
 import labeljoin.core.model.ServedModels.Version;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.SendIds;
 import labeljoin.core.request.Failures;
 import labeljoin.core.request.RequestRules;
 import labeljoin.core.runtime.Lease;
@@ -110,7 +111,7 @@ public final class BatchScorer {
     record.requestIdLength = 0;
     record.merchantIdLength = 0;
     record.attempt = 0;
-    record.resendNumber = 0;
+    record.sendId = SendIds.NONE;
     record.modelVersion = NO_VERSION;
     record.decision = Decisions.NONE;
     return record;

@@ -167,7 +167,8 @@ final class BatchDispatcher implements ScorerStream.Listener {
       List<PendingBatch.Row> retryableRows = batch.listRetryableRows(reply);
       counters.pendingSlots.release(batch.getRowCount() - retryableRows.size());
       if (!retryableRows.isEmpty()) {
-        PendingBatch remainder = new PendingBatch(batch.message.getBatchId(), retryableRows);
+        PendingBatch remainder =
+            new PendingBatch(batch.message.getBatchId(), batch.message.getCallTag(), retryableRows);
         remainder.sendCount = batch.sendCount;
         remainder.rowRefusalCount = 1;
         remainder.lastFailure = PendingBatch.findRetryableFailure(reply);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import labeljoin.api.v1.Decision;
 import labeljoin.api.v1.FeatureColumn;
@@ -27,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Requests that are sent, hedged and retried together. Used by one event loop.
  *
- * <p>Two sends may get different aggregates, and so different scores. Each has a higher {@code
- * resend_number} than the one before, and the examples carry the highest that was logged. So a
- * row's result comes from the newest send that has not certainly refused it.
+ * <p>Two sends may get different aggregates, and so different scores. Each has the same {@code
+ * call_tag}, and a higher {@code resend_number} than the one before, and the examples carry the
+ * highest that was logged. So a row's result comes from the newest send that has not certainly
+ * refused it.
  */
 final class PendingBatch {
   /** A submitted request. */
@@ -54,7 +56,9 @@ final class PendingBatch {
     PaymentBatch createMessage() {
       return resendNumber == 0
           ? batch.message
-          : batch.message.toBuilder().setResendNumber(resendNumber).build();
+          : batch.message.toBuilder()
+              .setResendNumber(Math.min(resendNumber, MAX_SEND_ID_PART))
+              .build();
     }
 
     /** {@code finalReply} is null if the send has failed, and so may have been logged. */
@@ -68,6 +72,9 @@ final class PendingBatch {
       return resendNumber == batch.sendCount - 1;
     }
   }
+
+  /** The limit of {@code call_tag} and {@code resend_number}. */
+  private static final int MAX_SEND_ID_PART = 4095;
 
   final PaymentBatch message;
   final long deadlineNanos;
@@ -96,7 +103,11 @@ final class PendingBatch {
   private final Map<Integer, LabeljoinException> refusalsByRow = new HashMap<>();
 
   PendingBatch(long id, List<Row> rows) {
-    message = encodeRows(rows).setBatchId(id).setWaitOnOverload(true).build();
+    this(id, 1 + ThreadLocalRandom.current().nextInt(MAX_SEND_ID_PART), rows);
+  }
+
+  PendingBatch(long id, int callTag, List<Row> rows) {
+    message = encodeRows(rows).setBatchId(id).setCallTag(callTag).setWaitOnOverload(true).build();
     deadlineNanos = rows.get(0).deadlineNanos();
     this.rows = rows;
     results = rows.stream().map(Row::result).toList();

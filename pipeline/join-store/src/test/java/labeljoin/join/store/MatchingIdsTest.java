@@ -34,7 +34,12 @@ class MatchingIdsTest {
       }
       records.add(fixture.createRecord(requestId, ORIGIN, 0, MATCHED_AMOUNT));
       boolean isShared = random.nextBoolean();
-      if (isShared) {
+      if (isShared && random.nextBoolean()) {
+        PredictionRecord other = fixture.createRecord(requestId, ORIGIN - HOUR, 1, 2);
+        other.setMerchantId("other");
+        other.clearFeatures();
+        records.add(other);
+      } else if (isShared) {
         records.add(fixture.createRecord(requestId, ORIGIN - random.nextInt(3) * HOUR, 0, 2));
       }
       Collections.shuffle(records, random);

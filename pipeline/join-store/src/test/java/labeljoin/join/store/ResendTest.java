@@ -7,31 +7,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import labeljoin.core.join.Example;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.SendIds;
 import org.junit.jupiter.api.Test;
 
 /** Rule 3 for the sends of the Java client, which may be logged in any order. */
 class ResendTest {
   private static final int PAYMENT_COUNT = 300;
 
-  private record Send(String requestId, int attempt, int resendNumber, float score) {
+  private record Send(String requestId, int attempt, int callTag, int resendNumber, float score) {
     boolean hasSameContent(Send other) {
       return attempt == other.attempt && score == other.score;
     }
-  }
 
-  private static final Comparator<Send> RANK =
-      Comparator.comparingInt(Send::attempt).thenComparingInt(Send::resendNumber);
+    boolean outranks(Send other) {
+      return attempt > other.attempt
+          || (attempt == other.attempt
+              && callTag == other.callTag
+              && resendNumber > other.resendNumber);
+    }
+  }
 
   private final StoreFixture fixture = new StoreFixture();
 
   @Test
-  void examplesCarryTheHighestSendAndEqualSendsChangeNothing() {
+  void examplesCarryTheLastSendOfTheFirstCallAndEqualSendsChangeNothing() {
     Random random = new Random(1);
     fixture.advanceTime(ORIGIN + HOUR);
     List<List<Send>> sendsByPayment = new ArrayList<>();
@@ -58,7 +62,7 @@ class ResendTest {
       Send carried = sends.getFirst();
       int revision = 1;
       for (Send send : sends) {
-        if (RANK.compare(send, carried) > 0) {
+        if (send.outranks(carried)) {
           revision += send.hasSameContent(carried) ? 0 : 1;
           carried = send;
         }
@@ -66,7 +70,7 @@ class ResendTest {
       assertThat(example.record()).as("%s", sends).isEqualTo(encodeContent(carried));
       assertThat(example.revision()).as("%s", sends).isEqualTo(revision);
       assertThat(fixture.lookUp(requestId, fixture.cut).records())
-          .map(record -> new String(PredictionRecord.removeResendNumber(record), ISO_8859_1))
+          .map(record -> new String(PredictionRecord.removeSendId(record), ISO_8859_1))
           .containsExactlyElementsOf(
               sends.stream()
                   .map(send -> new String(encodeContent(send), ISO_8859_1))
@@ -79,18 +83,26 @@ class ResendTest {
   void aResendDoesNotOutrankARecordWithAnotherEventTime() {
     PredictionRecord first = fixture.createRecord("pay", ORIGIN, 0, 1);
     PredictionRecord second = fixture.createRecord("pay", ORIGIN + 1, 0, 2);
-    second.resendNumber = 1;
+    first.sendId = SendIds.pack(1, 0);
+    second.sendId = SendIds.pack(1, 1);
     fixture.applyCut(List.of(first, second));
     fixture.advanceTime(ORIGIN + HOUR);
 
-    assertThat(fixture.readExamples(0).getFirst().record()).isEqualTo(first.encode());
+    assertThat(fixture.readExamples(0).getFirst().record())
+        .isEqualTo(PredictionRecord.removeSendId(first.encode()));
   }
 
   private static List<Send> generateSends(String requestId, Random random) {
     List<Send> sends = new ArrayList<>();
     for (int attempt = 0; attempt < 2; attempt++) {
       for (int resendNumber = 0; resendNumber < 5; resendNumber++) {
-        sends.add(new Send(requestId, attempt, resendNumber, random.nextInt(3) / 4f));
+        sends.add(
+            new Send(
+                requestId,
+                attempt,
+                1 + random.nextInt(4) / 3,
+                resendNumber,
+                random.nextInt(3) / 4f));
       }
     }
     Collections.shuffle(sends, random);
@@ -98,13 +110,13 @@ class ResendTest {
   }
 
   private byte[] encodeContent(Send send) {
-    return createRecord(new Send(send.requestId, send.attempt, 0, send.score)).encode();
+    return createRecord(new Send(send.requestId, send.attempt, 0, 0, send.score)).encode();
   }
 
   /** A record with the score 0 has no decision. */
   private PredictionRecord createRecord(Send send) {
     PredictionRecord record = fixture.createRecord(send.requestId, ORIGIN, send.attempt, 1);
-    record.resendNumber = send.resendNumber;
+    record.sendId = SendIds.pack(send.callTag, send.resendNumber);
     record.score = send.score;
     record.decision = send.score == 0 ? Decisions.NONE : Decisions.pack(true, 1);
     return record;

@@ -54,7 +54,10 @@ public final class BatchEntryReader {
 
   private int stringCount;
   private int attemptColumn;
-  private boolean hasResendNumbers;
+
+  /** The column of the send ids, or -1. */
+  private int sendIdColumn;
+
   private int firstFeatureColumn;
 
   /** Whether every feature up to the last is present in every row. */
@@ -85,7 +88,7 @@ public final class BatchEntryReader {
     if (columnCount == 0) {
       readColumns();
     }
-    boolean isAttempt = hasResendNumbers || columns[attemptColumn].readNumber(array, row) != 0;
+    boolean isAttempt = columns[attemptColumn].readNumber(array, row) != 0 || isResend(row);
     int entryOffset =
         LogEntries.beginEntry(
             output, isAttempt ? LogEntries.ATTEMPT : LogEntries.PREDICTION, getIdHash(row));
@@ -105,6 +108,15 @@ public final class BatchEntryReader {
     LogEntries.finishEntry(output, entryOffset);
   }
 
+  private boolean isResend(int row) {
+    if (sendIdColumn < 0) {
+      return false;
+    }
+    Column column = columns[sendIdColumn];
+    int value = (int) column.readNumber(array, row);
+    return SendIds.getResendNumber(column.integral ? value : (int) Float.intBitsToFloat(value)) > 0;
+  }
+
   private void readColumns() {
     long allRows = BatchFormat.getLowBits(rowCount);
     stringCount = 0;
@@ -121,7 +133,10 @@ public final class BatchEntryReader {
     readNumbers(Float.BYTES, allRows);
     Column derivedCount = addColumn(1, allRows, 0);
     derivedCount.base = input.readUnsignedByte();
-    hasResendNumbers = derivedCount.base > PredictionRecord.RESEND_INDEX;
+    sendIdColumn =
+        derivedCount.base > PredictionRecord.SEND_ID_INDEX
+            ? columnCount + PredictionRecord.SEND_ID_INDEX
+            : -1;
     for (int index = 0; index < derivedCount.base; index++) {
       readNumbers(Float.BYTES, allRows);
     }

@@ -8,7 +8,7 @@ package labeljoin.core.record;
  * <pre>
  * body:    row count (u8) | id hashes (i64 each) | time of scoring (i64) | request ids
  *          | event times | attempts | model versions | scores | derived count (u8) | derived features
- *          | decisions, resend numbers (if counted)
+ *          | decisions, send ids (if counted)
  *          | merchant ids | feature column count (u16) | features | 8 bytes of padding
  * ids:     1 (u8) | 16 bytes for each UUID in lower case, or 0 (u8) | strings
  * feature: index (u16) | size of a value in a record (u8) | mask of the present rows (i64, if

@@ -13,12 +13,12 @@ import labeljoin.core.format.CorruptDataException;
  * <pre>
  * request id (u8 length, UTF-8) | event time (i64) | attempt (i32) | model version (i32) | score (f32)
  * | derived count (u8) | derived features (f32 each) | decision (f32, if counted)
- * | resend number (f32, if counted) | merchant id (u8 length, UTF-8)
+ * | send id (f32, if counted) | merchant id (u8 length, UTF-8)
  * | feature count (u16: the last present index + 1) | presence bitmap | present values, by index
  * </pre>
  *
  * <p>A value is an f32, an f64, an i64, a u8, or a u16 length and UTF-8. The derived count includes
- * the decision and the resend number, so a record without them spends no byte on them.
+ * the decision and the send id, so a record without them spends no byte on them.
  */
 public final class PredictionRecord {
   public static final int MAX_ID_BYTES = 128;
@@ -26,10 +26,7 @@ public final class PredictionRecord {
   /** The position of {@link #decision} among the floats that follow the derived count. */
   public static final int DECISION_INDEX = DerivedFeatures.NAMES.size();
 
-  /** Every number up to this is exact as a float. */
-  public static final int MAX_RESEND_NUMBER = 1 << 24;
-
-  static final int RESEND_INDEX = DECISION_INDEX + 1;
+  static final int SEND_ID_INDEX = DECISION_INDEX + 1;
   static final int STRING_PREFIX_BYTES = Short.BYTES;
   static final int SHORT_STRING_BYTES = 2 * Long.BYTES;
 
@@ -41,10 +38,10 @@ public final class PredictionRecord {
   public int attempt;
 
   /**
-   * How often a client had sent this attempt before. It ranks the records of one attempt, and no
-   * call shows it. Above 0 only from {@code ProtocolVersions.RELEASE_0_4_1} on.
+   * Packed by {@link SendIds}. It ranks the records of one call, and no reply shows it. Present
+   * only from {@code ProtocolVersions.RELEASE_0_4_1} on.
    */
-  public int resendNumber;
+  public int sendId;
 
   public int modelVersion;
   public float score;
@@ -181,8 +178,8 @@ public final class PredictionRecord {
   }
 
   int getDerivedCount() {
-    if (resendNumber > 0) {
-      return RESEND_INDEX + 1;
+    if (sendId != SendIds.NONE) {
+      return SEND_ID_INDEX + 1;
     }
     return Decisions.isPresent(decision) ? DECISION_INDEX + 1 : DECISION_INDEX;
   }
@@ -191,7 +188,7 @@ public final class PredictionRecord {
     if (index < DECISION_INDEX) {
       return derivedFeatures[index];
     }
-    return index == DECISION_INDEX ? decision : (float) resendNumber;
+    return index == DECISION_INDEX ? decision : (float) sendId;
   }
 
   public byte[] encode() {
@@ -270,20 +267,20 @@ public final class PredictionRecord {
     return readDerivedValue(encoded, DECISION_INDEX, Decisions.NONE);
   }
 
-  /** Returns the {@link #resendNumber} of {@code encoded}, without decoding the rest. */
-  public static int readResendNumber(byte[] encoded) {
-    return (int) readDerivedValue(encoded, RESEND_INDEX, 0);
+  /** Returns the {@link #sendId} of {@code encoded}, without decoding the rest. */
+  public static int readSendId(byte[] encoded) {
+    return (int) readDerivedValue(encoded, SEND_ID_INDEX, 0);
   }
 
-  /** Returns {@code encoded} without its decision and its resend number. */
+  /** Returns {@code encoded} without its decision and its send id. */
   public static byte[] removeDecision(byte[] encoded) {
     return truncateDerivedValues(encoded, DECISION_INDEX);
   }
 
-  /** Returns {@code encoded} as it would be with the resend number 0. */
-  public static byte[] removeResendNumber(byte[] encoded) {
+  /** Returns {@code encoded} as it would be without its send id. */
+  public static byte[] removeSendId(byte[] encoded) {
     return truncateDerivedValues(
-        encoded, Decisions.isPresent(readDecision(encoded)) ? RESEND_INDEX : DECISION_INDEX);
+        encoded, Decisions.isPresent(readDecision(encoded)) ? SEND_ID_INDEX : DECISION_INDEX);
   }
 
   private static float readDerivedValue(byte[] encoded, int index, float defaultValue) {
@@ -316,12 +313,12 @@ public final class PredictionRecord {
     attempt = reader.readInt();
     modelVersion = reader.readInt();
     score = reader.readFloat();
-    int derivedCount = checkLimit("derived count", reader.readUnsignedByte(), RESEND_INDEX + 1);
+    int derivedCount = checkLimit("derived count", reader.readUnsignedByte(), SEND_ID_INDEX + 1);
     for (int index = 0; index < derivedFeatures.length; index++) {
       derivedFeatures[index] = index < derivedCount ? reader.readFloat() : Float.NaN;
     }
     decision = derivedCount > DECISION_INDEX ? reader.readFloat() : Decisions.NONE;
-    resendNumber = derivedCount > RESEND_INDEX ? (int) reader.readFloat() : 0;
+    sendId = derivedCount > SEND_ID_INDEX ? (int) reader.readFloat() : 0;
     merchantIdLength = readId(reader, merchantId);
   }
 

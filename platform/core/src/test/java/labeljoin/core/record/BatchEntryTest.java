@@ -70,7 +70,7 @@ class BatchEntryTest {
     byte[] entry = output.toByteArray();
     ByteWriter expected = new ByteWriter(0);
     record.encode(expected);
-    boolean isAttempt = record.attempt > 0 || record.resendNumber > 0;
+    boolean isAttempt = record.attempt > 0 || SendIds.getResendNumber(record.sendId) > 0;
     if (isAttempt) {
       expected.writeLong(SCORED_TIME);
     }
@@ -104,7 +104,9 @@ class BatchEntryTest {
         record.decision = new float[] {1, 1, 1, 0.05f, -0.05f, -0.0f}[random.nextInt(6)];
       }
       if (random.nextDouble() < irregularShare) {
-        record.resendNumber = PredictionRecord.MAX_RESEND_NUMBER >> random.nextInt(25);
+        record.sendId =
+            SendIds.pack(
+                SendIds.MAX_PART >> random.nextInt(13), SendIds.MAX_PART >> random.nextInt(13));
       }
       for (int index = 0; index <= types.length; index++) {
         long number = bases[index] + (random.nextLong() & BatchFormat.getLowBits(bitCounts[index]));

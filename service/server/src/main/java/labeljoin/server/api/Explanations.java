@@ -60,14 +60,14 @@ public final class Explanations {
     }
   }
 
-  /** Of equal attempts it returns the highest resend, and then the first, as rule 3 does. */
+  /** Of equal attempts it returns the carried send, which alone has an id, or else the first. */
   private PredictionRecord chooseRecord(List<PredictionRecord> records) {
     long newestTime = records.stream().mapToLong(record -> record.eventTime).max().orElseThrow();
     return records.stream()
         .filter(record -> newestTime - record.eventTime <= api.getConfig().dedupeWindowMillis())
         .max(
             Comparator.<PredictionRecord>comparingInt(record -> record.attempt)
-                .thenComparingInt(record -> record.resendNumber))
+                .thenComparingInt(record -> record.sendId))
         .orElseThrow();
   }
 }

@@ -14,6 +14,7 @@ final class BatchTags {
       PaymentBatch.WAIT_ON_OVERLOAD_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   static final int RETURN_DERIVED_FEATURES =
       PaymentBatch.RETURN_DERIVED_FEATURES_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
+  static final int CALL_TAG = PaymentBatch.CALL_TAG_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   static final int RESEND_NUMBER = PaymentBatch.RESEND_NUMBER_FIELD_NUMBER << 3 | WIRETYPE_VARINT;
   static final int REQUEST_IDS =
       PaymentBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;

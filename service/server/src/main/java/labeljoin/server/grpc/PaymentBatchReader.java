@@ -4,6 +4,7 @@ import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static labeljoin.server.grpc.BatchTags.BATCH_ID;
+import static labeljoin.server.grpc.BatchTags.CALL_TAG;
 import static labeljoin.server.grpc.BatchTags.FEATURE;
 import static labeljoin.server.grpc.BatchTags.IMPORTED_AGGREGATE;
 import static labeljoin.server.grpc.BatchTags.MERCHANT_IDS;
@@ -28,6 +29,7 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.SendIds;
 import labeljoin.core.request.RequestRules;
 import labeljoin.scoring.FeatureIndex;
 
@@ -70,6 +72,7 @@ final class PaymentBatchReader {
   private int messageStart;
   private int messageEnd;
   private long batchId;
+  private long callTag;
   private long resendNumber;
   private boolean waitsOnOverload;
   private boolean returnsDerivedFeatures;
@@ -81,6 +84,7 @@ final class PaymentBatchReader {
     messageStart = offset;
     messageEnd = offset + length;
     batchId = 0;
+    callTag = 0;
     resendNumber = 0;
     waitsOnOverload = false;
     returnsDerivedFeatures = false;
@@ -89,6 +93,7 @@ final class PaymentBatchReader {
       int tag = input.readTag();
       switch (tag) {
         case BATCH_ID -> batchId = input.readVarint();
+        case CALL_TAG -> callTag = input.readVarint();
         case RESEND_NUMBER -> resendNumber = input.readVarint();
         case RETURN_DERIVED_FEATURES -> returnsDerivedFeatures = input.readVarint() != 0;
         case IMPORTED_AGGREGATE -> {
@@ -122,8 +127,8 @@ final class PaymentBatchReader {
   }
 
   /** Valid after {@link #readColumns}. */
-  int getResendNumber() {
-    return (int) resendNumber;
+  int getSendId() {
+    return SendIds.pack((int) callTag, (int) resendNumber);
   }
 
   boolean waitsOnOverload() {
@@ -160,9 +165,9 @@ final class PaymentBatchReader {
       throw new ServiceException(
           ErrorCode.TOO_LARGE, "event_times_ms has more than " + MAX_ROW_COUNT + " rows");
     }
-    if (Long.compareUnsigned(resendNumber, PredictionRecord.MAX_RESEND_NUMBER) > 0) {
+    if (Long.compareUnsigned(callTag | resendNumber, SendIds.MAX_PART) > 0) {
       throw ServiceException.invalid(
-          "resend_number must be at most " + PredictionRecord.MAX_RESEND_NUMBER);
+          "call_tag and resend_number must be at most " + SendIds.MAX_PART);
     }
     checkColumns();
   }

@@ -245,9 +245,8 @@ final class ScoreStream implements GrpcCall {
       PredictionRecord record = batchScorer.resetRecord();
       reader.readRow(row, record);
       // A 409 would fail the scores of a new client during a rolling upgrade.
-      if (reader.getResendNumber() > 0
-          && calls.api.services.state().getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
-        record.resendNumber = reader.getResendNumber();
+      if (calls.api.services.state().getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+        record.sendId = reader.getSendId();
       }
       batchScorer.submit(reply, row);
     } catch (RuntimeException failure) {

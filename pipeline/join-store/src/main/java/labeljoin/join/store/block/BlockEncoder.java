@@ -12,7 +12,7 @@ import labeljoin.join.store.column.Slices;
  *
  * <pre>
  * keys:    event time | arrival cut | request id
- * payload: attempt | model version | score | derived count | derived features | decision | resend number
+ * payload: attempt | model version | score | derived count | derived features | decision | send id
  *          | merchant id | shape (feature count and presence bitmap) | features | remainder
  * </pre>
  *

@@ -15,8 +15,8 @@ import labeljoin.join.store.state.StoreState;
 /**
  * The predictions of which any record has a value of a feature. Two payments that use one id within
  * the dedupe window are one prediction. So a record without the value may be another cardholder's,
- * unless it is a retry of the match: another attempt, with the same event time or without the
- * feature.
+ * unless it is a retry of the match: another attempt, with the same event time or with the same
+ * merchant and without the feature.
  */
 public final class MatchCursor implements Cursor<PredictionKey> {
   private final StoreState state;
@@ -68,12 +68,15 @@ public final class MatchCursor implements Cursor<PredictionKey> {
   private boolean hasOtherPayment(ScannedRow row) {
     long eventTime = record.eventTime;
     int attempt = record.attempt;
+    String merchantId = record.getMerchantId();
     return hasRecord(
         row,
         other ->
             !matchesRecord(other)
                 && (record.attempt == attempt
-                    || (record.eventTime != eventTime && match.hasFeature(record))));
+                    || (record.eventTime != eventTime
+                        && (match.hasFeature(record)
+                            || !record.getMerchantId().equals(merchantId)))));
   }
 
   /** Tests no further record after one has passed. */

@@ -3,12 +3,10 @@ package labeljoin.join.store.state;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import labeljoin.core.ErrorCode;
@@ -77,14 +75,18 @@ public final class HistoryReader {
           row,
           cut,
           record -> {
-            records.merge(
-                ByteBuffer.wrap(PredictionRecord.removeResendNumber(record)),
-                record,
-                BinaryOperator.maxBy(Comparator.comparingInt(PredictionRecord::readResendNumber)));
+            byte[] content = PredictionRecord.removeSendId(record);
+            records.putIfAbsent(ByteBuffer.wrap(content), content);
             size.addBytes(record.length + RECORD_OVERHEAD_BYTES);
           });
       if (row.eventTime() < state.getExpiryTime()) {
         continue;
+      }
+      // Its send id tells which record of an attempt the examples carry.
+      byte[] carried =
+          state.readAttemptRecord(state.deltas.readRevisionHistory(row).getSnapshot(cut));
+      if (carried != null) {
+        records.replace(ByteBuffer.wrap(PredictionRecord.removeSendId(carried)), carried);
       }
       state.deltas.visitLabels(
           row,

@@ -7,6 +7,7 @@ import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.core.record.SendIds;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.block.BlockInfo;
@@ -54,28 +55,24 @@ final class PredictionUpdater {
   }
 
   /**
-   * Adds a further record. The examples carry the highest attempt, and of its records with one
-   * event time the highest resend. No example carries a {@code late} one.
+   * Adds a further record. The examples carry the highest attempt, and of its records the last send
+   * of the call that was logged first. No example carries a {@code late} one.
    */
   void addAttempt(Row row, byte[] record, boolean late) {
     Prediction prediction = state.deltas.loadPrediction(row, cut);
     boolean highest = false;
-    if (!late) {
+    if (row.eventTime() >= state.expiry.getTime(cut)) {
       RowDelta.Attempt current = prediction.highestAttempt;
       byte[] carried =
           current == null ? state.finder.readFirstRecord(row) : state.attempts.readRecord(current);
-      int resendNumber = PredictionRecord.readResendNumber(record);
-      int carriedResendNumber = PredictionRecord.readResendNumber(carried);
+      int resendDistance = late ? 0 : computeResendDistance(carried, record);
       if (!Arrays.equals(
-          PredictionRecord.removeResendNumber(record),
-          PredictionRecord.removeResendNumber(carried))) {
+          PredictionRecord.removeSendId(record), PredictionRecord.removeSendId(carried))) {
         highest =
-            RecordFields.getAttempt(record) > RecordFields.getAttempt(carried)
-                || (resendNumber > carriedResendNumber
-                    && isSameAttempt(record, carried)
-                    && !hasResendFrom(row, record, resendNumber));
-      } else if (resendNumber <= carriedResendNumber + 1) {
-        // An equal record is needed only to outrank the resends in between.
+            (!late && RecordFields.getAttempt(record) > RecordFields.getAttempt(carried))
+                || (resendDistance > 0 && !hasLaterSend(row, record));
+      } else if (resendDistance <= 1) {
+        // An equal record is needed only to outrank the sends in between.
         return;
       }
     }
@@ -86,22 +83,25 @@ final class PredictionUpdater {
     }
   }
 
-  private static boolean isSameAttempt(byte[] first, byte[] second) {
-    return RecordFields.getAttempt(first) == RecordFields.getAttempt(second)
-        && RecordFields.getEventTime(first, 0) == RecordFields.getEventTime(second, 0);
+  /** Returns by how many sends {@code second} follows {@code first}, or 0 in different calls. */
+  private static int computeResendDistance(byte[] first, byte[] second) {
+    int firstSendId = PredictionRecord.readSendId(first);
+    int secondSendId = PredictionRecord.readSendId(second);
+    return SendIds.isSameCall(firstSendId, secondSendId)
+            && RecordFields.getAttempt(first) == RecordFields.getAttempt(second)
+            && RecordFields.getEventTime(first, 0) == RecordFields.getEventTime(second, 0)
+        ? SendIds.getResendNumber(secondSendId) - SendIds.getResendNumber(firstSendId)
+        : 0;
   }
 
-  /** Returns whether the row has {@code record}'s attempt with at least {@code minResendNumber}. */
-  private boolean hasResendFrom(Row row, byte[] record, int minResendNumber) {
+  private boolean hasLaterSend(Row row, byte[] record) {
     boolean[] found = {false};
     state.deltas.visitAttempts(
         row,
         attempt -> {
           found[0] =
-              attempt.number() == RecordFields.getAttempt(record)
-                  && attempt.eventTime() == RecordFields.getEventTime(record, 0)
-                  && PredictionRecord.readResendNumber(state.attempts.readRecord(attempt))
-                      >= minResendNumber;
+              attempt.eventTime() == RecordFields.getEventTime(record, 0)
+                  && computeResendDistance(record, state.attempts.readRecord(attempt)) > 0;
           return !found[0];
         });
     return found[0];
