@@ -2,6 +2,7 @@ package labeljoin.server.zookeeper;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,8 @@ import labeljoin.testkit.FakeClusterState;
 import labeljoin.testkit.InMemoryMetrics;
 import labeljoin.testkit.Polling;
 import labeljoin.testkit.TestClusters;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 
 /**
  * Three real ZooKeeper servers on loopback, and a fourth node, the observer, that stays up and
@@ -182,6 +185,21 @@ final class TestEnsemble implements AutoCloseable {
         new NodeSpec(
             node.id(), node.zone(), node.roles(), node.host(), LoopbackPorts.reserveBasePort(1)));
     serverCluster = new ClusterSpec("test", 1, 0, cluster.config(), nodes);
+  }
+
+  /** Makes the running servers' address of server {@code index} one that did not resolve. */
+  void unresolveElectionAddress(int index) {
+    NodeSpec node = cluster.initialNodes().get(index);
+    int port = node.getZooKeeperElectionPort();
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread instanceof GatedQuorumPeer peer) {
+        QuorumServer server = peer.getView().get(index + 1L);
+        if (server.electionAddr.getAllPorts().contains(port)) {
+          server.electionAddr =
+              new MultipleAddresses(InetSocketAddress.createUnresolved(node.host(), port));
+        }
+      }
+    }
   }
 
   /** Stands in for the stopped server {@code index} with an objection, and no vote. */

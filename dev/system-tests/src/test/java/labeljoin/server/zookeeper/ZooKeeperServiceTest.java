@@ -102,6 +102,18 @@ class ZooKeeperServiceTest {
         .hasEntrySatisfying("a", entry -> assertThat(entry.version()).isOne());
   }
 
+  /** The servers with higher ids close its connections, and call it back. */
+  @Test
+  void admitsAServerWhoseHostDidNotResolveWhenTheOthersStarted() throws Exception {
+    ensemble.stopServers(0);
+    ensemble.writeValue(1, "second", "2");
+    ensemble.unresolveElectionAddress(0);
+
+    ensemble.startServers(0);
+
+    assertThat(ensemble.readValues(0)).containsEntry("second", "2");
+  }
+
   /** The restarted server wins the election, and its calls to the silent node time out. */
   @Test
   void formsAQuorumWithARestartedServerWhileTheThirdNodeIsSilent() throws Exception {

@@ -130,7 +130,8 @@ final class GatedQuorumPeer extends QuorumPeer {
 
   /**
    * ZooKeeper calls a peer back at the address that the peer announces, which is its bind address,
-   * or that of a replaced machine. This manager uses the configured one.
+   * or that of a replaced machine. This manager uses the configured host, and resolves it again for
+   * each call, since its record may have changed.
    */
   @Override
   public QuorumCnxManager createCnxnManager() {
@@ -146,6 +147,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         false) {
       @Override
       public boolean initiateConnectionAsync(MultipleAddresses announced, Long serverId) {
+        recreateSocketAddresses(serverId);
         QuorumServer server = getView().get(serverId);
         return server != null && super.initiateConnectionAsync(server.electionAddr, serverId);
       }
