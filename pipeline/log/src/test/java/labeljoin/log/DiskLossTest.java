@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Empty, older and damaged disks. */
 class DiskLossTest {
@@ -197,6 +198,28 @@ class DiskLossTest {
 
     assertThat(cluster.tryFlush(6000)).isTrue();
     cluster.waitUntilHealthy();
+  }
+
+  /** Only a1 and b1 hold the call, and both lose it. */
+  @Test
+  @ExpectedToFail(
+      value = "core2-1: the disks equal those after a reboot of a1 and the loss of b1's alone",
+      withExceptions = AssertionError.class)
+  void waitsForOperatorAfterASnapshotAndAWipe() {
+    LogCluster cluster = LogCluster.startHealthy(44, "a1", "b1", "c1");
+    cluster.stopController();
+    cluster.getMachine("c1").kill();
+    cluster.simulator.runForMillis(2000);
+    SimulatedMachine.Snapshot snapshot = cluster.getMachine("a1").takeSnapshot();
+    cluster.commitPredictions("a1", 2);
+    cluster.getMachine("a1").restoreSnapshot(snapshot);
+    cluster.getMachine("b1").losePower();
+    cluster.getDisk("b1").wipe("");
+
+    cluster.startScorers();
+    cluster.startController();
+
+    assertThat(cluster.tryFlush(10_000)).isFalse();
   }
 
   @Test
