@@ -2,8 +2,10 @@ package labeljoin.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Proxy;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import labeljoin.control.agent.AgentProtocol.StateEntry;
 import labeljoin.control.agent.AgentProtocol.Version;
 import labeljoin.control.agent.AgentStorage;
@@ -18,6 +20,7 @@ import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AgentStorageTest {
@@ -117,8 +120,60 @@ class AgentStorageTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aNewCopyTakesNoHistoryFromALaterLogDirectory(boolean isLogNewer, boolean hasStarted) {
+    MetadataHistory copied = MetadataHistory.NONE.addCommit(7);
+    MetadataHistory later = copied.addCommit(8);
+    storeHistory(startWithLogDisk(), copied, true);
+    if (isLogNewer) {
+      Map<String, byte[]> copy = machine.getDisk().takeSnapshot();
+      storeHistory(startWithLogDisk(), later, true);
+      machine.kill();
+      machine.getDisk().restoreSnapshot(copy);
+    }
+    if (hasStarted) {
+      storeHistory(startWithLogDisk(), later, false);
+    }
+    assertThat(isLogNewerThanCopy(startWithLogDisk())).isFalse();
+    markCopy();
+
+    NodeContext context = startWithLogDisk();
+    assertThat(isLogNewerThanCopy(context)).isEqualTo(isLogNewer);
+    if (isLogNewer) {
+      AgentStorage.forgetNewerLog(context.getDisk(), context.getLogDisk());
+    }
+
+    assertThat(new AgentStorage(context).getHistory()).isEqualTo(copied);
+    assertThat(isLogNewerThanCopy(context)).isFalse();
+  }
+
+  /** Starts a process whose log directory is the disk of another machine. */
+  private NodeContext startWithLogDisk() {
+    NodeContext context = machine.start();
+    Disk logDisk = simulator.getMachine("n2").start().getDisk();
+    return (NodeContext)
+        Proxy.newProxyInstance(
+            NodeContext.class.getClassLoader(),
+            new Class<?>[] {NodeContext.class},
+            (_, method, arguments) ->
+                method.getName().equals("getLogDisk")
+                    ? logDisk
+                    : method.invoke(context, arguments));
+  }
+
+  private static boolean isLogNewerThanCopy(NodeContext context) {
+    return AgentStorage.isLogNewerThanCopy(
+        context.getDisk(), context.getLogDisk(), context.getIdentityDisk());
+  }
+
   private void storeHistory(MetadataHistory history, boolean isFromController) {
-    AgentStorage storage = new AgentStorage(machine.start());
+    storeHistory(machine.start(), history, isFromController);
+  }
+
+  private void storeHistory(
+      NodeContext context, MetadataHistory history, boolean isFromController) {
+    AgentStorage storage = new AgentStorage(context);
     if (isFromController) {
       storage.recordControllerReply();
     }

@@ -56,6 +56,9 @@ public final class AgentStorage {
    */
   private static final String OWN_HISTORY_PATH = DIRECTORY + "/own-history";
 
+  /** It exists with {@link #OWN_HISTORY_PATH} if the log directory had a longer history. */
+  private static final String NEWER_LOG_PATH = DIRECTORY + "/newer-log";
+
   /** The state entries of those peers, which a copy's controller may ask for after a restart. */
   private static final String DISCARDED_ENTRIES_PATH = DIRECTORY + "/discarded-entries";
 
@@ -111,6 +114,7 @@ public final class AgentStorage {
   private final List<PositionFile<MetadataHistory>> historyFiles;
   private final AtomicReference<List<StateEntry>> unwrittenAccess = new AtomicReference<>();
   private final MetadataHistory startHistory;
+  private final boolean startedWithNewerLog;
   private final boolean discardedPeerState;
   private final List<StateEntry> discardedEntries;
   private volatile boolean hasReachedController;
@@ -123,14 +127,7 @@ public final class AgentStorage {
     clusterId = context.getCluster().clusterId();
     disk = context.getDisk();
     loop = context.createLoop(Loop.CLUSTER_STORAGE);
-    positionFile =
-        new PositionFile<>(
-            context.getIdentityDisk(),
-            POSITION_PATH,
-            POSITION_ENVELOPE,
-            StoredPosition.class,
-            Comparator.comparingLong(StoredPosition::value)
-                .thenComparing(StoredPosition::keepsAccess));
+    positionFile = openPositionFile(identityDisk);
     position.set(getWrittenPosition());
     startedAsNewCopy = context.isCopy() && position.get() == 0;
     Disk logDisk = context.getLogDisk();
@@ -154,7 +151,46 @@ public final class AgentStorage {
             : List.of(
                 openHistoryFile(disk, HISTORY_PATH), openHistoryFile(logDisk, LOG_HISTORY_PATH));
     history = ownHistory != null ? ownHistory : findLongestHistory(historyFiles.stream());
-    startHistory = history;
+    startedWithNewerLog = !discardedPeerState && isLogHistoryLonger(disk, logDisk);
+    startHistory = startedWithNewerLog ? getWrittenHistory(historyFiles.getFirst()) : history;
+  }
+
+  /**
+   * Returns whether the data directory {@code disk} is a new copy, and the separate {@code logDisk}
+   * is from a later time.
+   */
+  public static boolean isLogNewerThanCopy(Disk disk, Disk logDisk, Disk identityDisk) {
+    return identityDisk.exists(NodeContext.COPY_MARKER)
+        && openPositionFile(identityDisk).getSaved() == null
+        && (disk.exists(NEWER_LOG_PATH) || isLogHistoryLonger(disk, logDisk));
+  }
+
+  /** Call it once the log for which {@link #isLogNewerThanCopy} holds has been set aside. */
+  public static void forgetNewerLog(Disk disk, Disk logDisk) {
+    logDisk.delete(LOG_HISTORY_PATH);
+    logDisk.syncDirectory("");
+    disk.delete(NEWER_LOG_PATH);
+    disk.syncDirectory(DIRECTORY);
+  }
+
+  /** An empty data directory has no history to compare with. */
+  private static boolean isLogHistoryLonger(Disk disk, Disk logDisk) {
+    if (logDisk.equals(disk)) {
+      return false;
+    }
+    long commitCount = getWrittenHistory(openHistoryFile(disk, HISTORY_PATH)).commitCount();
+    return commitCount > 0
+        && getWrittenHistory(openHistoryFile(logDisk, LOG_HISTORY_PATH)).commitCount()
+            > commitCount;
+  }
+
+  private static PositionFile<StoredPosition> openPositionFile(Disk identityDisk) {
+    return new PositionFile<>(
+        identityDisk,
+        POSITION_PATH,
+        POSITION_ENVELOPE,
+        StoredPosition.class,
+        Comparator.comparingLong(StoredPosition::value).thenComparing(StoredPosition::keepsAccess));
   }
 
   /** Returns the history that the files of a node's data and log directories belong to. */
@@ -386,11 +422,15 @@ public final class AgentStorage {
     MetadataHistory current = history;
     if (current.commitCount() > 0 && getWrittenPosition() > 0) {
       boolean confirmed = hasReachedController;
+      if (!confirmed && startedWithNewerLog && !disk.exists(NEWER_LOG_PATH)) {
+        disk.writeAtomically(NEWER_LOG_PATH, new byte[0]);
+      }
       if (!confirmed && !current.equals(startHistory) && !disk.exists(OWN_HISTORY_PATH)) {
         openHistoryFile(disk, OWN_HISTORY_PATH).save(startHistory);
       }
       historyFiles.forEach(file -> file.save(current));
-      if (confirmed && disk.exists(OWN_HISTORY_PATH)) {
+      if (confirmed && (disk.exists(OWN_HISTORY_PATH) || disk.exists(NEWER_LOG_PATH))) {
+        disk.delete(NEWER_LOG_PATH);
         disk.delete(OWN_HISTORY_PATH);
         disk.syncDirectory(DIRECTORY);
       }

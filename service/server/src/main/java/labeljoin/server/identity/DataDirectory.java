@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -248,6 +249,24 @@ public final class DataDirectory implements AutoCloseable {
     if (!disk.exists(SEPARATE_LOG_FILE)) {
       disk.writeAtomically(SEPARATE_LOG_FILE, ENVELOPE.encode(owner));
     }
+    if (AgentStorage.isLogNewerThanCopy(disk, logDisk, identityDisk)) {
+      setLogAside(logPath, logDisk);
+    }
+  }
+
+  /**
+   * A later log may lack what the copy's cuts cover, and have groups and features that the copy
+   * does not know. The node then starts as after the loss of its log.
+   */
+  private void setLogAside(Path logPath, Disk logDisk) throws IOException {
+    if (hasLog(logDisk)) {
+      Path target = Files.createTempDirectory(logPath, "newer-than-copy-");
+      LOG.warn(
+          "the log in {} is newer than the copy in {}; moving it to {}", logPath, path, target);
+      Files.move(logPath.resolve(WalFileId.DIRECTORY), target, StandardCopyOption.ATOMIC_MOVE);
+      logDisk.syncDirectory("");
+    }
+    AgentStorage.forgetNewerLog(disk, logDisk);
   }
 
   private String describeRefill() {

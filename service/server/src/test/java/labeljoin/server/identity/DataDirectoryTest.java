@@ -8,10 +8,17 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import labeljoin.control.agent.AgentStorage;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.MetadataHistory;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.storage.PositionFile;
+import labeljoin.node.backup.CopyRecovery;
+import labeljoin.server.process.ProcessContext;
+import labeljoin.server.runtime.FileDisk;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +164,38 @@ class DataDirectoryTest {
     Path replacedPath = root.resolve("replaced");
     claimAndRelease(replacedPath, logPath);
     assertRefusal(replacedPath, null, "last ran with --log-dir");
+  }
+
+  @Test
+  void setsALogAsideThatIsNewerThanARecoveredCopy() throws IOException {
+    claimAndRelease(dataPath, logPath);
+    MetadataHistory copied = MetadataHistory.NONE.addCommit(7);
+    Files.createDirectory(dataPath.resolve("cluster"));
+    saveHistory(dataPath, "cluster/history", copied);
+    saveHistory(logPath, "log-history", copied.addCommit(8));
+    Path state = Files.createDirectory(logPath.resolve("log")).resolve("state");
+    Files.writeString(state, "newer");
+    CopyRecovery.markCopy(openDisk(dataPath), openDisk(root.resolve("identity")), "copy");
+
+    claimAndRelease(dataPath, logPath);
+
+    assertThat(state).doesNotExist();
+    assertThat(logPath).isDirectoryRecursivelyContaining("glob:**/newer-than-copy-*/state");
+    assertThat(AgentStorage.loadHistory(openDisk(dataPath), openDisk(logPath))).isEqualTo(copied);
+  }
+
+  private static void saveHistory(Path directory, String path, MetadataHistory history) {
+    new PositionFile<>(
+            openDisk(directory),
+            path,
+            new Envelope("LJHN", 1),
+            MetadataHistory.class,
+            Comparator.comparingLong(MetadataHistory::commitCount))
+        .save(history);
+  }
+
+  private static FileDisk openDisk(Path directory) {
+    return new FileDisk(directory, ProcessContext::halt);
   }
 
   @Test
