@@ -9,4 +9,5 @@
   Before then a joiner of 0.4.0 may still omit [tombstones](velocity-1-retry-of-expired-prediction-counts.md). A version in the layout was rejected: the first layout is computed without a controller, so every new cluster would have moved once.
 - **Tests.** `AggregateConvergenceTest` compares each copy with the join's records and with rebuilt copies. It generates attempts that change the time, key and value, erasures, lagging copies, and a key that crosses 256 rows both ways.
   All six cases failed before, with 5 to 12 extra rows among about 330. `SeriesIndexPropertyTest` expected the values of an attempt with another time at once; it now expects them with the join's row, and still at once for the same time.
+  `AggregateMoveTest.aSlotWithAnOutdatedCopyIsReplacedOnce` covers the rebuild. On three processes, 0.4.0 stored five wrong rows. They survived an upgrade, a rollback and another upgrade, and were gone 9.6 s after `upgrade finalize`; none of 1,232 replies lacked values.
 - **Cost.** An attempt that changes both its time and its values counts with the earlier values until its cut is applied, which rule 14 allows. The move after `upgrade finalize` reads the join once, and needs the copies' disk space twice.

@@ -2,14 +2,19 @@ package labeljoin.simulation.aggregates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.config.Role;
+import labeljoin.core.format.Envelope;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedNetwork;
 import labeljoin.testkit.Simulator;
@@ -44,6 +49,45 @@ class AggregateMoveTest {
         .hasSize(3)
         .allMatch(copy -> copy.nodeId().startsWith("new-"))
         .allMatch(copy -> copy.state() == AggregateStatus.State.IN_SYNC);
+  }
+
+  /** What release 0.4.0 stored besides the rows of a shard. */
+  private record LegacyProgress(
+      long appliedCut, long targetCut, long targetTime, long minRequestTime) {}
+
+  /** One copy is of release 0.4.0, so the first move follows its restart. */
+  @Test
+  void aSlotWithAnOutdatedCopyIsReplacedOnce() {
+    startCluster(3);
+    simulator.runForMillis(35_000);
+    assertThat(fixture.getAggregateStatus().copies()).allMatch(copy -> copy.slot().equals("0-0"));
+    SimulatedMachine scorer = scorers.getFirst();
+    scorer.kill();
+    Map<String, byte[]> files = new TreeMap<>(scorer.getDisk().takeSnapshot());
+    files.replaceAll(
+        (path, content) ->
+            path.matches("aggregates/.*/manifest") ? downgradeManifest(content) : content);
+    scorer.getDisk().restoreSnapshot(files);
+    fixture.cluster.start(scorer.getId());
+
+    fixture.waitForPlacement(placement -> placement.epoch() == 3 && placement.next() == null);
+    simulator.runForMillis(3000);
+
+    assertThat(traffic.checkRecords()).isEmpty();
+    assertThat(fixture.getAggregateStatus().copies())
+        .hasSize(3)
+        .allMatch(copy -> copy.slot().equals("1-0"));
+  }
+
+  private static byte[] downgradeManifest(byte[] content) {
+    Envelope manifestEnvelope = new Envelope("LJAM", 1);
+    Envelope progressEnvelope = new Envelope("LJAG", 1);
+    ObjectNode manifest = manifestEnvelope.decode(content, ObjectNode.class);
+    byte[] metadata = ((BinaryNode) manifest.get("metadata")).binaryValue();
+    manifest.put(
+        "metadata",
+        progressEnvelope.encode(progressEnvelope.decode(metadata, LegacyProgress.class)));
+    return manifestEnvelope.encode(manifest);
   }
 
   @Test

@@ -255,7 +255,9 @@ public final class CopyHost {
   private void startCopy(Assignment assignment, List<HashStore> shardStores) {
     List<Series> allSeries =
         Series.listSeries(
-            assignment.layout.declarations(), new IdHasher(context.getCluster().idHashKey()));
+            assignment.layout.declarations(),
+            new IdHasher(context.getCluster().idHashKey()),
+            () -> state.getSchema().features());
     ScopedLoop scope = assignment.scope;
     Consumer<String> onDamage =
         reason -> scope.execute(() -> rebuildCopy(assignment, shardStores, reason));
@@ -401,7 +403,10 @@ public final class CopyHost {
             .map(
                 item ->
                     new PlacementProtocol.CopyReport(
-                        item.slot.id(), item.getAppliedCut(), item.listSyncedPeerIds()))
+                        item.slot.id(),
+                        item.getAppliedCut(),
+                        item.listSyncedPeerIds(),
+                        item.copy != null && item.copy.isOutdated()))
             .toList(),
         reads.readCount(),
         reads.unansweredCount());

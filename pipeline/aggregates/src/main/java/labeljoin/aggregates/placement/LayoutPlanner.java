@@ -31,6 +31,7 @@ public final class LayoutPlanner {
         zones,
         Declaration.listDeclarations(cluster.config().initialSchema()),
         scorers,
+        Set.of(),
         Set.of());
   }
 
@@ -48,13 +49,15 @@ public final class LayoutPlanner {
    *
    * @param absentIds scorers whose slots go to others of their zone. They keep their place in the
    *     order, so that no other slot changes
+   * @param outdatedSlotIds slots that are replaced although they fit
    */
   static Layout planLayout(
       Placement current,
       List<String> zones,
       List<Declaration> declarations,
       List<Member> scorers,
-      Set<String> absentIds) {
+      Set<String> absentIds,
+      Set<Long> outdatedSlotIds) {
     List<List<String>> scorersByZone = new ArrayList<>();
     List<List<String>> substitutesByZone = new ArrayList<>();
     TreeSet<Long> ends = new TreeSet<>();
@@ -72,10 +75,12 @@ public final class LayoutPlanner {
         ends.add(Math.ceilDiv(SeriesKey.POSITION_COUNT * count, order.size()));
       }
     }
+    // A replacement precedes its outdated slot, whose copies may not have reported this time.
     List<Slot> reusable =
-        current.listLayouts().stream()
+        current.listLayouts().reversed().stream()
             .filter(layout -> layout.declarations().equals(declarations))
             .flatMap(layout -> layout.slots().stream())
+            .filter(slot -> !outdatedSlotIds.contains(slot.id()))
             .toList();
     List<Slot> slots = new ArrayList<>();
     for (long end : ends) {

@@ -44,8 +44,13 @@ public final class PlacementProtocol {
       long readCount,
       long unansweredCount) {}
 
-  /** The state of one copy. It lacks no batch of the peers {@code syncedPeerIds}. */
-  public record CopyReport(long slotId, long appliedCut, List<String> syncedPeerIds) {}
+  /**
+   * The state of one copy. It lacks no batch of the peers {@code syncedPeerIds}.
+   *
+   * @param isOutdated whether it was built before protocol version 6, and may have extra rows
+   */
+  public record CopyReport(
+      long slotId, long appliedCut, List<String> syncedPeerIds, boolean isOutdated) {}
 
   private PlacementProtocol() {}
 }

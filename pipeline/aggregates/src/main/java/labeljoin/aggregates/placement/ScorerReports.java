@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import labeljoin.aggregates.placement.PlacementProtocol.CopyReport;
 import labeljoin.aggregates.placement.PlacementProtocol.Report;
 import labeljoin.core.cluster.AggregateStatus;
@@ -57,6 +58,14 @@ record ScorerReports(Map<String, Report> reportsByNodeId) {
       }
     }
     return false;
+  }
+
+  Set<Long> listOutdatedSlotIds() {
+    return reportsByNodeId.values().stream()
+        .flatMap(report -> report.copies().stream())
+        .filter(CopyReport::isOutdated)
+        .map(CopyReport::slotId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the members that could still form a quorum of a serving slot in an earlier epoch. */

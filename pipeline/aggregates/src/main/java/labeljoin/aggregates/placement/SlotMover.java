@@ -15,6 +15,7 @@ import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership.Member;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Role;
@@ -170,7 +171,11 @@ public final class SlotMover {
             LayoutPlanner.listZones(context.getCluster()),
             Declaration.listDeclarations(Objects.requireNonNull(term.get(StateKeys.SCHEMA))),
             listScorers(),
-            absentIds);
+            absentIds,
+            // Until then, a replacement would be outdated as well.
+            term.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1
+                ? reports.listOutdatedSlotIds()
+                : Set.of());
     long epoch = placement.epoch() + 1;
     if (!target.equals(placement.getNewestLayout())) {
       awaitedIds = reports.listUnreadyIds(target, 0, absentIds);

@@ -78,7 +78,8 @@ class LayoutPlannerTest {
         List.of("a", "b", "c"),
         DECLARATIONS,
         scorers,
-        absentIds);
+        absentIds,
+        Set.of());
   }
 
   private static List<String> formatSlots(Layout layout) {
