@@ -5,4 +5,4 @@
 - **Fix.** Expiry, the hiding of overdue predictions and the status follow `getExpirableTime`: the time less the present retention. A cut's expiry time never falls by itself, so nothing that has expired returns.
 - **Rejected, by reasoning.** Storing the cut's expiry time in the change would have lowered the other bound too. Scorers would then accept times whose model versions are deleted, and unmatched labels would be held again.
 - **Tests.** `ExpiryPlannerTest.aLongerRetentionKeepsThePredictionsWhoseExpiryWasPostponed`, `PostponedExpiryTest.aLongerRetentionKeepsThePrediction`.
-- **Cost.** None. No format changes.
+- **Limit.** The kept predictions are before `getRetainedTime`, as they were while their expiry was postponed. So their retries get 400, and an explanation can get 410 for an expired version. No format changes.

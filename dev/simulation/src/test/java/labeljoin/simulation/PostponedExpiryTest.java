@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is silent for longer than the retention, which lasts 80 s of wall time. */
 class PostponedExpiryTest {
@@ -106,16 +107,28 @@ class PostponedExpiryTest {
   @CsvSource({"100, 0", "100, 2000", "3000, 6000", "3000, 40000", "30000, 60000"})
   void aBackfilledPaymentThatPassesTheRetentionBeforeItsCutGetsItsExample(
       long remainingMillis, long outageMillis) {
+    assertBackfillIsReadableAfterAPause(Role.COORDINATOR, remainingMillis, outageMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check1-3: expiry waits for a backfill's cut, but not for the join to apply it",
+      withExceptions = AssertionError.class)
+  void aBackfilledPaymentThatPassesTheRetentionBeforeItIsJoinedReachesTheChangeFeed() {
+    assertBackfillIsReadableAfterAPause(Role.JOINER, 3000, 8000);
+  }
+
+  private void assertBackfillIsReadableAfterAPause(
+      Role role, long remainingMillis, long outageMillis) {
     resumeSource();
     simulator.runForMillis(25_000);
     long afterCut = reader.flush();
-    List<SimulatedMachine> coordinators = listMachines(Role.COORDINATOR);
-    coordinators.forEach(machine -> machine.setPaused(true));
+    listMachines(role).forEach(machine -> machine.setPaused(true));
     long backfillTime = simulator.getEventTime() - 4 * DAY + remainingMillis * SPEED;
     var request = new ScoreRequest("backfill", backfillTime, "m", Map.of(), 0);
     simulator.await(cluster.score(cluster.chooseScorer(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
     simulator.runForMillis(outageMillis);
-    coordinators.forEach(machine -> machine.setPaused(false));
+    listMachines(role).forEach(machine -> machine.setPaused(false));
 
     assertThat(readChangedLabels(afterCut)).containsExactly(0);
     simulator.runForMillis(30_000);

@@ -247,6 +247,12 @@ final class NaiveJoin {
                     && example.eventTime() > getFrontier(example.cut() - 1, example.windowIndex()));
   }
 
+  /** Returns whether an event time that a frontier of {@code cut} had not passed has expired. */
+  boolean hasExpiredTimeAfterAFrontier(long cut) {
+    return IntStream.range(0, config.windows().size())
+        .anyMatch(window -> !isLive(getFrontier(cut, window) + 1));
+  }
+
   private long getFrontier(long cut, int window) {
     long[] frontiers = frontiersByCut.get((int) cut);
     return window < frontiers.length ? frontiers[window] : Long.MIN_VALUE;

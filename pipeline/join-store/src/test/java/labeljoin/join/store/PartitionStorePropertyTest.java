@@ -346,6 +346,7 @@ class PartitionStorePropertyTest {
         } catch (ServiceException e) {
           assertThat(e.getCode()).isEqualTo(ErrorCode.EXPIRED);
           assertThat(afterCut).isBetween(1L, naive.getLastOverdueCut() - 1);
+          assertThat(naive.hasExpiredTimeAfterAFrontier(afterCut)).isTrue();
           hasFailed = true;
           own =
               fixture.readChanges(store, 0, cut).stream()
