@@ -113,3 +113,22 @@ Two runs have 71 of the 192 declared days that were off, and show what remains:
 
 - **Seed 3012.** The only source has a declared fault while the fraud rate drifts upward. The level from before the fault was already low, and stays so.
 - **Seed 3042.** A source's labels match nothing, and a large merchant is outside its coverage. The one factor that repairs the other payments doubles that merchant too, to 1.3 overall. The learner still trains on a faulty source's missing labels, and a factor for each coverage was not built.
+
+## The gate starts no move on one source
+
+One model did this work, for release 0.4.1. The matrix now has callers whose declines hide labels, batches and imported reversals, so its figures are not comparable with those above.
+The proposed bound was that a published level lies between the learner's own and the last one that labels supported. Each row is seeds 1 to 60 with declarations. The last four replay the learner's candidates of the second.
+
+| Variant | Days off by over 1.25 | Honest days that only the gate took there | Mean absolute log ratio |
+|---|---:|---:|---:|
+| Release 0.4.0 | 15.5% | 24 | 0.128 |
+| With [one definition of a stopped payment](../bugs/0.4.1/workflow-2-confirmed-declines-skew-training.md), and the learner's other fixes | 9.6% | 11 | 0.099 |
+| With the fixes of the nowcast, and no bound | 9.6% | 8 | 0.096 |
+| With the bound on every cluster | 10.0% | 5 | 0.097 |
+| With the bound on an only source | 9.6% | 7 | 0.095 |
+| That, except for three weeks after `--real` (chosen) | 9.5% | 7 | 0.095 |
+
+With several sources the nowcast follows a real change sooner than the learner, and repairs a fault during one, so there the bound cost more than it saved. The earlier level is the exposure model's, or during a finding that of the reference models.
+The share of the level that rests on the delay prior is free.
+
+**Not adopted, for gate-16.** A source's exposure took a merchant's pooled risk for the share of its labels that repeat another's. On three scenarios the false warnings fell from 41 days to 10, but the gate harmed 4 days instead of 1, and the matrix did not change.

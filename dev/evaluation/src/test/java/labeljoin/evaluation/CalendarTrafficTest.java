@@ -215,6 +215,21 @@ class CalendarTrafficTest {
   }
 
   @Test
+  void reversalsThatTheImportedHistoryLacksNameNoSource() {
+    assertDays(
+        day -> assertThat(day.warnings()).noneMatch(warning -> warning.startsWith("feed_changed")),
+        new Case("HISTORY REVERSALS", 11, 0, 8, 8, false));
+  }
+
+  @Test
+  void aSurgeOfTheOnlySourceDoesNotReturnAsAFaultThreeWeeksLater() {
+    assertDays(
+        day -> assertThat(day.ratio()).isBetween(0.8, 1.25),
+        new Case(
+            "WEEKLY_CYCLE SURGE PARTIAL_WEEKENDS ONE_SOURCE MERCHANT_SALE", 21, 46, 50, 50, true));
+  }
+
+  @Test
   void theGateDoesNotWorsenAModelDuringAGradualFall() {
     assertDays(
         day ->

@@ -52,6 +52,16 @@ class HiddenLabelsTest {
   }
 
   @Test
+  void anAttackThatAYoungClusterDeclinesIsNoLossOfLabels() {
+    List<Day> days = playDays("SHORT_RETENTION FAST_ISSUER EARLY_ATTACK", 12, 10, 26);
+    assertCalibrated(days);
+    assertThat(days).flatExtracting(Day::refusals).isEmpty();
+    assertThat(days)
+        .flatExtracting(Day::warnings)
+        .noneMatch(warning -> warning.startsWith("feed_changed"));
+  }
+
+  @Test
   void aSaleDoesNotMakeAnEstablishedMerchantNew() {
     assertThat(playDays("MERCHANT_SALE", 9, 14, 17))
         .flatExtracting(Day::warnings)

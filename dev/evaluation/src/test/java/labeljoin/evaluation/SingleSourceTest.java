@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A young cluster with one source, a constant delay and short windows. */
 class SingleSourceTest {
@@ -30,9 +29,6 @@ class SingleSourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K11: a fall in the first week is followed, and then undone by its late finding",
-      withExceptions = AssertionError.class)
   void keepsFollowingAFallInTheFirstWeek() {
     assertThat(playDays("1h,1d", 3, 0.5, 1, 14).subList(10, 14))
         .allSatisfy(day -> assertThat(day.ratio()).isBetween(0.6, 1.6));

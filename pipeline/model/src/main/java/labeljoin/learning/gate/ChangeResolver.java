@@ -25,7 +25,7 @@ final class ChangeResolver {
    * The saved form.
    *
    * @param suspectDay since when the sources of {@code suspect} have been suspect
-   * @param resolvedDay the day of {@code resolution}, which covers the changes up to then
+   * @param resolvedDay the day of {@code resolution}, which covers the changes of earlier days
    * @param realDay no fault begins on this day or earlier
    */
   record State(
@@ -40,6 +40,12 @@ final class ChangeResolver {
 
     State withResolution(Resolution newResolution, int today) {
       return new State(suspect, suspectDay, newResolution, today, realDay);
+    }
+
+    boolean hasRecentRealChange(int today) {
+      return resolution != null
+          && resolution.cause() == Resolution.Cause.REAL
+          && today <= resolvedDay + MAX_ONSET_AGE;
     }
 
     /**
@@ -67,6 +73,7 @@ final class ChangeResolver {
   private final List<Triangle> triangles;
   private final List<DelayCurve> curves;
   private final int maxDelay;
+  private final int firstSettledDay;
   private final int today;
   private @Nullable Fault suspect;
   private final @Nullable Resolution resolution;
@@ -75,11 +82,12 @@ final class ChangeResolver {
   private int realDay;
 
   ChangeResolver(
-      PipelineConfig config, TrafficMix mix, TriangleFit fit, int maxDelay, State state) {
+      PipelineConfig config, TrafficMix mix, TriangleFit fit, LabelHistory history, State state) {
     this.config = config;
     this.mix = mix;
     this.fit = fit;
-    this.maxDelay = maxDelay;
+    maxDelay = history.getMaxDelay();
+    firstSettledDay = history.findFirstSettledDay();
     triangles = fit.getTriangles();
     curves = fit.getCurves();
     today = fit.getToday();
@@ -159,6 +167,8 @@ final class ChangeResolver {
     int firstOnsetDay =
         Math.min(today - MAX_ONSET_AGE, suspect == null ? today : suspect.onset().day());
     firstOnsetDay = Math.max(firstOnsetDay, Math.max(realDay + 1, fit.getFirstDay()));
+    // A source's usual labels are those of a week or more.
+    firstOnsetDay = Math.max(firstOnsetDay, firstSettledDay);
     FaultSearch search = new FaultSearch(triangles, fit, firstOnsetDay, today);
     Fault fault = search.findPlausibleFault();
     Fault previous = suspect;
@@ -211,7 +221,7 @@ final class ChangeResolver {
     boolean certain = search.computeProbability(fault) >= MIN_CERTAIN_PROBABILITY;
     Resolution applicable =
         resolution != null
-                && fault.onset().day() <= resolvedDay
+                && fault.onset().day() < resolvedDay
                 && fault.sourceIndexes().stream()
                     .map(this::getName)
                     .anyMatch(resolution::concernsSource)
@@ -229,7 +239,7 @@ final class ChangeResolver {
         && !fault.onset().byReportDay()
         && (applicable.cause() == Resolution.Cause.REAL
             || (applicable.cause() == Resolution.Cause.UNSTATED && !certain))) {
-      realDay = resolvedDay;
+      realDay = resolvedDay - 1;
       return true;
     }
     // The next files of a weekly source may still make up for one that was short.

@@ -26,6 +26,9 @@ final class DeclineForecast {
 
     private double usualCount;
 
+    /** The labels that those payments got. */
+    private double recentLabelCount;
+
     /** Those of the other labels that replaced a label 1. */
     private double overrideCount;
 
@@ -99,7 +102,10 @@ final class DeclineForecast {
     }
   }
 
-  /** Returns the indexes of the sources whose recent payments give them little to send. */
+  /**
+   * Returns the indexes of the sources whose recent payments give them little to send, or fewer
+   * declines, which they did send.
+   */
   List<Integer> finishRound(int today) {
     double decay =
         StrictMath.exp(Math.clamp(((double) this.today - today) / DECAY_DAY_COUNT, -1, 0));
@@ -134,7 +140,12 @@ final class DeclineForecast {
       double recentDecay = StrictMath.exp(-usualCount / RECENT_LABEL_COUNT);
       source.usualCount = recentDecay * source.usualCount + usualCount;
       source.predictedCount = recentDecay * source.predictedCount + predictedCount;
-      if (source.predictedCount < MAX_IDLE_SHARE * source.usualCount) {
+      source.recentLabelCount = recentDecay * source.recentLabelCount + roundLabelCounts[index];
+      boolean declinesLess =
+          2 * source.otherLabelCount < labelCount
+              && Discrepancy.MIN_FACTOR * source.predictedCount < source.usualCount
+              && Discrepancy.MIN_FACTOR * source.recentLabelCount >= source.predictedCount;
+      if (declinesLess || source.predictedCount < MAX_IDLE_SHARE * source.usualCount) {
         idleIndexes.add(index);
       }
     }

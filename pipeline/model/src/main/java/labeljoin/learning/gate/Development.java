@@ -61,7 +61,7 @@ record Development(double[] lowRates, double[] highRates, double priorShare, dou
     double rate = 0;
     double laterRate = Double.MIN_NORMAL;
     double share = Double.MIN_NORMAL;
-    double laterShare = Double.MIN_NORMAL;
+    double laterShare = 0;
     double variance = 0;
     for (int delay = 0; delay < delayCount; delay++) {
       double count = exposures[delay] * observedRate;
@@ -86,7 +86,8 @@ record Development(double[] lowRates, double[] highRates, double priorShare, dou
                     / Math.max(exposures[delay], curves.get(source).getExposure(delay));
       }
     }
-    double[] scales = {rate / share, laterRate / laterShare};
+    // The prior has no share in the later half if the longest window is shorter than a day.
+    double[] scales = {rate / share, laterShare > 0 ? laterRate / laterShare : rate / share};
     double tail = (1 - share) / laterRate;
     return new Development(
         addRates(rates, laterRates, tail * Math.min(scales[0], scales[1])),

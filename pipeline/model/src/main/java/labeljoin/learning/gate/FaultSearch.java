@@ -109,6 +109,11 @@ final class FaultSearch {
     return Integer.SIZE - Integer.numberOfLeadingZeros(delay);
   }
 
+  /** Returns today's level without a fault. */
+  double getFaultlessLevel() {
+    return StrictMath.exp(hypotheses.getFirst().level.logMean());
+  }
+
   /** Returns the standard error of today's log level without a fault. */
   double getFaultlessLogError() {
     return hypotheses.getFirst().level.logError();
@@ -195,8 +200,10 @@ final class FaultSearch {
       Onset onset = new Onset(byReportDay, today - 1 - age);
       for (; next < cells.size() && onset.containsCell(cells.get(next)); next++) {
         Cell cell = cells.get(next);
-        // The multipliers apply to a level that no onset can have moved.
-        double level = fit.getLevel(Math.min(cell.eventDay, firstOnsetDay - 1));
+        // The multipliers apply to a level that no onset can have moved. That of the week before an
+        // onset rests on the labels after it, and would explain them at no cost.
+        double level =
+            fit.getLevel(Math.min(cell.eventDay, firstOnsetDay - 1 - DelayCurve.RECENT_DAY_COUNT));
         double count = cell.weight * cell.count;
         double expectedCount = cell.weight * cell.expectedCount * level;
         counts[getGroup(cell.getLastDelay())] += count;

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The join's daily counts: payments by event day, and each source's labels by label day and delay.
@@ -19,11 +21,14 @@ final class LabelHistory {
    *
    * @param firstEventDay earlier payments may be counted in part, so their labels are ignored
    * @param sources by source index: the counts by label day
+   * @param firstLiveDay the labels of earlier days came before the first estimate, as those of an
+   *     import do; null until then
    */
   record State(
       int firstEventDay,
       TreeMap<Integer, Long> paymentCounts,
-      List<TreeMap<Integer, LabelDay>> sources) {}
+      List<TreeMap<Integer, LabelDay>> sources,
+      @Nullable Integer firstLiveDay) {}
 
   /**
    * One source's labels of one label day.
@@ -58,7 +63,13 @@ final class LabelHistory {
 
   static final int MAX_DELAY_DAYS = 120;
 
-  private final State state;
+  /** Most retractions follow their labels within this many days. */
+  private static final int RETRACTION_DAY_COUNT = 14;
+
+  /** If more labels are retracted, that is left to the check of the retractions. */
+  private static final double MIN_LIVE_SHARE = 0.5;
+
+  private State state;
   private final int maxDelay;
 
   LabelHistory(PipelineConfig config, State state) {
@@ -74,11 +85,53 @@ final class LabelHistory {
   }
 
   static State createState(int firstEventDay) {
-    return new State(firstEventDay, new TreeMap<>(), new ArrayList<>());
+    return new State(firstEventDay, new TreeMap<>(), new ArrayList<>(), null);
   }
 
   State getState() {
     return state;
+  }
+
+  /** Makes {@code today} the first live day, unless there is one. */
+  void markLoaded(int today) {
+    if (state.firstLiveDay() == null) {
+      state = new State(state.firstEventDay(), state.paymentCounts(), state.sources(), today);
+    }
+  }
+
+  /**
+   * Returns, by label day, the factor that makes the source's fraud labels comparable with the
+   * imported ones. An import lacks the labels that were retracted before it, so the live days are
+   * reduced by the share that is retracted only there. The retractions since the import show that
+   * share from the first day on, since they include those of the last imported labels.
+   */
+  IntToDoubleFunction estimateLiveShares(int sourceIndex) {
+    Integer liveDay = state.firstLiveDay();
+    if (liveDay == null) {
+      return _ -> 1;
+    }
+    int settledDay = liveDay - RETRACTION_DAY_COUNT;
+    Set<Integer> floodDays = findRetractedDays(sourceIndex, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    RetractionCounts settled =
+        sumRetractions(sourceIndex, Integer.MIN_VALUE, settledDay, floodDays);
+    RetractionCounts later = sumRetractions(sourceIndex, settledDay, Integer.MAX_VALUE, floodDays);
+    double addedCount =
+        (double) later.retractedCount()
+            - (1 - settled.getKeptShare()) * (double) later.fraudCount();
+    double liveCount =
+        (double) sumRetractions(sourceIndex, liveDay, Integer.MAX_VALUE, floodDays).fraudCount();
+    double share =
+        settled.fraudCount() < Nowcast.MIN_FRAUD_COUNT
+            ? 1
+            : Math.clamp(1 - addedCount / (1 + liveCount), MIN_LIVE_SHARE, 1);
+    return labelDay -> labelDay < liveDay ? 1 : share;
+  }
+
+  private RetractionCounts sumRetractions(
+      int sourceIndex, int fromDay, int toDay, Set<Integer> omittedDays) {
+    Map<Integer, RetractionCounts> days = listRetractions(sourceIndex, fromDay, toDay);
+    days.keySet().removeAll(omittedDays);
+    return days.values().stream().reduce(RetractionCounts.NONE, RetractionCounts::add);
   }
 
   /** Returns the longest delay that is counted, in days. */
@@ -149,6 +202,21 @@ final class LabelHistory {
     return state.paymentCounts().subMap(fromDay, toDay).keySet().stream().findFirst().orElse(toDay);
   }
 
+  /**
+   * Returns the day after the first week of payments, before which no label is settled. A few old
+   * requests do not start that week.
+   */
+  int findFirstSettledDay() {
+    long paymentCount = 0;
+    for (Map.Entry<Integer, Long> day : state.paymentCounts().entrySet()) {
+      paymentCount += day.getValue();
+      if (paymentCount >= LevelGuard.MIN_ROW_COUNT) {
+        return day.getKey() + DelayCurve.RECENT_DAY_COUNT;
+      }
+    }
+    return Integer.MAX_VALUE / 2;
+  }
+
   long getPaymentCount(int eventDay) {
     return state.paymentCounts().getOrDefault(eventDay, 0L);
   }
@@ -179,6 +247,15 @@ final class LabelHistory {
   double estimateKeptShare(int sourceIndex, int fromDay, int toDay) {
     Map<Integer, RetractionCounts> days = listRetractions(sourceIndex, fromDay, toDay);
     days.keySet().removeAll(findRetractedDays(sourceIndex, fromDay, toDay));
+    IntToDoubleFunction getLiveShare = estimateLiveShares(sourceIndex);
+    days.replaceAll(
+        (day, counts) -> {
+          long omittedCount =
+              Math.round((1 - getLiveShare.applyAsDouble(day)) * (double) counts.fraudCount());
+          return new RetractionCounts(
+              counts.fraudCount() - omittedCount,
+              Math.max(0, counts.retractedCount() - omittedCount));
+        });
     return days.values().stream()
         .limit((days.size() + 1) / 2)
         .reduce(RetractionCounts.NONE, RetractionCounts::add)

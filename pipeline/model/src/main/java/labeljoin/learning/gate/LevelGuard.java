@@ -39,8 +39,17 @@ final class LevelGuard {
    * @param minRate with {@code maxRate}: under the recent days' mixes of payments
    * @param logError the standard error of their logarithms
    * @param exposureModel the model with which the counts' exposures are measured
+   * @param isConfirmed whether several sources have fraud labels, or the operator has recently
+   *     declared a real change
+   * @param priorShare the share of the rates that rests on the delay prior
    */
-  record Support(double minRate, double maxRate, double logError, ReferenceModel exposureModel) {}
+  record Support(
+      double minRate,
+      double maxRate,
+      double logError,
+      ReferenceModel exposureModel,
+      boolean isConfirmed,
+      double priorShare) {}
 
   /**
    * The result of a review.
@@ -123,6 +132,13 @@ final class LevelGuard {
     double ownFactor = findings.isEmpty() ? 1 : lastFactor;
     double evenFactor =
         combineFactors(ownFactor, Math.clamp(ownFactor, minFactor, maxFactor), logError);
+    if (!support.isConfirmed() && (reference != null || findings.isEmpty())) {
+      evenFactor =
+          boundFactor(
+              evenFactor,
+              findings.isEmpty() ? List.of(recentLevel) : listReferenceMoves(candidate, samples),
+              support.priorShare());
+    }
     double maxMove = FREE_MOVE_FACTOR * StrictMath.exp(logError);
     if (Math.max(evenFactor, 1 / evenFactor) < MIN_CORRECTION_FACTOR) {
       evenFactor = 1;
@@ -177,6 +193,29 @@ final class LevelGuard {
     return Math.abs(difference) <= logError
         ? ownFactor
         : countsFactor * StrictMath.exp(logError * logError / difference);
+  }
+
+  /**
+   * Limits {@code factor} so that the level lies between the candidate's own and those of the
+   * earlier models of {@code moves}. Nothing confirms the counts of an only source, so they may
+   * hold a level, but start no move. The part that rests on the delay prior is free, since no label
+   * supported it.
+   */
+  private static double boundFactor(double factor, List<LevelMove> moves, double priorShare) {
+    double minFactor = 1;
+    double maxFactor = 1;
+    for (LevelMove move : moves) {
+      double keepingFactor = move.findKeepingFactor();
+      minFactor = Math.min(minFactor, keepingFactor);
+      maxFactor = Math.max(maxFactor, keepingFactor);
+    }
+    return Math.min(Math.max(factor, minFactor * (1 - priorShare)), maxFactor / (1 - priorShare));
+  }
+
+  private List<LevelMove> listReferenceMoves(Model candidate, Samples samples) {
+    return referenceModels.stream()
+        .map(reference -> new LevelMove(reference, candidate, samples.measured(), samples.schema()))
+        .toList();
   }
 
   /** Makes {@code passed} a reference model if one is due. */

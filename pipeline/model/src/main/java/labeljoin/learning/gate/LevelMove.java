@@ -151,6 +151,11 @@ final class LevelMove {
         rate * (count + 1) / (frauds.size() + 1) / computeShare(payments.reference(), rows));
   }
 
+  /** Returns the factor that gives the even payments the reference model's mean score. */
+  double findKeepingFactor() {
+    return findEvenFactor(meanReferenceScore);
+  }
+
   /** Returns the same if only the fallen segments had. */
   double findUnfallenFactor(double rate) {
     return findFactor(row -> !hasFallen(payments, row), rate);

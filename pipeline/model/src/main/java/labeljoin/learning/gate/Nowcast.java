@@ -108,6 +108,12 @@ final class Nowcast {
     return changes.suspect() != null;
   }
 
+  /** Returns whether the last estimate rests on more than one source's labels. */
+  boolean isConfirmed(int today) {
+    return triangles.stream().filter(Triangle::hasLabels).count() > 1
+        || changes.hasRecentRealChange(today);
+  }
+
   /** Returns the triangles of the last estimate, by source. */
   List<Triangle> getTriangles() {
     return triangles;
@@ -146,6 +152,7 @@ final class Nowcast {
         < MIN_FRAUD_COUNT) {
       return null;
     }
+    history.markLoaded(today);
     curves.forEach(curve -> curve.dropPeriods(firstDay));
     changes =
         resolutions.isEmpty() ? changes : changes.withResolution(resolutions.getLast(), today);
@@ -159,12 +166,17 @@ final class Nowcast {
             day -> mix.computeStepVariance(day) + changes.getStatedVariance(day));
     double supportedLevel =
         levels.isEmpty() ? Double.NaN : supportedRatio * levels.lastEntry().getValue();
-    ChangeResolver resolver = new ChangeResolver(config, mix, fit, history.getMaxDelay(), changes);
+    ChangeResolver resolver = new ChangeResolver(config, mix, fit, history, changes);
     FaultSearch search = resolver.resolveChanges(resolutions);
     changes = resolver.getState();
     Fault suspect = changes.suspect();
     double lowLevel = search.computeLevelQuantile(FaultSearch.MIN_PLAUSIBLE_PROBABILITY);
     double highLevel = search.computeLevelQuantile(1 - FaultSearch.MIN_PLAUSIBLE_PROBABILITY);
+    if (suspect == null) {
+      // However probable, a fault that is no suspect does not rule out that there is none.
+      lowLevel = Math.min(lowLevel, search.getFaultlessLevel());
+      highLevel = Math.max(highLevel, search.getFaultlessLevel());
+    }
     boolean ambiguous =
         suspect != null
             && search.computeProbability(suspect) < ChangeResolver.MIN_CERTAIN_PROBABILITY;

@@ -54,9 +54,9 @@ final class RateEstimator {
   /**
    * What the labels say after a round.
    *
-   * @param support null if there are too few
+   * @param support null if there are too few, and in the first week
    * @param measured the rows that {@code support} is about
-   * @param interval of the approved payments' fraud rate; null with {@code support}
+   * @param interval of the approved payments' fraud rate; null if there are too few
    */
   record Result(
       List<SourceFinding> findings,
@@ -206,11 +206,15 @@ final class RateEstimator {
     DoubleSummaryStatistics recent = mix.summarizeRecentExposures();
     return new Result(
         findings,
-        new LevelGuard.Support(
-            rate * recent.getMin(),
-            rate * recent.getMax(),
-            StrictMath.log(tolerance * Math.sqrt(rates[1] / rates[0])),
-            mix.getModel()),
+        today < history.findFirstSettledDay()
+            ? null
+            : new LevelGuard.Support(
+                rate * recent.getMin(),
+                rate * recent.getMax(),
+                StrictMath.log(tolerance * Math.sqrt(rates[1] / rates[0])),
+                mix.getModel(),
+                nowcast.isConfirmed(today),
+                development.priorShare()),
         measured,
         createInterval(
             estimate, development, development.computeRates(mix.computeLatestExposures())));
@@ -304,7 +308,9 @@ final class RateEstimator {
   }
 
   private List<String> listNewMerchants(Declarations declarations) {
-    return mix.listMerchantsSince(today - WARNED_DAY_COUNT).stream()
+    return mix
+        .listMerchantsSince(Math.max(today - WARNED_DAY_COUNT, history.findFirstSettledDay()))
+        .stream()
         .filter(
             id ->
                 declarations.coverages().values().stream()

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A day on which the source is closed is merged into its next open day, and the days since its
  * last open one are not observed yet. A day is closed by the declared calendar, if it has no label,
- * if its weekday usually has few, or if it has few and the next makes up for them. Merging a day
- * that was open delays evidence, and biases none.
+ * if its weekday usually has few, or if it has few and the next days make up for them. Merging a
+ * day that was open delays evidence, and biases none.
  */
 final class Triangle {
   /** The labels of one event day on one open day. The fit sets the fields that are not final. */
@@ -96,6 +96,7 @@ final class Triangle {
     boolean[] inOutage = findOutages(totals);
     Set<Integer> retractedDays =
         history.findRetractedDays(sourceIndex, firstDay, firstDay + dayCount);
+    IntToDoubleFunction getLiveShare = history.estimateLiveShares(sourceIndex);
     int firstIndex = 0;
     for (int index = 0; index < dayCount; index++) {
       int reportDay = firstDay + index;
@@ -109,9 +110,11 @@ final class Triangle {
       for (int event = Math.max(0, index - history.getMaxDelay());
           event <= index && !retracted;
           event++) {
-        long count = 0;
+        double count = 0;
         for (int merged = Math.max(event, firstIndex); merged <= index; merged++) {
-          count += counts[merged][merged - event];
+          count +=
+              getLiveShare.applyAsDouble(firstDay + merged)
+                  * (double) counts[merged][merged - event];
         }
         if (exposures[event] > 0) {
           cells.add(
@@ -119,7 +122,7 @@ final class Triangle {
                   firstDay + event,
                   reportDay,
                   Math.max(0, firstIndex - event),
-                  (double) count,
+                  count,
                   exposures[event]));
         }
       }
@@ -149,25 +152,54 @@ final class Triangle {
     return medians;
   }
 
-  /** Marks each run of days with few labels, if the next day makes up for half of the shortfall. */
+  /**
+   * Marks each run of days with few labels that the next days make up for, and all but the last of
+   * those days. If there have been several, so may the newest days with few labels be one.
+   */
   private static boolean[] findPostponedDays(long[] totals, double[] medians) {
     boolean[] postponed = new boolean[totals.length];
-    double shortfall = 0;
-    for (int start = 0, index = 0; index < totals.length; index++) {
-      double usualCount = medians[index % 7];
-      if (totals[index] <= MIN_OPEN_SHARE * usualCount) {
-        shortfall += usualCount - (double) totals[index];
-      } else {
+    double dailyMean = computeMedianWeek(totals) / 7;
+    IntToDoubleFunction getUsualCount = index -> Math.max(dailyMean, medians[index % 7]);
+    List<Integer> runLengths = new ArrayList<>();
+    for (int start = 0, end = 0; start < totals.length; start = Math.max(start + 1, end)) {
+      double shortfall = 0;
+      for (end = start;
+          end < totals.length && totals[end] <= MIN_OPEN_SHARE * getUsualCount.applyAsDouble(end);
+          end++) {
+        shortfall += getUsualCount.applyAsDouble(end) - (double) totals[end];
+      }
+      int runLength = end - start;
+      if (end == totals.length) {
         Arrays.fill(
             postponed,
             start,
-            index,
-            shortfall >= Nowcast.MIN_FRAUD_COUNT && totals[index] >= usualCount + shortfall / 2);
-        shortfall = 0;
-        start = index + 1;
+            end,
+            runLengths.stream().filter(length -> length >= runLength).count() > 1);
+      }
+      double surplus = 0;
+      for (;
+          end < totals.length
+              && surplus < shortfall / Discrepancy.MIN_FACTOR
+              && totals[end] > Discrepancy.MIN_FACTOR * getUsualCount.applyAsDouble(end);
+          end++) {
+        surplus += (double) totals[end] - getUsualCount.applyAsDouble(end);
+      }
+      if (shortfall >= Nowcast.MIN_FRAUD_COUNT && surplus >= shortfall / 3) {
+        Arrays.fill(postponed, start, end - 1, true);
+        runLengths.add(runLength);
       }
     }
     return postponed;
+  }
+
+  /** Returns the median labels of seven days in a row, or 0 in a first week. */
+  private static double computeMedianWeek(long[] totals) {
+    long[] sums =
+        IntStream.rangeClosed(7, totals.length)
+            .mapToLong(end -> Arrays.stream(totals, end - 7, end).sum())
+            .sorted()
+            .toArray();
+    return sums.length == 0 ? 0 : (double) sums[sums.length / 2];
   }
 
   private static List<DayOfWeek> findOpenWeekdays(double[] medians, int firstDay) {

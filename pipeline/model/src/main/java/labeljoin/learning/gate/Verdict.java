@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param suggestions the declarations that the labels point to, in the same form
  * @param interval null while there are too few labels
  * @param matchRates by source: the share of its recent label events that matched a payment, or NaN
- * @param idleSourceIndexes the sources that mostly send {@code declined}, for scores that are no
- *     longer served
+ * @param idleSourceIndexes the sources that mostly send {@code declined}, for scores that are
+ *     served less often
  * @param additiveSourceIndexes the sources whose labels neither decline payments nor override fraud
  */
 public record Verdict(

@@ -49,7 +49,7 @@ class DeclineForecastTest {
       int missingCount = 50 * round;
       assertThat(forecast.finishRound(68 + round / 6))
           .as("%d missing labels", missingCount)
-          .isEqualTo(highScoresEnd && missingCount >= 100 ? List.of(0) : List.of());
+          .isEqualTo(highScoresEnd ? List.of(0) : List.of());
     }
   }
 
@@ -75,6 +75,18 @@ class DeclineForecastTest {
     forecast.addChange(
         new TrainingChange(0, 0, 100, new byte[0], null, before, after), 0.01f, Decisions.NONE);
     assertThat(forecast.listAdditiveSources()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void halfAsManyDeclinesAreExpectedOnlyOfHalfAsManyHighScores(boolean losesLabels) {
+    for (int day = 0; day < 25; day++) {
+      addChanges(2000, 0.01f, Outcome.UNLABELED);
+      addChanges(day < 20 ? 200 : 100, 0.6f, DECLINED);
+      addChanges(day >= 20 && losesLabels ? 100 : 0, 0.6f, Outcome.UNLABELED);
+      assertThat(forecast.finishRound(day))
+          .isEqualTo(day < 20 || losesLabels ? List.of() : List.of(0));
+    }
   }
 
   @Test

@@ -100,9 +100,6 @@ class GateLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-20: a loss of labels just after a statement of a real change is followed",
-      withExceptions = AssertionError.class)
   void aLossOfLabelsJustAfterARealChangeKeepsTheLevel() {
     GateDriver driver = createWithOneSource(2.5);
     driver.playDays(4, 2.5, 1);

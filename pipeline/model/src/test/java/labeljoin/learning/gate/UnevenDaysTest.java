@@ -2,10 +2,13 @@ package labeljoin.learning.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Honest days with uneven labels, which the scenario matrix does not have. */
+/** Honest days with uneven labels. */
 class UnevenDaysTest {
   private static void assertLevelStays(GateDriver.LabelFactor labelFactor) {
     GateDriver driver = new GateDriver(1, 30_000);
@@ -66,18 +69,21 @@ class UnevenDaysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-19: labels that arrive in irregular batches move the level",
-      withExceptions = AssertionError.class)
   void aBacklogOfTheOnlySourceThatArrivesOnTwoDaysKeepsTheLevel() {
     assertSingleSourceLevelStays(createBacklog(2));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-19: labels that arrive in irregular batches move the level",
-      withExceptions = AssertionError.class)
   void aBatchOfTheOnlySourceOnEveryThirdDayKeepsTheLevel() {
     assertSingleSourceLevelStays((_, _, labelDay) -> labelDay % 3 == 0 ? 2.8 : 0.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noisyDaysOfTheOnlySourceDoNotMoveASteadyModel(int seed) {
+    double[] normals =
+        DoubleStream.generate(new SplittableRandom(seed)::nextGaussian).limit(120).toArray();
+    assertSingleSourceLevelStays(
+        (_, _, labelDay) -> labelDay < 100 ? 1 : Math.exp(0.5 * normals[labelDay]));
   }
 }
