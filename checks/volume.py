@@ -54,7 +54,8 @@ class Volume:
                     size //= 2
 
     def free(self) -> None:
-        self._ballast_file.unlink()
+        # The file is never synced, so a power cut may have dropped it.
+        self._ballast_file.unlink(missing_ok=True)
 
     def freeze(self) -> None:
         """Blocks every write until `thaw`."""
