@@ -1,10 +1,13 @@
 package labeljoin.learning.quality;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import labeljoin.core.join.DailyCount;
 import labeljoin.learning.quality.QualityReport.CalibrationBin;
 import labeljoin.learning.quality.QualityReport.Figures;
 import labeljoin.learning.quality.QualityReport.ModelFigures;
@@ -62,12 +65,34 @@ public final class QualityEstimator {
     return new QualityEstimator(options).createReport(sample);
   }
 
-  /** Returns, for each delay, the share of the final fraud labels that are reported within it. */
-  public static double[] estimateReportedShares(QualitySample sample, long[] delaysMillis) {
+  /**
+   * Returns, for each window length, the share of the final fraud labels that the window has.
+   *
+   * @param timedSample the same payments, with the labels that a window shorter than a day can have
+   */
+  public static double[] estimateReportedShares(
+      QualitySample sample, QualitySample timedSample, long[] lengthsMillis) {
     DelayCorrection delays = new DelayCorrection(sample, new Segments(List.of()), 1);
-    return IntStream.range(0, delaysMillis.length)
-        .mapToDouble(index -> delays.estimateReportedShare(delaysMillis[index]))
+    return Arrays.stream(lengthsMillis)
+        .mapToDouble(
+            length -> {
+              double share = delays.estimateReportedShare(length);
+              long age = length + sample.lagMillis();
+              double fraudCount = countFrauds(sample, age);
+              return length >= DailyCount.DAY_MILLIS || fraudCount == 0
+                  ? share
+                  : share * countFrauds(timedSample, age) / fraudCount;
+            })
         .toArray();
+  }
+
+  /** Returns the weight of the payments that have passed {@code age}, and were fraud then. */
+  private static double countFrauds(QualitySample sample, long age) {
+    return Stream.concat(sample.earlier().stream(), sample.period().stream())
+        .filter(
+            payment -> payment.ageMillis() >= age && payment.isObserved() && payment.isFraudAt(age))
+        .mapToDouble(Payment::weight)
+        .sum();
   }
 
   private QualityReport createReport(QualitySample sample) {

@@ -275,7 +275,9 @@ class QualityEstimatorTest {
 
     assertThat(
             QualityEstimator.estimateReportedShares(
-                createSample(List.of(), earlier), new long[] {1, 7 * DAY_MILLIS, WINDOW_MILLIS}))
+                createSample(List.of(), earlier),
+                createSample(List.of(), List.of()),
+                new long[] {1, 7 * DAY_MILLIS, WINDOW_MILLIS}))
         .containsExactly(0, 0.25, 1);
   }
 

@@ -1,6 +1,7 @@
 package labeljoin.learning.report;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -114,7 +115,7 @@ public final class QualityReader {
             query.declineRates(),
             query.by() != null,
             query.amountFeature() != null);
-    return readSample(query, decoder)
+    return readSample(query, decoder, windowMillis)
         .thenApplyAsync(
             sample ->
                 QualityEstimator.estimateQuality(sample, options)
@@ -122,12 +123,22 @@ public final class QualityReader {
             executor);
   }
 
-  /** Returns, for each delay, the share of the final fraud labels that are reported within it. */
-  public CompletableFuture<double[]> readReportedShares(long[] delaysMillis) {
+  /** Returns, for each window length, the share of the final fraud labels that the window has. */
+  public CompletableFuture<double[]> readReportedShares(long[] lengthsMillis) {
     QualityQuery query = new QualityQuery(labelTime, labelTime, List.of(), List.of(), null, null);
-    return readSample(query, new PaymentDecoder(schema, query, labelTime))
-        .thenApplyAsync(
-            sample -> QualityEstimator.estimateReportedShares(sample, delaysMillis), executor);
+    CompletableFuture<QualitySample> sample =
+        readSample(query, new PaymentDecoder(schema, query, labelTime), windowMillis);
+    // A label with only a date enters no window that is shorter than a day.
+    CompletableFuture<QualitySample> timedSample =
+        windowMillis >= DailyCount.DAY_MILLIS
+                && Arrays.stream(lengthsMillis).anyMatch(length -> length < DailyCount.DAY_MILLIS)
+            ? readSample(
+                query, new PaymentDecoder(schema, query, labelTime), DailyCount.DAY_MILLIS - 1)
+            : sample;
+    return sample.thenCombineAsync(
+        timedSample,
+        (all, timed) -> QualityEstimator.estimateReportedShares(all, timed, lengthsMillis),
+        executor);
   }
 
   /**
@@ -138,6 +149,7 @@ public final class QualityReader {
     return readRange(
         fromTime,
         toTime,
+        windowMillis,
         MAX_SCANNED_VALUE_COUNT / getRowValueCount() / 4,
         getSampleSize(),
         consumer);
@@ -154,6 +166,7 @@ public final class QualityReader {
   private CompletableFuture<?> readRange(
       long fromTime,
       long toTime,
+      long labelWindowMillis,
       long maxScannedCount,
       int sampleSize,
       Consumer<List<SampledPrediction>> consumer) {
@@ -167,7 +180,7 @@ public final class QualityReader {
                 fromTime,
                 toTime,
                 windowIndex,
-                windowMillis,
+                labelWindowMillis,
                 sourceLagsMillis,
                 maxScannedCount,
                 sampleSize));
@@ -198,15 +211,16 @@ public final class QualityReader {
     return watermark == Times.NONE ? cut.time() : Math.min(watermark, cut.time());
   }
 
-  private CompletableFuture<QualitySample> readSample(QualityQuery query, PaymentDecoder decoder) {
+  private CompletableFuture<QualitySample> readSample(
+      QualityQuery query, PaymentDecoder decoder, long labelWindowMillis) {
     // Frauds that are older than the window show the late reversals too.
     long maxAge = 2 * windowMillis + sourceLagsMillis.stream().max(Long::compare).orElseThrow();
     long earliestTime = Math.min(query.fromTime(), labelTime - maxAge);
     Scan period = new Scan(decoder, /* inPeriod= */ true);
     Scan earlier = new Scan(decoder, /* inPeriod= */ false);
     return period
-        .readPayments(query.fromTime(), query.toTime())
-        .thenCompose(_ -> earlier.readPayments(earliestTime, query.fromTime()))
+        .readPayments(query.fromTime(), query.toTime(), labelWindowMillis)
+        .thenCompose(_ -> earlier.readPayments(earliestTime, query.fromTime(), labelWindowMillis))
         .thenApplyAsync(
             _ ->
                 new QualitySample(
@@ -286,10 +300,11 @@ public final class QualityReader {
       unflagged = new BoundedSample(sampleSize * 3 / 2);
     }
 
-    CompletableFuture<?> readPayments(long fromTime, long toTime) {
+    CompletableFuture<?> readPayments(long fromTime, long toTime, long labelWindowMillis) {
       return readRange(
           fromTime,
           toTime,
+          labelWindowMillis,
           MAX_SCANNED_VALUE_COUNT / getRowValueCount() / (inPeriod ? 1 : 2),
           sampleSize,
           page -> {
