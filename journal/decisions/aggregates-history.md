@@ -69,13 +69,14 @@ The direct evaluation first counted no fraud, which the property test showed, so
 
 **What stands in the way:** the nodes, which log and join 48 further columns and store each row in three copies; the file's third pass; and a hot key, whose rows one thread evaluates.
 
-## The rules of release 0.4.0
+## The rules of release 0.4.1
 
 | Situation | Result |
 |---|---|
 | A row's window contains a prediction of the cluster that is not in the file, under any key | That value is missing. So import all history as one file, before the cluster serves |
 | The file starts less than a window before a row | The value covers the file alone, as on a new cluster |
 | A row is imported again, in a file that gives it other values | Its examples keep the first values, by rule 3 |
+| A label has only a date | It counts from the end of that day, as it does live |
 | Rows share an id within `dedupe_window` | The earliest is sent and counted, with the labels of all |
 | A label or reversal comes from `labels import` or a feed, or belongs to a payment that is not in the file | It counts for later live payments, but not in the file's `fraud_count` |
 | An aggregate's key or `feature` is retired | It is missing in every row |

@@ -40,21 +40,22 @@ FastCSV replaced Jackson's CSV parser, since it says whether a value was quoted 
 About 320 generated spellings of four small files went through `labels import`, `payments import` and `replay` on a running cluster. None was misread. Two ordinary ones were refused,
 and are now read: a label of `1E+00`, and padding around a label in NDJSON. Strings in another Unicode normal form stay different, as they do in the API.
 
-## The rules of release 0.4.0
+## The rules of release 0.4.1
 
 | Input | Handling |
 |---|---|
 | Parquet | Snappy, Zstandard, gzip or LZ4_RAW. Nested columns are left out |
-| A directory | Its files are read as one, and must have the same format and columns. A subdirectory `name=value` adds a column. Names that start with `.` or `_` are skipped. Directories of a Delta Lake, Hudi or Iceberg table are refused, since they keep superseded files. Export the current rows |
+| A directory | Its files are read as one, and must have the same format and columns. A subdirectory `name=value` adds a column. Names that start with `.` or `_` are skipped. A dangling link, or an empty Parquet or gzip part, is an error. Directories of a Delta Lake, Hudi or Iceberg table are refused, since they keep superseded files. Export the current rows |
 | Encoding | UTF-8, or UTF-16 with a byte-order mark. Any other needs `--encoding` |
 | Header | It is the first line that has the named columns under a comma, semicolon, tab or bar. Case, spaces, hyphens and underscores in names do not matter |
 | Other rows | Blank rows and a repeated header are skipped. So are titles, which are printed. A valid row before the header is an error; if it is a title, pass `--title-rows N`. Totals at the end need `--footer-rows N` |
 | Quotes | A quote inside a value is doubled, or follows a backslash with `--backslash-escapes`. `--literal-quotes` reads a file that quotes nothing. White space around a value is removed. Inside the quotes of an id or a string feature it needs `--padding keep` or `strip`. A row has at most 4 million characters |
 | Times | ISO 8601, day or month first, English month names, AM and PM, `202603140930`, and epoch seconds or milliseconds |
-| A label time that is a date alone | The start of that day, or in `payments import` the payment's time if that is later. The label enters no window shorter than a day |
-| Time zones | An offset, a region such as `Europe/Paris`, or an unambiguous abbreviation such as `CEST`. Otherwise `--time-zone` applies, by default UTC. A local time that occurs twice is the earlier one |
+| A label time that is a date alone | The start of that day. The label enters no window shorter than a day. A timestamp at the midnight before its payment is an error, unless a column `date_only` says what it is |
+| Time zones | An offset, a region such as `Europe/Paris`, or an unambiguous abbreviation such as `CEST`. Otherwise `--time-zone` applies, by default UTC. A local time that a clock change repeats or skips is an error |
 | A date, time of day or zone in its own column | Repeat the option: `--time-column date --time-column time --time-column zone` |
 | `01/02/2024`, `26-03-14`, `14072026`, `46024.5`, `1,234` | Resolved by the other rows, or by `--time-format` and `--decimal-mark`. With slashes or points, a year of two digits is last. That needs `--time-format dmy` if the whole column is also within retention with its years first, or in `replay` spans less time so |
 | Ids | `="0042"` is the text `0042`. An id that was formatted as a number, such as `4.4E+15`, is an error; in an import so is `4400003.0` |
 
-`--label-id-column` and `--event-time-column` have no default, since columns with those names often hold a row's key or a rounded time. The label `F` is an error, since it may mean fraud or false.
+NDJSON with the API's field names means what it means in the API, `label_id` and `event_time` included. Elsewhere, columns with those names often hold a row's key or a rounded time,
+so a value in one is an error until `--label-id-column`, `--event-time-column` or `--exclude` decides. A file that changes between two passes is an error. The label `F` is an error, since it may mean fraud or false.

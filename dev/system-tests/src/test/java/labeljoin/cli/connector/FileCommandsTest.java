@@ -128,7 +128,10 @@ class FileCommandsTest {
             directory.resolve("labels.csv"),
             "label_id,request_id,event_time,label_time,label\n7,unscored,%s,%1$s,fraud\n"
                 .formatted(TIME));
-    assertThat(importLabels(file)).contains("--label-id-column", "--event-time-column");
+    assertThatThrownBy(() -> importLabels(file)).hasMessageContaining("--event-time-column");
+    assertThatThrownBy(() -> importLabels(file, "--exclude=event_time"))
+        .hasMessageContaining("--label-id-column");
+    importLabels(file, "--exclude=event_time,label_id");
     assertThat(api.get("/v1/predictions/unscored").get("labels"))
         .singleElement()
         .matches(label -> !label.hasNonNull("label_id") && !label.hasNonNull("event_time"));

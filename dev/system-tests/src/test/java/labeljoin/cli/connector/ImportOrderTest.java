@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
 import labeljoin.api.v1.Discovery;
+import labeljoin.api.v1.ExampleBatch;
+import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.FlushRequest;
@@ -119,7 +121,18 @@ class ImportOrderTest {
     }
 
     @Override
+    public void readExamples(ExamplesRequest request, StreamObserver<ExampleBatch> reply) {
+      reply.onCompleted();
+    }
+
+    /** A flush before any label precedes the search for the rows' predictions. */
+    @Override
     public void flush(FlushRequest request, StreamObserver<Cut> reply) {
+      if (labelCount.get() == 0) {
+        reply.onNext(Cut.newBuilder().setNumber(1).build());
+        reply.onCompleted();
+        return;
+      }
       reply.onError(
           Status.PERMISSION_DENIED
               .withDescription("flush after " + labelCount + " labels")

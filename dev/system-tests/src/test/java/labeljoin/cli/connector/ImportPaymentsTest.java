@@ -315,8 +315,12 @@ class ImportPaymentsTest {
               table,
               mapping,
               retired,
-              _ -> {},
-              chunk -> assertThat(chunk.values().getValue(0, 0)).isNull());
+              new PaymentTable.Observer() {
+                @Override
+                public void addChunk(PaymentTable.Chunk chunk) {
+                  assertThat(chunk.values().getValue(0, 0)).isNull();
+                }
+              });
       assertThat(payments.getRowCount()).isOne();
     }
   }

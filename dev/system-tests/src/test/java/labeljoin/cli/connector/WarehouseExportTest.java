@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -47,6 +48,55 @@ class WarehouseExportTest {
     assertThat(readLabels(parts))
         .hasSize(4)
         .containsExactlyInAnyOrderElementsOf(readLabels(export(LABELS, "whole", "FORMAT csv")));
+  }
+
+  @Test
+  void refusesAPartThatIsTruncatedOrADanglingLink() throws Exception {
+    Path part = export(LABELS, "a.parquet", "FORMAT parquet").resolveSibling("b.parquet");
+    Files.createFile(directory.resolve("export.done"));
+    assertThat(readLabels(directory)).hasSize(4);
+
+    Files.createFile(part);
+    assertThatThrownBy(() -> readLabels(directory)).hasMessageContaining("b.parquet is empty");
+
+    Files.delete(part);
+    Files.createSymbolicLink(part, directory.resolve("unmounted"));
+    assertThatThrownBy(() -> readLabels(directory)).hasMessageContaining("b.parquet is a link");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "csv"})
+  void noPassReadsAnotherVersionOfAFile(String format) throws Exception {
+    Path parts = Files.createDirectory(directory.resolve("parts"));
+    Path file = export(LABELS, "parts/labels", "FORMAT " + format);
+    byte[] original = Files.readAllBytes(file);
+    Path next = export(LABELS.replace("'p' ||", "'q' ||"), "next", "FORMAT " + format);
+    try (Table single = new TableOptions().openTable(file);
+        Table whole = new TableOptions().openTable(parts)) {
+      List<String> expected = readLabels(single);
+      assertThat(readLabels(whole)).isEqualTo(expected);
+
+      Files.write(file, Files.readAllBytes(next));
+      for (Table table : List.of(single, whole)) {
+        assertThatThrownBy(() -> readLabels(table)).hasMessageContaining("has changed");
+      }
+
+      Files.write(file, original);
+      Files.move(next, file, StandardCopyOption.REPLACE_EXISTING);
+      assertThat(readLabels(single)).isEqualTo(expected);
+      assertThatThrownBy(() -> readLabels(whole)).hasMessageContaining("has changed");
+    }
+  }
+
+  @Test
+  void readsEpochSecondsOfADoubleButNotOfAFloat() throws Exception {
+    String query = "SELECT 'p' AS request_id, %s AS label_time, 'fraud' AS label";
+    assertThat(readLabels(export(query.formatted("1767225600.25::DOUBLE"), "a", "FORMAT parquet")))
+        .singleElement()
+        .asString()
+        .contains("1767225600250");
+    Path coarse = export(query.formatted("1767225600::FLOAT"), "b", "FORMAT parquet");
+    assertThatThrownBy(() -> readLabels(coarse)).hasMessageContaining("is not a time");
   }
 
   @ParameterizedTest
@@ -162,16 +212,20 @@ class WarehouseExportTest {
   }
 
   private static List<String> readLabels(Path path) throws IOException {
+    try (Table table = new TableOptions().openTable(path)) {
+      return readLabels(table);
+    }
+  }
+
+  private static List<String> readLabels(Table table) throws IOException {
     var times = new TimeColumns(List.of("label_time"), TimeParser.Format.AUTO, ZoneOffset.UTC);
     List<String> labels = new ArrayList<>();
-    try (Table table = new TableOptions().openTable(path)) {
-      new LabelFile(
-              table,
-              new LabelFile.Mapping(
-                  "request_id", times, "label", null, null, null, null, false, null),
-              new LabelFile.TimeRange(0, Long.MAX_VALUE, /* skipsExpired= */ false))
-          .read(row -> labels.add(row.label().toString()));
-    }
+    new LabelFile(
+            table,
+            new LabelFile.Mapping(
+                "request_id", times, "label", null, null, null, null, false, null, List.of()),
+            new LabelFile.TimeRange(0, Long.MAX_VALUE, /* skipsExpired= */ false))
+        .read(row -> labels.add(row.label().toString()));
     return labels;
   }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * PAYMENTS | event time | row index  = payment
- * FRAUDS   | label time | row index  = payment
+ * FRAUDS   | known time | row index  = payment
  * IDS      | id | row index          = line number | file
  * SCORES   | -score | score index    = score | whether it is fraud
  * </pre>
@@ -91,8 +91,7 @@ final class ReplayFile implements PastPayments {
                                 FeatureType.valueOf(feature.type().toUpperCase(Locale.ROOT)),
                                 false))
                     .toList(),
-            _ -> {},
-            _ -> {});
+            new PaymentTable.Observer() {});
     // A replay has no range of plausible times that would expose a wrong order.
     mapping.times().checkYearOrder(table.getPath());
     features =
@@ -153,6 +152,11 @@ final class ReplayFile implements PastPayments {
   }
 
   @Override
+  public boolean hasLabelDates() {
+    return hasLabelDates;
+  }
+
+  @Override
   public Stream<PastPayment> readPayments() {
     return sorter.readPartition(PAYMENTS).map(entry -> decodePayment(entry.value()));
   }
@@ -191,8 +195,9 @@ final class ReplayFile implements PastPayments {
     eventTimes.accept(payment.eventTime());
     hasLabelDates |= payment.dateOnly();
     if (payment.label() == LabelValue.LABEL_VALUE_FRAUD) {
-      putEntry(appendLong(appendLong(createKey(FRAUDS), labelTime), rowIndex), encoded);
-      fraudDelays.accept(labelTime - payment.eventTime());
+      long knownTime = payment.dateOnly() ? labelTime + Pipeline.DAY : labelTime;
+      putEntry(appendLong(appendLong(createKey(FRAUDS), knownTime), rowIndex), encoded);
+      fraudDelays.accept(Math.max(0, labelTime - payment.eventTime()));
     }
     if (idColumn != null) {
       ByteWriter key = createKey(IDS);

@@ -132,7 +132,7 @@ final class AggregateAudit {
         if (!call.isRefused && label.value() == Label.Value.FRAUD) {
           fraudTimesById
               .computeIfAbsent(label.requestId(), _ -> new ArrayList<>(1))
-              .add(label.labelTime());
+              .add(label.labelTime() + (label.dateOnly() ? Pipeline.DAY : 0));
         }
       }
     }

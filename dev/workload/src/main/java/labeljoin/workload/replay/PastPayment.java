@@ -1,5 +1,6 @@
 package labeljoin.workload.replay;
 
+import labeljoin.workload.api.Pipeline;
 import labeljoin.workload.api.ScoreRequest;
 
 /**
@@ -12,5 +13,10 @@ public record PastPayment(
     ScoreRequest request, boolean isFraud, boolean isDeclined, long labelTime, boolean dateOnly) {
   public long getEventTime() {
     return request.eventTime();
+  }
+
+  /** Returns the time by which its fraud was certainly reported. */
+  public long getKnownTime() {
+    return dateOnly ? labelTime + Pipeline.DAY : labelTime;
   }
 }

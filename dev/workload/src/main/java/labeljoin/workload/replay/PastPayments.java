@@ -10,9 +10,12 @@ public interface PastPayments {
 
   long getLastEventTime();
 
+  /** Returns whether any label has only a date. */
+  boolean hasLabelDates();
+
   /** Returns every payment, in event-time order. */
   Stream<PastPayment> readPayments();
 
-  /** Returns the fraudulent payments, in label-time order. */
+  /** Returns the fraudulent payments, in the order of {@link PastPayment#getKnownTime}. */
   Stream<PastPayment> readFrauds();
 }

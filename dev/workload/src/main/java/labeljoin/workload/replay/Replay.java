@@ -167,7 +167,7 @@ public final class Replay {
         payment.isFraud() ? Label.Value.FRAUD : Label.Value.DECLINED,
         0,
         null,
-        null,
+        payment.getEventTime() + timeShift,
         payment.isFraud() && payment.dateOnly());
   }
 
@@ -179,7 +179,9 @@ public final class Replay {
         LongStream.of(HOUR, DAY, 7 * DAY, 30 * DAY)
             .filter(
                 length -> length > settings.minDelayMillis() && length < settings.maxDelayMillis());
-    long origin = (Math.floorDiv(payments.getLastEventTime() + window, DAY) + 2) * DAY;
+    long origin =
+        (Math.floorDiv(payments.getLastEventTime() + window + getWatermarkLag(payments), DAY) + 2)
+            * DAY;
     long historyDays = Math.ceilDiv(origin - payments.getFirstEventTime(), DAY);
     return new Pipeline(
             features,
@@ -256,7 +258,13 @@ public final class Replay {
     Pipeline pipeline = cluster.getPipeline();
     return payments.getLastEventTime()
         + Math.max(settings.maxDelayMillis(), pipeline.getLongestWindow().lengthMillis())
-        + pipeline.trainingIntervalMillis();
+        + pipeline.trainingIntervalMillis()
+        + getWatermarkLag(payments);
+  }
+
+  /** A label with only a date is sent at the end of its day, and no watermark may pass it. */
+  private static long getWatermarkLag(PastPayments payments) {
+    return payments.hasLabelDates() ? DAY : 0;
   }
 
   private long chooseTimeShift() {
@@ -323,12 +331,14 @@ public final class Replay {
               }
             });
     boolean hasFrauds =
-        unreportedFrauds.consumeWhile(fraud -> fraud.labelTime() <= time, this::addLabel);
+        unreportedFrauds.consumeWhile(fraud -> fraud.getKnownTime() <= time, this::addLabel);
     sendLabelBatch();
     for (Pipeline.Source source : cluster.getPipeline().sources()) {
       for (int partition = 0; partition < source.partitionCount(); partition++) {
         cluster.sendLabels(
-            new LabelBatch(source.name(), partition, List.of(), time + timeShift), history);
+            new LabelBatch(
+                source.name(), partition, List.of(), time - getWatermarkLag(payments) + timeShift),
+            history);
       }
     }
     return hasMatured || hasFrauds;

@@ -252,7 +252,8 @@ final class CutFollower {
                 slot.fromPosition(),
                 slot.toPosition(),
                 range.minRequestTime,
-                slot.nodeIds().size()));
+                slot.nodeIds().size(),
+                /* countsDatesFromDayEnd= */ range.hasCurrentRules));
     readPage(range, openScan);
   }
 

@@ -257,6 +257,25 @@ public final class LabelResolver {
     return earliest;
   }
 
+  /**
+   * Returns the earliest time by which one of the source's fraud labels was certainly known, or
+   * {@code Long.MAX_VALUE} if it has none.
+   */
+  long getFraudKnownTime(int sourceIndex) {
+    return resolveLabels(sourceIndex).stream()
+        .filter(label -> label.getValue() == LabelValue.FRAUD)
+        .flatMap(label -> Stream.of(label.all.fraudEvent, label.timed.fraudEvent))
+        .filter(Objects::nonNull)
+        .mapToLong(LabelResolver::getKnownTime)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the time by which an event was certainly known: for a date, the end of its day. */
+  static long getKnownTime(LabelEvent event) {
+    return event.labelTime() + (event.dateOnly() ? DAY_MILLIS : 0);
+  }
+
   /** Returns at most five events per source, which stand for all that have no label id. */
   public List<LabelEvent> listSharedEvents() {
     return listEvents(source -> Stream.ofNullable(source.shared));

@@ -27,6 +27,8 @@ public interface JoinReader {
    * requests from {@code minRequestTime} on may read.
    *
    * @param copyCount the copies of each key, which tells a partition when all have read a range
+   * @param countsDatesFromDayEnd false for the spans of fraud that release 0.4.0 computes. It must
+   *     not change in a copy's lifetime, since a tombstone removes only a span of its own rule
    */
   record AggregateQuery(
       List<Declaration> declarations,
@@ -35,14 +37,34 @@ public interface JoinReader {
       long fromPosition,
       long toPosition,
       long minRequestTime,
-      int copyCount) {
+      int copyCount,
+      boolean countsDatesFromDayEnd) {
+    /** Creates the query as release 0.4.0 sends it. */
+    public AggregateQuery(
+        List<Declaration> declarations,
+        long afterCut,
+        long cut,
+        long fromPosition,
+        long toPosition,
+        long minRequestTime,
+        int copyCount) {
+      this(declarations, afterCut, cut, fromPosition, toPosition, minRequestTime, copyCount, false);
+    }
+
     public long getPositionCount() {
       return toPosition - fromPosition;
     }
 
     public AggregateQuery withAllPositions() {
       return new AggregateQuery(
-          declarations, afterCut, cut, 0, SeriesKey.POSITION_COUNT, minRequestTime, copyCount);
+          declarations,
+          afterCut,
+          cut,
+          0,
+          SeriesKey.POSITION_COUNT,
+          minRequestTime,
+          copyCount,
+          countsDatesFromDayEnd);
     }
 
     public boolean containsPosition(long position) {
@@ -86,7 +108,8 @@ public interface JoinReader {
    * that has had a fraud label among about {@code maxScannedCount} rows, and about {@code
    * sampleSize} others. A range within both limits is returned whole.
    *
-   * @param windowMillis the length of the window {@code windowIndex}, whose labels are returned
+   * @param windowMillis the length of the window whose labels are returned; {@code windowIndex}
+   *     selects the one that tells stopped payments
    * @param sourceLagsMillis by source index, and possibly negative; see {@link
    *     SampledPrediction#labelChangeTimes}
    */

@@ -35,7 +35,8 @@ public final class PaymentOptions {
   @Option(
       names = "--id-column",
       paramLabel = "NAME",
-      description = "A unique request id. Default: request_id, or for replay the row's number.")
+      description =
+          "The request id, unique for replay. Default: request_id, or for replay the row's number.")
   private @Nullable String id;
 
   @Option(

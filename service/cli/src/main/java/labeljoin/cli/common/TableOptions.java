@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.connectors.parquet.ParquetTable;
 import labeljoin.connectors.table.DirectoryTable;
+import labeljoin.connectors.table.FileSnapshot;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TextFile;
@@ -77,11 +78,17 @@ public final class TableOptions {
   public Table openTable(Path path) throws IOException {
     TableReader.Dialect dialect = getDialect();
     if (Files.isDirectory(path)) {
-      return new DirectoryTable(path, this::openTable);
+      return new DirectoryTable(path, this::openFile);
     }
-    return ParquetTable.isParquet(path)
-        ? new ParquetTable(path)
+    return Files.isRegularFile(path) && !path.toString().equals("-")
+        ? openFile(FileSnapshot.open(path))
         : new Table.Delimited(TextFile.open(path, encoding), dialect);
+  }
+
+  private Table openFile(FileSnapshot file) throws IOException {
+    return ParquetTable.isParquet(file)
+        ? new ParquetTable(file)
+        : new Table.Delimited(new TextFile(file, encoding), getDialect());
   }
 
   private TableReader.Dialect getDialect() {

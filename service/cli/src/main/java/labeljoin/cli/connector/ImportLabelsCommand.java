@@ -116,6 +116,13 @@ final class ImportLabelsCommand extends ConnectorCommand {
       description = "The label of every row, for a file without a label column.")
   private @Nullable String fixedLabel;
 
+  @Option(
+      names = "--exclude",
+      split = ",",
+      paramLabel = "NAME",
+      description = "label_id or event_time, if that column means something else in this file.")
+  private List<String> excludedColumns = new ArrayList<>();
+
   @Mixin private final TableOptions table = new TableOptions();
 
   @Mixin private final ImportOptions options = new ImportOptions();
@@ -155,9 +162,6 @@ final class ImportLabelsCommand extends ConnectorCommand {
         System.out.println(
             "Skipped " + labels.getSkippedLineCount() + " events by the mapping's rules");
       }
-      for (String option : labels.getSuggestedOptions()) {
-        System.out.println("Ignored a column, which " + option + " would read");
-      }
       printMatches(labels, mapping.aliased());
     }
   }
@@ -175,6 +179,7 @@ final class ImportLabelsCommand extends ConnectorCommand {
           "--revision-column",
           "--label-id-column",
           "--event-time-column",
+          "--exclude",
           "--label");
       return LabelFile.Mapping.createForEvents(LabelMapping.readFile(mappingFile));
     }
@@ -190,7 +195,8 @@ final class ImportLabelsCommand extends ConnectorCommand {
         eventTimeColumn == null ? null : table.createTimeColumns(List.of(eventTimeColumn)),
         fixedLabel == null ? null : LabelValues.parseValue(fixedLabel),
         aliasColumn != null,
-        null);
+        null,
+        excludedColumns);
   }
 
   private void refuseOptions(String givenName, String... excludedNames) {

@@ -186,9 +186,19 @@ final class PredictionGrouper {
 
   private void addFraudSpans(Series series, KeyRows request) {
     for (FraudSpan span :
-        FraudSpan.computeSpans(record.eventTime, labels, LabelResolver.INDEX_ORDER)) {
+        FraudSpan.computeSpans(
+            record.eventTime,
+            labels,
+            LabelResolver.INDEX_ORDER,
+            /* countsDatesFromDayEnd= */ true)) {
+      // A label may precede its payment, which no earlier request could have counted.
+      long startTime = Math.max(span.startTime(), record.eventTime);
+      if (startTime >= span.endTime()) {
+        continue;
+      }
       KeyRows change = new KeyRows(request.seriesIndex(), request.key(), series.createRows());
-      span.addRow(change.rows(), series.hashId(record), record.eventTime, CUT, false);
+      new FraudSpan(span.attributionTime(), startTime, span.endTime())
+          .addRow(change.rows(), series.hashId(record), record.eventTime, CUT, false);
       seriesRows.addRow(change, KeyEvaluator.NO_ROW);
     }
   }

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -53,6 +53,7 @@ public final class LabelFile {
    *     labelColumn}
    * @param aliased whether {@code idColumn} holds aliases
    * @param events converts each line of NDJSON to the rows that have these columns
+   * @param excluded those of the columns {@code label_id} and {@code event_time} that are ignored
    */
   public record Mapping(
       String idColumn,
@@ -63,7 +64,8 @@ public final class LabelFile {
       @Nullable TimeColumns eventTimes,
       @Nullable LabelValue fixedValue,
       boolean aliased,
-      @Nullable LabelMapping events) {
+      @Nullable LabelMapping events,
+      List<String> excluded) {
     public static Mapping createForEvents(LabelMapping events) {
       var times = new TimeColumns(List.of("label_time"), TimeParser.Format.AUTO, ZoneOffset.UTC);
       var eventTimes =
@@ -77,7 +79,41 @@ public final class LabelFile {
           eventTimes,
           null,
           events.isAliased(),
-          events);
+          events,
+          List.of());
+    }
+
+    /** Returns whether the columns have the names of {@code POST /v1/labels}. */
+    private boolean hasApiNames() {
+      return idColumn.equals(aliased ? "alias" : "request_id")
+          && times.getNames().equals(List.of("label_time"));
+    }
+
+    /** Returns the mapping that also reads the optional fields of {@code POST /v1/labels}. */
+    private Mapping withApiFields() {
+      return new Mapping(
+          idColumn,
+          times,
+          labelColumn,
+          revisionColumn,
+          labelIdColumn == null && isUnused(LABEL_ID_COLUMN) ? LABEL_ID_COLUMN : labelIdColumn,
+          eventTimes == null && isUnused(EVENT_TIME_COLUMN)
+              ? times.withName(EVENT_TIME_COLUMN)
+              : eventTimes,
+          fixedValue,
+          aliased,
+          events,
+          excluded);
+    }
+
+    /** Returns whether no option names {@code column}. */
+    private boolean isUnused(String column) {
+      return Stream.of(
+              List.of(idColumn, labelColumn),
+              times.getNames(),
+              listNamedOptionalColumns(),
+              excluded)
+          .allMatch(names -> TableReader.findColumns(names, column).length == 0);
     }
 
     /** Returns the columns that a row may leave empty, but that the file must have. */
@@ -140,7 +176,10 @@ public final class LabelFile {
   private final TimeRange range;
   private final @Nullable TextFile ndjson;
   private final List<String> unseenColumns;
-  private final Set<String> suggestedOptions = new TreeSet<>();
+
+  /** The option that would read each column that may change a label's meaning, by its name. */
+  private final Map<String, String> optionsByUnusedColumn = new TreeMap<>();
+
   private long totalRowCount;
   private long rowCount;
   private long skippedLineCount;
@@ -148,7 +187,6 @@ public final class LabelFile {
   /** Throws {@link TableException}, which names the line and the cause, on the first bad row. */
   public LabelFile(Table table, Mapping mapping, TimeRange range) throws IOException {
     this.table = table;
-    this.mapping = mapping;
     this.range = range;
     unseenColumns = new ArrayList<>(mapping.listNamedOptionalColumns());
     ndjson =
@@ -156,6 +194,13 @@ public final class LabelFile {
                 && (detectNdjson(text.file()) || mapping.events != null)
             ? text.file()
             : null;
+    this.mapping = ndjson != null && mapping.hasApiNames() ? mapping.withApiFields() : mapping;
+    if (this.mapping.labelIdColumn == null && mapping.isUnused(LABEL_ID_COLUMN)) {
+      optionsByUnusedColumn.put(LABEL_ID_COLUMN, "--label-id-column");
+    }
+    if (this.mapping.eventTimes == null && mapping.isUnused(EVENT_TIME_COLUMN)) {
+      optionsByUnusedColumn.put(EVENT_TIME_COLUMN, "--event-time-column");
+    }
     if (ndjson == null) {
       if (mapping.events != null) {
         throw new TableException(getPath() + " is not one NDJSON file, which --mapping needs");
@@ -183,11 +228,6 @@ public final class LabelFile {
   /** Returns the number of lines in which a {@link LabelMapping} has found no label. */
   public long getSkippedLineCount() {
     return skippedLineCount;
-  }
-
-  /** Returns the options that would read the file's unused columns label_id and event_time. */
-  public Set<String> getSuggestedOptions() {
-    return suggestedOptions;
   }
 
   public long getExpiredRowCount() {
@@ -229,12 +269,15 @@ public final class LabelFile {
     if (mapping.eventTimes != null && hasValue(row, mapping.eventTimes.getNames().getFirst())) {
       mapping.eventTimes.observe(row);
     }
-    if (mapping.labelIdColumn == null && isUnused(row, LABEL_ID_COLUMN)) {
-      suggestedOptions.add("--label-id-column " + LABEL_ID_COLUMN);
-    }
-    if (mapping.eventTimes == null && isUnused(row, EVENT_TIME_COLUMN)) {
-      suggestedOptions.add("--event-time-column " + EVENT_TIME_COLUMN);
-    }
+    optionsByUnusedColumn.forEach(
+        (column, option) -> {
+          if (hasValue(row, column)) {
+            throw row.getCell(column)
+                .createError(
+                    "may be the label's %1$s; pass %2$s %1$s to read it, or --exclude %1$s to ignore it"
+                        .formatted(column, option));
+          }
+        });
     unseenColumns.removeIf(name -> row.findColumn(name) >= 0);
     boolean hasRevision = row.findColumn(getRevisionColumn()) >= 0;
     if (!hasRevision && (ndjson != null || totalRowCount == 0)) {
@@ -248,12 +291,6 @@ public final class LabelFile {
       }
     }
     totalRowCount++;
-  }
-
-  private boolean isUnused(NamedRow row, String column) {
-    return totalRowCount == 0
-        && TableReader.findColumns(row.getColumnNames(), column).length > 0
-        && TableReader.findColumns(mapping.times.getNames(), column).length == 0;
   }
 
   private String getRevisionColumn() {

@@ -101,11 +101,18 @@ public final class LabelImport {
                   row == null
                       ? file.getPath() + ": " + reason
                       : row.path() + ", line " + row.lineNumber() + ": " + match.group(2);
+              // The batches in progress may be stored, so the message must count them.
+              long storedCount =
+                  sentCount
+                      + pendingBatches.stream()
+                          .filter(pending -> LabelSink.await(pending.refusal).isEmpty())
+                          .mapToLong(pending -> pending.rows.size())
+                          .sum();
               throw new ConnectorException(
                   cause
                       + ". "
-                      + sentCount
-                      + " earlier labels are stored, and no watermark was sent; correct the file and import it again");
+                      + storedCount
+                      + " other labels are stored, and no watermark was sent; correct the file and import it again");
             });
     sentCount += sent.rows.size();
     boolean isPrompt = System.nanoTime() - sent.startNanos < PROMPT_REPLY_NANOS;

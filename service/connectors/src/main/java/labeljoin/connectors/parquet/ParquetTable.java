@@ -2,9 +2,7 @@ package labeljoin.connectors.parquet;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
@@ -17,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.connectors.table.Cell;
+import labeljoin.connectors.table.FileSnapshot;
 import labeljoin.connectors.table.NamedRow;
 import labeljoin.connectors.table.RowReader;
 import labeljoin.connectors.table.Table;
@@ -28,8 +27,10 @@ import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetFileReader;
-import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.DelegatingSeekableInputStream;
+import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.ParquetDecodingException;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -42,23 +43,22 @@ import org.jspecify.annotations.Nullable;
  * line. Nested and repeated columns are left out. A column that cannot be decoded is an error only
  * if it is used.
  */
-public record ParquetTable(Path path) implements Table {
+public record ParquetTable(FileSnapshot content) implements Table {
   private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
   private static final int MAX_BATCH_ROW_COUNT = 16_384;
   private static final int MAX_BATCH_CELL_COUNT = 1 << 20;
 
-  public static boolean isParquet(Path path) throws IOException {
-    if (!Files.isRegularFile(path)) {
-      return false;
-    }
-    try (InputStream input = Files.newInputStream(path)) {
-      return Arrays.equals(input.readNBytes(MAGIC.length), MAGIC);
-    }
+  public ParquetTable(Path path) throws IOException {
+    this(FileSnapshot.open(path));
+  }
+
+  public static boolean isParquet(FileSnapshot content) throws IOException {
+    return Arrays.equals(content.openInput().readNBytes(MAGIC.length), MAGIC);
   }
 
   @Override
   public Path getPath() {
-    return path;
+    return content.getPath();
   }
 
   @Override
@@ -74,7 +74,7 @@ public record ParquetTable(Path path) implements Table {
     if (!missing.isEmpty()) {
       reader.close();
       throw new TableException(
-          path
+          getPath()
               + " has no column "
               + String.join(", ", missing)
               + "; its columns are "
@@ -92,14 +92,46 @@ public record ParquetTable(Path path) implements Table {
 
   private Reader openReader() throws IOException {
     try {
-      return new Reader(path);
+      return new Reader(content);
+    } catch (TableException changed) {
+      throw changed;
     } catch (RuntimeException e) {
-      throw new TableException(path + " is not a complete Parquet file: " + e.getMessage(), e);
+      throw new TableException(getPath() + " is not a complete Parquet file: " + e.getMessage(), e);
     }
   }
 
   @Override
-  public void close() {}
+  public void close() throws IOException {
+    content.close();
+  }
+
+  private record SnapshotInput(FileSnapshot content) implements InputFile {
+    @Override
+    public long getLength() {
+      return content.getByteCount();
+    }
+
+    @Override
+    public SeekableInputStream newStream() {
+      FileSnapshot.Input input = content.openInput();
+      return new DelegatingSeekableInputStream(input) {
+        @Override
+        public long getPos() {
+          return input.getPosition();
+        }
+
+        @Override
+        public void seek(long position) {
+          input.setPosition(position);
+        }
+      };
+    }
+
+    @Override
+    public String toString() {
+      return content.getPath().toString();
+    }
+  }
 
   private static final class Reader implements RowReader {
     private final Path path;
@@ -121,11 +153,11 @@ public record ParquetTable(Path path) implements Table {
     private long remainingRowCount;
     private long rowNumber;
 
-    Reader(Path path) throws IOException {
-      this.path = path;
+    Reader(FileSnapshot content) throws IOException {
+      path = content.getPath();
       file =
           ParquetFileReader.open(
-              new LocalInputFile(path),
+              new SnapshotInput(content),
               ParquetReadOptions.builder(new PlainParquetConfiguration())
                   .withCodecFactory(new ParquetCodecs())
                   .usePageChecksumVerification()

@@ -128,6 +128,8 @@ final class FeatureParser {
       return value + 0d;
     } else if (number != null && type == FeatureType.INT64 && !isBelowRounding(number)) {
       throw createRoundingError(row.getCell(columnIndex));
+    } else if (row.isEmpty(columnIndex)) {
+      return null;
     }
     return parseValue(
         type == FeatureType.STRING ? row.getStringCell(columnIndex) : row.getCell(columnIndex),
@@ -153,7 +155,8 @@ final class FeatureParser {
         throw cell.createError(
             "is a floating-point number, but its feature is a string; export the column as text or as an integer");
       }
-      return cell.text().isEmpty() || (!hasTypedNumbers && cell.isSqlNull())
+      // A typed file has a null of its own.
+      return !hasTypedNumbers && (cell.text().isEmpty() || cell.isSqlNull())
           ? null
           : cell.applyRule(FeatureParser::checkString);
     } else if (cell.isMissing()) {

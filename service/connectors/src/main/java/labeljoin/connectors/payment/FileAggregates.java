@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import labeljoin.api.v1.AggregateInfo;
 import labeljoin.api.v1.Discovery;
@@ -102,17 +103,44 @@ public final class FileAggregates implements AutoCloseable {
 
   /** Reads the times of the cluster's predictions as of {@code cut}, and computes every value. */
   public void computeValues(long cut) {
+    history.addRows(
+        writer ->
+            readClusterPredictions(
+                client,
+                cut,
+                history.getFromTime(),
+                history.getToTime(),
+                writer::addClusterPrediction));
+    history.computeValues();
+  }
+
+  /** Passes on the request id and time of each prediction in {@code [fromTime, toTime)}. */
+  static void readClusterPredictions(
+      LabeljoinClient client,
+      long cut,
+      long fromTime,
+      long toTime,
+      ObjLongConsumer<byte[]> consumer) {
     client
         .readExamples(
             ExamplesRequest.newBuilder()
                 .setAllPredictions(true)
                 .setCut(cut)
-                .setFromTimeMs(history.getFromTime())
-                .setToTimeMs(history.getToTime())
+                .setFromTimeMs(fromTime)
+                .setToTimeMs(toTime)
                 .setOmitFeatures(true)
                 .build())
-        .forEachRemaining(batch -> addClusterPredictions(batch.getPayments()));
-    history.computeValues();
+        .forEachRemaining(
+            batch -> {
+              PaymentBatch payments = batch.getPayments();
+              ByteString ids = payments.getRequestIds().getData();
+              for (int row = 0, offset = 0; row < payments.getEventTimesMsCount(); row++) {
+                int end = offset + payments.getRequestIds().getLengths(row);
+                consumer.accept(
+                    ids.substring(offset, end).toByteArray(), payments.getEventTimesMs(row));
+                offset = end;
+              }
+            });
   }
 
   /** See {@link HistoryAggregates#readValues}. */
@@ -168,19 +196,6 @@ public final class FileAggregates implements AutoCloseable {
   @Override
   public void close() {
     history.close();
-  }
-
-  private void addClusterPredictions(PaymentBatch payments) {
-    ByteString ids = payments.getRequestIds().getData();
-    history.addRows(
-        writer -> {
-          for (int row = 0, offset = 0; row < payments.getEventTimesMsCount(); row++) {
-            int end = offset + payments.getRequestIds().getLengths(row);
-            writer.addClusterPrediction(
-                ids.substring(offset, end).toByteArray(), payments.getEventTimesMs(row));
-            offset = end;
-          }
-        });
   }
 
   private void fillRecord(Row row, PredictionRecord record) {

@@ -6,8 +6,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,6 +68,11 @@ public final class PaymentImport implements Closeable {
   private final LabelFile.TimeRange range;
   private final PaymentTable payments;
   private final LabelSpool labels = new LabelSpool();
+  private PredictionTimes predictionTimes = new PredictionTimes();
+
+  /** Of the rows that have a label. */
+  private LongSummaryStatistics labelledTimes = new LongSummaryStatistics();
+
   private final Map<String, Integer> featureIndexesByName = new HashMap<>();
   private Counts counts = new Counts(0, 0, 0);
 
@@ -111,11 +119,9 @@ public final class PaymentImport implements Closeable {
                         feature.getRetired()))
             .toList();
     try {
-      payments =
-          new PaymentTable(
-              table, mapping, features, payment -> checkPayment(table, payment), this::spoolLabels);
+      payments = new PaymentTable(table, mapping, features, new RowChecker(table));
     } catch (IOException | RuntimeException e) {
-      labels.close();
+      close();
       throw e;
     }
     for (Schema.Feature feature : payments.getFeatures()) {
@@ -139,13 +145,28 @@ public final class PaymentImport implements Closeable {
   public Counts run(Function<String, Disk> createDisk, Consumer<Counts> onProgress)
       throws IOException {
     Discovery cluster = LabelSink.await(client.getDiscovery());
-    PaymentSender sender = new PaymentSender(client, labels, sourceNames, mapping.times(), range);
+    resolvePredictionTimes(cluster.getDedupeWindowMs());
+    PaymentSender sender =
+        new PaymentSender(
+            client, labels, predictionTimes.openCursor(), sourceNames, mapping.times(), range);
     if (cluster.getAggregatesCount() == 0) {
-      sendChunks(_ -> chunk -> sendChunk(sender, chunk, _ -> true, (_, _) -> {}), onProgress);
+      PredictionTimes.Cursor cursor = predictionTimes.openCursor();
+      AtomicLong endRowIndex = new AtomicLong();
+      sendChunks(
+          rowCount -> {
+            Set<Long> retries = cursor.readRetries(endRowIndex.addAndGet(rowCount));
+            return chunk ->
+                sendChunk(
+                    sender,
+                    chunk,
+                    row -> retries.isEmpty() || !retries.contains(chunk.firstRowIndex() + row),
+                    (_, _) -> {});
+          },
+          onProgress);
       return counts;
     }
     try (FileAggregates aggregates = new FileAggregates(client, cluster, createDisk)) {
-      computeAggregates(aggregates, sender);
+      computeAggregates(aggregates);
       sendChunks(
           rowCount -> {
             RowValues values = aggregates.readValues(rowCount);
@@ -158,18 +179,35 @@ public final class PaymentImport implements Closeable {
                     (rows, batch) -> aggregates.writeColumns(values, rows, batch));
           },
           onProgress);
-      aggregates.waitUntilApplied(sender.flushCut());
+      aggregates.waitUntilApplied(PaymentSender.flushCut(client));
     }
     return counts;
   }
 
   @Override
   public void close() throws IOException {
-    labels.close();
+    try (labels) {
+      predictionTimes.close();
+    }
   }
 
-  private void computeAggregates(FileAggregates aggregates, PaymentSender sender)
-      throws IOException {
+  private void resolvePredictionTimes(long dedupeWindowMillis) {
+    if (labelledTimes.getCount() > 0) {
+      long cut = PaymentSender.flushCut(client);
+      // A row's prediction is within one window of a first row, which is within one of the row.
+      predictionTimes.addClusterPredictions(
+          consumer ->
+              FileAggregates.readClusterPredictions(
+                  client,
+                  cut,
+                  labelledTimes.getMin() - 2 * dedupeWindowMillis,
+                  labelledTimes.getMax() + dedupeWindowMillis + 1,
+                  consumer));
+    }
+    predictionTimes.resolveTimes(dedupeWindowMillis);
+  }
+
+  private void computeAggregates(FileAggregates aggregates) throws IOException {
     payments.readPayments(
         PaymentTable.getParserCount(),
         chunk -> {
@@ -179,7 +217,7 @@ public final class PaymentImport implements Closeable {
           return true;
         },
         _ -> {});
-    aggregates.computeValues(sender.flushCut());
+    aggregates.computeValues(PaymentSender.flushCut(client));
   }
 
   private void sendChunks(
@@ -235,12 +273,37 @@ public final class PaymentImport implements Closeable {
     return batch;
   }
 
-  private void spoolLabels(Chunk chunk) {
-    if (chunk.firstRowIndex() == 0) {
-      labels.clear();
+  private final class RowChecker implements PaymentTable.Observer {
+    private final Table table;
+
+    RowChecker(Table table) {
+      this.table = table;
     }
+
+    @Override
+    public void startPass() {
+      labels.clear();
+      labelledTimes = new LongSummaryStatistics();
+      predictionTimes.close();
+      predictionTimes = new PredictionTimes();
+    }
+
+    @Override
+    public void checkChunk(Chunk chunk) {
+      chunk.payments().forEach(payment -> checkPayment(table, payment));
+      predictionTimes.addRows(chunk);
+    }
+
+    @Override
+    public void addChunk(Chunk chunk) {
+      spoolLabels(chunk);
+    }
+  }
+
+  private void spoolLabels(Chunk chunk) {
     for (Payment payment : chunk.payments()) {
       if (payment.label() != null) {
+        labelledTimes.accept(payment.eventTime());
         labels.addEntry(
             new LabelSpool.Entry(
                 chunk.firstRowIndex() + payment.index(),

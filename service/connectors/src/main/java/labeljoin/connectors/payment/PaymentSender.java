@@ -48,6 +48,7 @@ final class PaymentSender {
 
   private final LabeljoinClient client;
   private final LabelSpool labels;
+  private final PredictionTimes.Cursor predictionTimes;
   private final List<String> sourceNames;
   private final TimeColumns times;
   private final LabelFile.TimeRange range;
@@ -69,11 +70,13 @@ final class PaymentSender {
   PaymentSender(
       LabeljoinClient client,
       LabelSpool labels,
+      PredictionTimes.Cursor predictionTimes,
       List<String> sourceNames,
       TimeColumns times,
       LabelFile.TimeRange range) {
     this.client = client;
     this.labels = labels;
+    this.predictionTimes = predictionTimes;
     this.sourceNames = sourceNames;
     this.times = times;
     this.range = range;
@@ -123,7 +126,7 @@ final class PaymentSender {
   }
 
   /** Returns a joined cut with all that has been acknowledged. */
-  long flushCut() {
+  static long flushCut(LabeljoinClient client) {
     while (true) {
       try {
         return LabelSink.await(client.flush()).getNumber();
@@ -227,7 +230,9 @@ final class PaymentSender {
       if (entry.eventTime() >= minEventTime) {
         List<Label> batch =
             batchesBySource.computeIfAbsent(entry.sourceIndex(), _ -> new ArrayList<>());
-        batch.add(entry.label());
+        long predictionTime =
+            predictionTimes.readPredictionTime(entry.rowIndex(), entry.eventTime());
+        batch.add(entry.label().toBuilder().setEventTimeMs(predictionTime).build());
         if (batch.size() == LABEL_BATCH_SIZE) {
           sendLabels(entry.sourceIndex(), batch);
           batchesBySource.remove(entry.sourceIndex());
@@ -241,7 +246,7 @@ final class PaymentSender {
     // Labels and payments are in different streams, so a cut could otherwise take the payments
     // first.
     if (labelCount.get() > earlierCount) {
-      flushCut();
+      flushCut(client);
     }
     return rowCount;
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class PaymentTable {
   private static final int CHUNK_ROW_COUNT = 1024;
   private static final int MAX_CHUNK_CELL_COUNT = 50_000;
+  private static final int MAX_CHUNK_CHAR_COUNT = 1 << 20;
+  private static final String DATE_ONLY_COLUMN = "date_only";
 
   private static final int MAX_PARSER_COUNT = 32;
 
@@ -49,6 +52,9 @@ public final class PaymentTable {
 
   /** A label time without a time of day can be this much before its payment. */
   private static final long MAX_LABEL_LEAD_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** One that is rounded down to the minute can be this much before it. */
+  private static final long MAX_ROUNDING_MILLIS = Duration.ofMinutes(1).toMillis();
 
   /**
    * Where a payment's fields are.
@@ -88,7 +94,7 @@ public final class PaymentTable {
    * @param index its row in the {@link Chunk}
    * @param label null if the row has none, or says only that no fraud was reported
    * @param labelTime {@link Times#NONE} without a label, or a column of label times
-   * @param dateOnly whether the file gives the label's time as a date alone
+   * @param dateOnly whether {@code labelTime} is the start of a day whose time of day is unknown
    */
   public record Payment(
       String id,
@@ -108,6 +114,18 @@ public final class PaymentTable {
    */
   public record Chunk(long firstRowIndex, List<Payment> payments, FeatureValues values) {}
 
+  /** Follows the check of the rows. */
+  public interface Observer {
+    /** Precedes each pass. There is a second if a spelling turns out to be ambiguous. */
+    default void startPass() {}
+
+    /** May throw {@link TableException}. It is called on any thread. */
+    default void checkChunk(Chunk chunk) {}
+
+    /** Takes the checked chunks in order. */
+    default void addChunk(Chunk chunk) {}
+  }
+
   private record Rows(long firstRowIndex, List<NamedRow> rows) {}
 
   private final Table table;
@@ -117,22 +135,22 @@ public final class PaymentTable {
   private final List<Integer> featureIndexes = new ArrayList<>();
   private final List<String> ignoredColumns;
   private final boolean infersTypes;
+
+  /** The index of the column {@code date_only}, or -1 if there is none or it is a feature. */
+  private final int dateOnlyIndex;
+
   private long rowCount;
 
   /**
    * Throws {@link TableException}, which names the row and the cause, for the first bad row.
    *
    * @param clusterFeatures null to infer the features from the table
-   * @param check a further check of each payment, on any thread
-   * @param onChecked takes the checked chunks in order. If a spelling turns out to be ambiguous, it
-   *     gets them again from the first row on
    */
   public PaymentTable(
       Table table,
       Mapping mapping,
       @Nullable List<Schema.Feature> clusterFeatures,
-      Consumer<Payment> check,
-      Consumer<Chunk> onChecked)
+      Observer observer)
       throws IOException {
     this.table = table;
     this.mapping = mapping;
@@ -142,9 +160,12 @@ public final class PaymentTable {
       if (reader.usesSemicolons()) {
         numbers.requirePointEvidence();
       }
-      selectFeatures(reader, clusterFeatures);
+      List<Integer> namedIndexes = new ArrayList<>();
+      mapping.listNamed().forEach(name -> namedIndexes.add(reader.findColumn(name)));
+      dateOnlyIndex = findDateOnlyColumn(reader, namedIndexes, clusterFeatures);
+      namedIndexes.add(dateOnlyIndex);
+      selectFeatures(reader, namedIndexes, clusterFeatures);
       List<String> names = reader.getColumnNames();
-      List<Integer> namedIndexes = mapping.listNamed().stream().map(reader::findColumn).toList();
       ignoredColumns =
           IntStream.range(0, names.size())
               .filter(index -> !featureIndexes.contains(index) && !namedIndexes.contains(index))
@@ -154,10 +175,10 @@ public final class PaymentTable {
     infersTypes = clusterFeatures == null;
     observeRows(infersTypes ? Long.MAX_VALUE : OBSERVED_CHUNK_COUNT, infersTypes);
     try {
-      checkRows(check, onChecked);
+      checkRows(observer);
     } catch (TableException perhapsAmbiguous) {
       observeRows(Long.MAX_VALUE, false);
-      checkRows(check, onChecked);
+      checkRows(observer);
     }
     // A Parquet footer shows that the export was complete.
     if (rowCount == 0 && (infersTypes || !table.hasTypedNumbers())) {
@@ -250,23 +271,25 @@ public final class PaymentTable {
             .allMatch(column -> column == null || !row.getCell(column).text().isEmpty());
   }
 
-  private void checkRows(Consumer<Payment> check, Consumer<Chunk> onChecked) throws IOException {
+  private void checkRows(Observer observer) throws IOException {
+    observer.startPass();
     rowCount = 0;
     readPayments(
         getParserCount(),
         chunk -> {
-          chunk.payments.forEach(check);
+          observer.checkChunk(chunk);
           return chunk;
         },
         chunk -> {
           rowCount += chunk.payments.size();
-          onChecked.accept(chunk);
+          observer.addChunk(chunk);
         });
   }
 
   private RowReader openSelectedColumns() throws IOException {
     RowReader reader = openReader();
     Set<Integer> indexes = new HashSet<>(featureIndexes);
+    indexes.add(dateOnlyIndex);
     mapping.listNamed().forEach(name -> indexes.add(reader.findColumn(name)));
     Stream.of(mapping.times, mapping.labelTimes)
         .filter(Objects::nonNull)
@@ -285,14 +308,38 @@ public final class PaymentTable {
     int maxRowCount =
         Math.clamp(MAX_CHUNK_CELL_COUNT / reader.getColumnNames().size(), 1, CHUNK_ROW_COUNT);
     AtomicLong nextRowIndex = new AtomicLong();
-    return reader
-        .streamRows()
-        .gather(Gatherers.<NamedRow>windowFixed(maxRowCount))
+    Iterator<NamedRow> unread = reader.streamRows().iterator();
+    return Stream.generate(() -> readChunkRows(unread, maxRowCount))
+        .takeWhile(rows -> !rows.isEmpty())
         .map(rows -> new Rows(nextRowIndex.getAndAdd(rows.size()), rows));
   }
 
-  private void selectFeatures(RowReader reader, @Nullable List<Schema.Feature> clusterFeatures) {
-    List<Integer> namedIndexes = mapping.listNamed().stream().map(reader::findColumn).toList();
+  private static List<NamedRow> readChunkRows(Iterator<NamedRow> unread, int maxRowCount) {
+    List<NamedRow> rows = new ArrayList<>(maxRowCount);
+    int charCount = 0;
+    while (rows.size() < maxRowCount && charCount < MAX_CHUNK_CHAR_COUNT && unread.hasNext()) {
+      rows.add(unread.next());
+      charCount += rows.getLast().getCharCount();
+    }
+    return rows;
+  }
+
+  private int findDateOnlyColumn(
+      RowReader reader,
+      List<Integer> namedIndexes,
+      @Nullable List<Schema.Feature> clusterFeatures) {
+    boolean isFeature =
+        clusterFeatures != null
+            && clusterFeatures.stream()
+                .anyMatch(feature -> TableReader.isSameName(feature.name(), DATE_ONLY_COLUMN));
+    int index = mapping.labelTimes == null || isFeature ? -1 : reader.findColumn(DATE_ONLY_COLUMN);
+    return namedIndexes.contains(index) ? -1 : index;
+  }
+
+  private void selectFeatures(
+      RowReader reader,
+      List<Integer> namedIndexes,
+      @Nullable List<Schema.Feature> clusterFeatures) {
     List<Integer> stringIndexes = mapping.strings.stream().map(reader::findColumn).toList();
     List<String> names = reader.getColumnNames();
     List<Schema.Feature> candidates =
@@ -420,7 +467,8 @@ public final class PaymentTable {
         label != null
             && !isUnreported
             && mapping.labelTimes != null
-            && mapping.labelTimes.isDateOnly(row);
+            && hasLabelTime(mapping.labelTimes, row)
+            && parseDateOnly(mapping.labelTimes, row, labelTime, eventTime);
     return new Payment(
         id, eventTime, merchant, index, isUnreported ? null : label, labelTime, dateOnly, row);
   }
@@ -452,6 +500,23 @@ public final class PaymentTable {
           .getCell(row)
           .createError("is before the payment's time, " + Times.formatTime(eventTime));
     }
-    return Math.max(labelTime, eventTime);
+    return labelTime;
+  }
+
+  private boolean parseDateOnly(
+      TimeColumns labelTimes, NamedRow row, long labelTime, long eventTime) {
+    if (labelTimes.isDateOnly(row)) {
+      return true;
+    } else if (dateOnlyIndex >= 0 && !row.getCell(dateOnlyIndex).isMissing()) {
+      return row.getCell(dateOnlyIndex).parseBoolean();
+    } else if (labelTime < eventTime - MAX_ROUNDING_MILLIS
+        && labelTimes.isMidnight(row, labelTime)) {
+      throw labelTimes
+          .getCell(row)
+          .createError(
+              "is the midnight before the payment's time, %s, so it seems to be a date. Write it without a time of day, or add a column %s with true or false"
+                  .formatted(Times.formatTime(eventTime), DATE_ONLY_COLUMN));
+    }
+    return false;
   }
 }

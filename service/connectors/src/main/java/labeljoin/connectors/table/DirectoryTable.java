@@ -1,5 +1,6 @@
 package labeljoin.connectors.table;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
@@ -10,11 +11,14 @@ import java.nio.file.Path;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -22,34 +26,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part files under a directory as one table, as warehouses export it. All have the same format
  * and columns. A subdirectory {@code name=value} adds a column, as in Hive. Names that start with a
- * dot or an underscore, and files without bytes, are no parts.
+ * dot or an underscore are no parts, nor are empty files that can be complete.
  */
 public final class DirectoryTable implements Table {
   /** Opens one part. Only one is open at a time in each pass. */
   public interface PartOpener {
-    Table openPart(Path path) throws IOException;
+    Table openPart(FileSnapshot file) throws IOException;
   }
 
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+  private static final String S3_DIRECTORY_SUFFIX = "_$folder$";
+  private static final Set<String> NONEMPTY_EXTENSIONS = Set.of("parquet", "gz");
 
   private final Path directory;
   private final PartOpener opener;
   private final List<Path> partPaths;
   private final boolean hasTypedNumbers;
 
+  /** They outlive their passes, so that a later pass detects a replaced part. */
+  private final Map<Path, FileSnapshot> snapshots = new HashMap<>();
+
   public DirectoryTable(Path directory, PartOpener opener) throws IOException {
     this.directory = directory;
     this.opener = opener;
+    List<Path> files;
     try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      partPaths = paths.filter(this::isPart).sorted().toList();
+      files = paths.filter(path -> !Files.isDirectory(path) && !isHidden(path)).sorted().toList();
     }
+    Map<Boolean, List<Path>> filesByEmptiness =
+        files.stream().collect(Collectors.partitioningBy(DirectoryTable::isEmptyFile));
+    partPaths = filesByEmptiness.getOrDefault(false, List.of());
     TransactionalTables.checkParts(directory, partPaths);
     if (partPaths.isEmpty()) {
       throw new TableException(directory + " is a directory without a data file");
     }
-    try (Table first = opener.openPart(partPaths.getFirst())) {
+    try (Table first = openPart(partPaths.getFirst())) {
       hasTypedNumbers = first.hasTypedNumbers();
     }
+    filesByEmptiness.getOrDefault(true, List.of()).forEach(this::checkEmptyFile);
   }
 
   @Override
@@ -70,12 +84,42 @@ public final class DirectoryTable implements Table {
   @Override
   public void close() {}
 
-  private boolean isPart(Path path) {
-    return Files.isRegularFile(path)
-        && path.toFile().length() > 0
-        && listSegments(path)
-            .noneMatch(
-                name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+  private Table openPart(Path path) throws IOException {
+    FileSnapshot file = snapshots.get(path);
+    if (file == null) {
+      file = FileSnapshot.open(path);
+      snapshots.put(path, file);
+    }
+    return opener.openPart(file);
+  }
+
+  private boolean isHidden(Path path) {
+    return listSegments(path)
+        .anyMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+  }
+
+  private static boolean isEmptyFile(Path path) {
+    if (!Files.isRegularFile(path)) {
+      throw new TableException(
+          path + " is a link without a target, or no regular file; restore or remove it");
+    }
+    try {
+      return Files.size(path) == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Plain text may be empty, and so may a marker. A Parquet or gzip part has been truncated. */
+  private void checkEmptyFile(Path path) {
+    String extension = MoreFiles.getFileExtension(path);
+    if (NONEMPTY_EXTENSIONS.contains(extension.toLowerCase(Locale.ROOT))
+        || (hasTypedNumbers
+            && extension.equals(MoreFiles.getFileExtension(partPaths.getFirst()))
+            && !path.toString().endsWith(S3_DIRECTORY_SUFFIX))) {
+      throw new TableException(
+          path + " is empty, which no complete Parquet or gzip file is; restore or remove it");
+    }
   }
 
   private Stream<String> listSegments(Path path) {
@@ -89,9 +133,7 @@ public final class DirectoryTable implements Table {
     for (String segment : segments.subList(0, segments.size() - 1)) {
       String[] nameAndValue = segment.split("=", 2);
       if (nameAndValue.length == 2) {
-        values.put(
-            decodeSegment(path, nameAndValue[0]),
-            nameAndValue[1].equals(HIVE_NULL) ? "" : decodeSegment(path, nameAndValue[1]));
+        values.put(decodeSegment(path, nameAndValue[0]), decodeSegment(path, nameAndValue[1]));
       }
     }
     return values;
@@ -119,7 +161,7 @@ public final class DirectoryTable implements Table {
       this.path = path;
       Map<String, String> values = readDirectoryValues(path);
       List<String> keys = List.copyOf(values.keySet());
-      table = opener.openPart(path);
+      table = openPart(path);
       try {
         TransactionalTables.checkPart(directory, table);
         rows =
@@ -262,7 +304,7 @@ public final class DirectoryTable implements Table {
       return isInFile(columnIndex)
           ? row.getCell(columnIndex)
           : new Cell(
-              part.directoryValues.get(columnIndex - part.getFileColumnCount()),
+              isEmpty(columnIndex) ? "" : getDirectoryValue(columnIndex),
               part.path,
               getLineNumber(),
               part.names.get(columnIndex));
@@ -285,7 +327,14 @@ public final class DirectoryTable implements Table {
 
     @Override
     public boolean isEmpty(int columnIndex) {
-      return isInFile(columnIndex) && row.isEmpty(columnIndex);
+      return isInFile(columnIndex)
+          ? row.isEmpty(columnIndex)
+          : getDirectoryValue(columnIndex).equals(HIVE_NULL);
+    }
+
+    @Override
+    public int getCharCount() {
+      return row.getCharCount();
     }
 
     @Override
@@ -311,6 +360,10 @@ public final class DirectoryTable implements Table {
     @Override
     public boolean isText(int columnIndex) {
       return !isInFile(columnIndex) || row.isText(columnIndex);
+    }
+
+    private String getDirectoryValue(int columnIndex) {
+      return part.directoryValues.get(columnIndex - part.getFileColumnCount());
     }
 
     private boolean isInFile(int columnIndex) {

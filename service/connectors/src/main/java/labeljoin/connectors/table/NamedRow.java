@@ -47,7 +47,12 @@ public interface NamedRow {
     return null;
   }
 
-  /** If this is true, the cell's text is empty. */
+  /** Returns the length of the text that this row keeps in memory, unused columns included. */
+  default int getCharCount() {
+    return 0;
+  }
+
+  /** If this is true, the cell's text is empty. In a typed file, it tells null from "". */
   default boolean isEmpty(int columnIndex) {
     return false;
   }

@@ -113,6 +113,11 @@ public final class TableReader implements RowReader {
     }
 
     @Override
+    public int getCharCount() {
+      return values.getStart(values.size()) - values.getStart(0);
+    }
+
+    @Override
     public boolean isEmpty(int columnIndex) {
       return values.getStart(columnIndex) == values.getEnd(columnIndex);
     }

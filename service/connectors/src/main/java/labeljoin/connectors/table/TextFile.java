@@ -16,12 +16,10 @@ import java.util.Map;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.BoundedInputStream;
 
 /**
- * A text file, plain or gzip, that can be read several times, one pass after another. Every pass
- * ends at the size that the file had when it was opened. A pipe is copied to an unlinked temporary
- * file.
+ * A text file, plain or gzip, that can be read several times, with the same bytes in every pass. A
+ * pipe is copied to an unlinked temporary file.
  */
 public final class TextFile implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
@@ -38,14 +36,13 @@ public final class TextFile implements Closeable {
 
   private final Path path;
   private final Charset encoding;
-  private final FileChannel channel;
-  private final long byteCount;
+  private final FileSnapshot file;
 
-  private TextFile(Path path, Charset encoding, FileChannel channel) throws IOException {
-    this.path = path;
+  /** A byte-order mark overrides {@code encoding}. */
+  public TextFile(FileSnapshot file, Charset encoding) {
+    path = file.getPath();
     this.encoding = encoding;
-    this.channel = channel;
-    byteCount = channel.size();
+    this.file = file;
   }
 
   /**
@@ -54,12 +51,13 @@ public final class TextFile implements Closeable {
    */
   public static TextFile open(Path path, Charset encoding) throws IOException {
     if (path.toString().equals("-")) {
-      return new TextFile(Path.of("standard input"), encoding, copyStream(System.in));
+      return new TextFile(
+          new FileSnapshot(Path.of("standard input"), copyStream(System.in)), encoding);
     } else if (Files.isRegularFile(path)) {
-      return new TextFile(path, encoding, FileChannel.open(path));
+      return new TextFile(FileSnapshot.open(path), encoding);
     }
     try (InputStream pipe = Files.newInputStream(path)) {
-      return new TextFile(path, encoding, copyStream(pipe));
+      return new TextFile(new FileSnapshot(path, copyStream(pipe)), encoding);
     }
   }
 
@@ -78,16 +76,9 @@ public final class TextFile implements Closeable {
     return path;
   }
 
-  /** Starts a pass. The reader of the previous pass must no longer be used. */
+  /** Starts a pass. */
   public LineReader openLines() throws IOException {
-    InputStream bytes =
-        new BufferedInputStream(
-            BoundedInputStream.builder()
-                .setInputStream(Channels.newInputStream(channel.position(0)))
-                .setMaxCount(byteCount)
-                .setPropagateClose(false)
-                .get(),
-            BUFFER_BYTES);
+    InputStream bytes = new BufferedInputStream(file.openInput(), BUFFER_BYTES);
     bytes.mark(Integer.BYTES);
     byte[] magic = bytes.readNBytes(Integer.BYTES);
     bytes.reset();
@@ -124,6 +115,6 @@ public final class TextFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
   }
 }

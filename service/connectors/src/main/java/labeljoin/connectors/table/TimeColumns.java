@@ -1,6 +1,8 @@
 package labeljoin.connectors.table;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -28,6 +30,7 @@ public final class TimeColumns {
   private static final Pattern ZONE_SHAPE =
       Pattern.compile("[A-Z]{1,3}T|[A-Z]\\w+/[\\w/+-]+|(?:UTC|GMT)[-+][\\d:]+|[-+]\\d\\d:?\\d\\d");
   private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d(?:[:. ].*)?");
+  private static final Pattern MIDNIGHT = Pattern.compile("\\d[T ]00:00:00");
   private static final List<String> AMBIGUOUS_ZONES = List.of("CST", "IST", "BST", "AST");
 
   /** It counts as a time zone column only where its value has {@link #ZONE_SHAPE}. */
@@ -38,7 +41,8 @@ public final class TimeColumns {
   private record OtherColumns(List<String> columnNames, int[] indexes) {}
 
   private final List<String> names;
-  private final boolean isZoneGiven;
+  private final TimeParser.Format format;
+  private final @Nullable ZoneId zone;
   private final TimeParser parser;
   private volatile OtherColumns otherColumns = new OtherColumns(List.of(), new int[0]);
 
@@ -49,8 +53,14 @@ public final class TimeColumns {
    */
   public TimeColumns(List<String> names, TimeParser.Format format, @Nullable ZoneId zone) {
     this.names = List.copyOf(names);
-    isZoneGiven = zone != null;
+    this.format = format;
+    this.zone = zone;
     parser = new TimeParser(format, Objects.requireNonNullElse(zone, ZoneOffset.UTC));
+  }
+
+  /** Returns a new reader of the column {@code name}, with this one's format and zone. */
+  public TimeColumns withName(String name) {
+    return new TimeColumns(List.of(name), format, zone);
   }
 
   public List<String> getNames() {
@@ -71,7 +81,11 @@ public final class TimeColumns {
       return time.toEpochMilli();
     } else if (timestamp instanceof LocalDateTime time) {
       checkOtherColumns(row);
-      return parser.toMillis(time);
+      try {
+        return parser.toMillis(time);
+      } catch (DateTimeException e) {
+        throw getCell(row).createError("is not a valid time: " + e.getMessage());
+      }
     }
     Cell time = getCell(row);
     if (!time.text().endsWith("Z")) {
@@ -82,6 +96,11 @@ public final class TimeColumns {
 
   public boolean isDateOnly(NamedRow row) {
     return findTimestamp(row) == null && parser.isDateOnly(getCell(row));
+  }
+
+  /** Returns whether {@code row}, which was read as {@code time}, is how a date is stored. */
+  public boolean isMidnight(NamedRow row, long time) {
+    return parser.isStartOfDay(time) || MIDNIGHT.matcher(getCell(row).text()).find();
   }
 
   /** Returns a stored time that needs no text, since its year is an ordinary one. */
@@ -123,7 +142,15 @@ public final class TimeColumns {
   public Cell getCell(NamedRow row) {
     Cell first = row.getCell(names.getFirst());
     if (names.size() == 1) {
-      return first;
+      // The text of a large double has an exponent. A float is too coarse for a time.
+      return first.text().indexOf('E') > 0
+              && row.findFloatingPoint(row.findColumn(names.getFirst())) instanceof Double number
+          ? new Cell(
+              BigDecimal.valueOf(number).toPlainString(),
+              first.file(),
+              first.lineNumber(),
+              first.column())
+          : first;
     }
     List<Cell> parts = names.stream().map(row::getCell).toList();
     return new Cell(
@@ -151,7 +178,7 @@ public final class TimeColumns {
 
   @SuppressWarnings("ReferenceEquality") // The rows of one pass share their list of names.
   private void checkOtherColumns(NamedRow row) {
-    if (isZoneGiven) {
+    if (zone != null) {
       return;
     }
     OtherColumns others = otherColumns;
@@ -187,7 +214,7 @@ public final class TimeColumns {
       return false;
     }
     return TimeZones.findZone(cell.text())
-        .map(zone -> !zone.normalized().equals(ZoneOffset.UTC))
+        .map(found -> !found.normalized().equals(ZoneOffset.UTC))
         .orElse(
             hasZoneName
                 || cell.column().equalsIgnoreCase(AMBIGUOUS_COLUMN_NAME)

@@ -2,12 +2,14 @@ package labeljoin.connectors.table;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +82,10 @@ public final class TimeParser {
 
   private final Format format;
   private final ZoneId zone;
+
+  /** Whether a repeated or skipped local time gets any offset, for a check of plausibility. */
+  private boolean isLenient;
+
   private boolean hasDayFirst;
   private boolean hasMonthFirst;
   private boolean mayBeYearFirst = true;
@@ -175,7 +182,9 @@ public final class TimeParser {
 
   OptionalLong findTime(Cell cell, Format otherFormat) {
     try {
-      return OptionalLong.of(new TimeParser(otherFormat, zone).parse(cell));
+      TimeParser other = new TimeParser(otherFormat, zone);
+      other.isLenient = true;
+      return OptionalLong.of(other.parse(cell));
     } catch (TableException invalid) {
       return OptionalLong.empty();
     }
@@ -227,7 +236,7 @@ public final class TimeParser {
       if (compact.matches() && (!isNumber || hasCompactDates())) {
         return parseCompactDate(cell, compact);
       } else if (isNumber && isDateOfDigits(cell.text())) {
-        return toMillis(parseUnseparatedDate(cell.text()).atStartOfDay(), zone);
+        return toStartOfDay(parseUnseparatedDate(cell.text()), zone);
       } else if (isNumber && hasCompactDates()) {
         throw cell.createError("is not a date such as 20260131, as the column's other values are");
       } else if (isNumber) {
@@ -237,9 +246,11 @@ public final class TimeParser {
       if (!match.matches()) {
         throw cell.createError("is not a time, such as 2026-01-31 14:30:00 or epoch seconds");
       }
-      return toMillis(
-          parseDate(cell, match).atTime(parseTimeOfDay(match)),
-          parseZone(cell, match.group("zone")));
+      return match.group("hour") == null
+          ? toStartOfDay(parseDate(cell, match), zone)
+          : toMillis(
+              parseDate(cell, match).atTime(parseTimeOfDay(match)),
+              parseZone(cell, match.group("zone")));
     } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
       throw cell.createError("is not a valid time: " + e.getMessage());
     }
@@ -271,7 +282,8 @@ public final class TimeParser {
     BigDecimal value = parseNumber(cell);
     if (format == Format.SPREADSHEET) {
       long seconds = Math.round(value.doubleValue() * 86_400);
-      return toMillis(SPREADSHEET_EPOCH.plusSeconds(seconds), zone);
+      LocalDateTime time = SPREADSHEET_EPOCH.plusSeconds(seconds);
+      return isDateOnly(cell) ? toStartOfDay(time.toLocalDate(), zone) : toMillis(time, zone);
     } else if (value.doubleValue() >= MAX_EPOCH_MILLIS) {
       throw cell.createError("is too large for epoch seconds or milliseconds");
     } else if (format == Format.AUTO && mayBeSpreadsheetDays) {
@@ -293,6 +305,9 @@ public final class TimeParser {
         IntStream.rangeClosed(1, 7)
             .map(group -> Integer.parseInt(Objects.requireNonNullElse(match.group(group), "0")))
             .toArray();
+    if (match.group(4) == null) {
+      return toStartOfDay(LocalDate.of(parts[0], parts[1], parts[2]), zone);
+    }
     return toMillis(
             LocalDateTime.of(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5]),
             parseZone(cell, match.group(8)))
@@ -385,9 +400,6 @@ public final class TimeParser {
   }
 
   private static LocalTime parseTimeOfDay(Matcher match) {
-    if (match.group("hour") == null) {
-      return LocalTime.MIDNIGHT;
-    }
     int hour = Integer.parseInt(match.group("hour"));
     String half = match.group("half");
     if (half != null) {
@@ -417,12 +429,40 @@ public final class TimeParser {
     return new BigDecimal(cell.text().replace(',', '.'));
   }
 
+  /** Returns whether {@code time} is the start of a day in the column's zone, or in UTC. */
+  boolean isStartOfDay(long time) {
+    return Stream.of(zone, ZoneOffset.UTC)
+        .anyMatch(
+            candidate ->
+                toStartOfDay(LocalDate.ofInstant(Instant.ofEpochMilli(time), candidate), candidate)
+                    == time);
+  }
+
   /** Applies the zone of the times that have none. */
   long toMillis(LocalDateTime time) {
     return toMillis(time, zone);
   }
 
-  private static long toMillis(LocalDateTime time, ZoneId zone) {
-    return time.atZone(zone).toInstant().toEpochMilli();
+  /** Throws {@link DateTimeException} if a clock change repeats or skips {@code time}. */
+  private long toMillis(LocalDateTime time, ZoneId timeZone) {
+    ZoneOffsetTransition change =
+        isLenient || timeZone instanceof ZoneOffset
+            ? null
+            : timeZone.getRules().getTransition(time);
+    if (change != null) {
+      throw new DateTimeException(
+          "a clock change in %s %s it; write its offset, %s or %s, or export the times in UTC"
+              .formatted(
+                  timeZone,
+                  change.isGap() ? "skips" : "repeats",
+                  change.getOffsetBefore(),
+                  change.getOffsetAfter()));
+    }
+    return time.atZone(timeZone).toInstant().toEpochMilli();
+  }
+
+  /** A day has one start, even if a clock change repeats or skips its midnight. */
+  private static long toStartOfDay(LocalDate date, ZoneId timeZone) {
+    return date.atStartOfDay(timeZone).toInstant().toEpochMilli();
   }
 }

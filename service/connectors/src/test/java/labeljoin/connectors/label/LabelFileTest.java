@@ -70,7 +70,8 @@ class LabelFileTest {
             namesSubjectColumns ? new TimeColumns(List.of("event_time"), format, zone) : null,
             fixedValue,
             false,
-            null),
+            null,
+            List.of()),
         new LabelFile.TimeRange(TIME - retentionMillis, TIME + DAY, skipsExpired));
   }
 
@@ -80,6 +81,23 @@ class LabelFileTest {
       openLabels(text).read(row -> labels.add(row.label()));
     }
     return labels;
+  }
+
+  @Test
+  void readsTheOptionalFieldsOfTheApiOnAnyLineOfNdjson() throws IOException {
+    String line =
+        "{\"request_id\": \"8800001\", \"label_time\": \"2026-03-14T09:30:00Z\", \"label\": \"fraud\"%s}\n";
+    String content =
+        line.formatted("")
+            + line.formatted(", \"label_id\": \"d\", \"event_time\": \"2026-03-13T09:30:00Z\"");
+
+    assertThat(readLabels(content))
+        .containsExactly(
+            EXPECTED, EXPECTED.toBuilder().setLabelId("d").setEventTimeMs(TIME - DAY).build());
+
+    timeColumns = List.of("received");
+    assertThatThrownBy(() -> readLabels(content.replace("label_time", "received")))
+        .hasMessageContainingAll("line 2", "--event-time-column", "--exclude");
   }
 
   @ParameterizedTest

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.record.FeatureType;
@@ -32,6 +35,33 @@ class CellParsersTest {
 
   private static Instant parseFirstTime(String... texts) {
     return parseFirstTime(TimeParser.Format.AUTO, ZoneOffset.UTC, texts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"America/New_York", "America/Havana", "Australia/Lord_Howe"})
+  void aLocalTimeIsExactOrRefusedAndEveryDateIsRead(ZoneId zone) {
+    int refusedCount = 0;
+    for (LocalDateTime time = LocalDateTime.of(2026, 1, 1, 0, 0);
+        time.getYear() == 2026;
+        time = time.plusMinutes(30)) {
+      List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
+      for (String pattern : List.of("yyyy-MM-dd HH:mm:ss", "d MMM yyyy HH:mm", "yyyyMMddHHmm")) {
+        String text = time.format(DateTimeFormatter.ofPattern(pattern, Locale.US));
+        if (offsets.size() == 1) {
+          assertThat(parseFirstTime(TimeParser.Format.AUTO, zone, text))
+              .isEqualTo(time.toInstant(offsets.getFirst()));
+        } else {
+          refusedCount++;
+          assertThatThrownBy(() -> parseFirstTime(TimeParser.Format.AUTO, zone, text))
+              .hasMessageContainingAll("line 2", "clock change");
+        }
+      }
+      for (var formatter : List.of(DateTimeFormatter.ISO_DATE, DateTimeFormatter.BASIC_ISO_DATE)) {
+        assertThat(parseFirstTime(TimeParser.Format.AUTO, zone, time.format(formatter)))
+            .isEqualTo(time.toLocalDate().atStartOfDay(zone).toInstant());
+      }
+    }
+    assertThat(refusedCount).isPositive();
   }
 
   private static double parseFirstNumber(String... texts) {

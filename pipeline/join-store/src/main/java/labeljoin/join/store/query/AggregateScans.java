@@ -50,7 +50,12 @@ public final class AggregateScans {
 
   private record Columns(List<Declaration> declarations, List<FeatureType> types) {}
 
-  private record ScanKey(long afterCut, long cut, long minRequestTime, Columns columns) {}
+  private record ScanKey(
+      long afterCut,
+      long cut,
+      long minRequestTime,
+      boolean countsDatesFromDayEnd,
+      Columns columns) {}
 
   private record InMemoryPage(SharedScan scan, ChangePage page, int byteCount) {}
 
@@ -167,7 +172,12 @@ public final class AggregateScans {
             .filter(columns::equals)
             .findFirst()
             .orElse(columns);
-    return new ScanKey(query.afterCut(), query.cut(), query.minRequestTime(), shared);
+    return new ScanKey(
+        query.afterCut(),
+        query.cut(),
+        query.minRequestTime(),
+        query.countsDatesFromDayEnd(),
+        shared);
   }
 
   /** The pages of one range of cuts. Whichever reader needs the next page computes it. */

@@ -229,7 +229,11 @@ final class SeriesChanges {
       }
     }
     List<FraudSpan> spans =
-        FraudSpan.computeSpans(row.eventTime, events, state.options.config().sourcePrecedence());
+        FraudSpan.computeSpans(
+            row.eventTime,
+            events,
+            state.options.config().sourcePrecedence(),
+            query.countsDatesFromDayEnd());
     if (spans.isEmpty()) {
       return;
     }
@@ -258,7 +262,10 @@ final class SeriesChanges {
         lists.scanLabels(
             hasEarlierTimes ? query.afterCut() : 0,
             query.cut(),
-            event -> maxTime[0] = Math.max(maxTime[0], event.labelTime()));
+            event ->
+                maxTime[0] =
+                    Math.max(
+                        maxTime[0], FraudSpan.getStartTime(event, query.countsDatesFromDayEnd())));
     overflowScans.addLast(
         new OverflowScan(
             row.eventTime,
