@@ -12,15 +12,32 @@ import labeljoin.workload.api.Pipeline;
  *     which excuses only current requests
  * @param allowsOtherClients the cluster may hold data that is not in the history
  * @param checksCompleteness watermarks were honest, and label volumes and delays were steady
+ * @param allowsEarlierRecords an earlier run may have sent the same requests, and got other replies
  */
 public record AuditOptions(
     double clockSpeed,
     long clockToleranceMillis,
     boolean allowsStaleVersions,
     boolean allowsOtherClients,
-    boolean checksCompleteness) {
+    boolean checksCompleteness,
+    boolean allowsEarlierRecords) {
   /** A scorer treats a request as current for this much longer, in wall time. */
   private static final long HORIZON_SLACK_MILLIS = 250;
+
+  public AuditOptions(
+      double clockSpeed,
+      long clockToleranceMillis,
+      boolean allowsStaleVersions,
+      boolean allowsOtherClients,
+      boolean checksCompleteness) {
+    this(
+        clockSpeed,
+        clockToleranceMillis,
+        allowsStaleVersions,
+        allowsOtherClients,
+        checksCompleteness,
+        false);
+  }
 
   /** Returns options that check every promise in full. */
   public static AuditOptions createStrict(double clockSpeed) {
@@ -29,17 +46,42 @@ public record AuditOptions(
 
   public AuditOptions withStaleVersions(boolean isAllowed) {
     return new AuditOptions(
-        clockSpeed, clockToleranceMillis, isAllowed, allowsOtherClients, checksCompleteness);
+        clockSpeed,
+        clockToleranceMillis,
+        isAllowed,
+        allowsOtherClients,
+        checksCompleteness,
+        allowsEarlierRecords);
   }
 
   public AuditOptions withOtherClients(boolean isAllowed) {
     return new AuditOptions(
-        clockSpeed, clockToleranceMillis, allowsStaleVersions, isAllowed, checksCompleteness);
+        clockSpeed,
+        clockToleranceMillis,
+        allowsStaleVersions,
+        isAllowed,
+        checksCompleteness,
+        allowsEarlierRecords);
   }
 
   public AuditOptions withCompletenessCheck(boolean isChecked) {
     return new AuditOptions(
-        clockSpeed, clockToleranceMillis, allowsStaleVersions, allowsOtherClients, isChecked);
+        clockSpeed,
+        clockToleranceMillis,
+        allowsStaleVersions,
+        allowsOtherClients,
+        isChecked,
+        allowsEarlierRecords);
+  }
+
+  public AuditOptions withEarlierRecords(boolean isAllowed) {
+    return new AuditOptions(
+        clockSpeed,
+        clockToleranceMillis,
+        allowsStaleVersions,
+        allowsOtherClients,
+        checksCompleteness,
+        isAllowed);
   }
 
   /** Returns an age in event time beyond which every scorer takes a request for old. */

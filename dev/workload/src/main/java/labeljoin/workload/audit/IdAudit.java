@@ -74,7 +74,10 @@ final class IdAudit {
    */
   private boolean mayDecideExample(LoggedRecord record) {
     SentRequest sent = record.sent();
-    if (sent.callCount == 1 && !sent.replies.isEmpty() && !sent.replies.contains(record.reply())) {
+    if (!options.allowsEarlierRecords()
+        && sent.callCount == 1
+        && !sent.replies.isEmpty()
+        && !sent.replies.contains(record.reply())) {
       return false;
     }
     int attempt = sent.request.attempt();

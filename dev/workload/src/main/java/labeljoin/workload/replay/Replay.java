@@ -249,6 +249,7 @@ public final class Replay {
     AuditOptions options =
         AuditOptions.createStrict(clock.speed())
             .withOtherClients(hasOtherData)
+            .withEarlierRecords(hasOtherData)
             .withCompletenessCheck(!hasOtherData);
     return Auditor.audit(cluster.getPipeline(), history, cluster, options);
   }
