@@ -34,7 +34,7 @@ report its seal, go back, and acknowledge again in between.
 ## Cost
 
 - A scorer that has rebooted needs a controller, both other members, a coordinator of another zone, or `nodes confirm`. One peer alone is no longer enough. If its disk is empty too, only the first two help.
-  Two simulator tests wrote through two rebooted scorers with every other node off, and now call `nodes confirm` first. That state equals replica-5's with a snapshot, so no design serves both.
+  Four simulator tests wrote through two rebooted scorers with every other node off. They now call `nodes confirm` first, and those of `ModelServingTest` also restart the processes without it. That state equals replica-5's with a snapshot, so no design serves both.
 - While a coordinator is down, a group with an absent member is not retired, so `nodes remove` of that member waits.
 - The value on tmpfs has two more components, which release 0.4.0 ignores and drops. No file or message has changed. An append tests one more flag.
 

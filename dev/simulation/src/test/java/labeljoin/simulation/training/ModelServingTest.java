@@ -115,16 +115,27 @@ class ModelServingTest {
     assertThat(models.getNewest().number()).isEqualTo(version);
   }
 
-  @Test
-  void scorersRestartFromTheirDisksWhileAllOtherRolesAreDown() {
+  /**
+   * A reboot looks like a snapshot, which may have forgotten a seal, so it needs a confirmation.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scorersRestartFromTheirDisksWhileAllOtherRolesAreDown(boolean reboots) {
     TrainingFixture fixture = new TrainingFixture(4, 9);
     fixture.waitForVersions(4, TIMEOUT_MILLIS);
     int version = stopAllButScorers(fixture);
     Scored before = fixture.traffic.getScored().getLast();
     List<String> scorerIds = fixture.getNodeIds(Role.SCORER);
 
-    scorerIds.forEach(nodeId -> fixture.simulator.getMachine(nodeId).losePower());
+    listScorers(fixture).forEach(reboots ? SimulatedMachine::losePower : SimulatedMachine::kill);
     scorerIds.subList(0, 2).forEach(fixture.cluster::start);
+    if (reboots) {
+      fixture.simulator.runForMillis(1000);
+      var refused = fixture.cluster.score(scorerIds.getFirst(), before.request(), 500);
+      fixture.simulator.runUntil(refused::isDone, 1000);
+      assertThat(refused).isCompletedExceptionally();
+      scorerIds.subList(0, 2).forEach(fixture.cluster::confirmDisk);
+    }
 
     assertThat(before.reply().modelVersion()).isEqualTo(version);
     assertThat(scoreUntilAnswered(fixture, scorerIds.getFirst(), before.request()))
@@ -189,7 +200,7 @@ class ModelServingTest {
 
   /** The first scorer has the fault, and only one peer runs. */
   @ParameterizedTest
-  @ValueSource(strings = {"none", "absence", "restart", "wipe", "corrupt", "full"})
+  @ValueSource(strings = {"none", "absence", "restart", "reboot", "wipe", "corrupt", "full"})
   void aRetryOfAnyAgeKeepsItsAnswerWhileAllOtherRolesAreDown(String fault) {
     TrainingFixture fixture = new TrainingFixture(2, 9);
     List<SimulatedMachine> scorers = listScorers(fixture);
@@ -202,8 +213,9 @@ class ModelServingTest {
     List<Scored> scored = selectFirstOfEachVersion(fixture);
     assertThat(scored).hasSizeGreaterThan(30);
     machine.setPaused(false);
-    if (List.of("restart", "wipe", "corrupt").contains(fault)) {
-      scorers.forEach(SimulatedMachine::losePower);
+    if (List.of("restart", "reboot", "wipe", "corrupt").contains(fault)) {
+      scorers.forEach(
+          fault.equals("reboot") ? SimulatedMachine::losePower : SimulatedMachine::kill);
       if (fault.equals("wipe")) {
         machine.getDisk().wipe("models/");
       } else if (fault.equals("corrupt")) {
@@ -212,6 +224,9 @@ class ModelServingTest {
             .forEach(machine.getDisk()::flipBit);
       }
       scorers.subList(0, 2).forEach(scorer -> fixture.cluster.start(scorer.getId()));
+    }
+    if (fault.equals("reboot")) {
+      scorers.subList(0, 2).forEach(scorer -> fixture.cluster.confirmDisk(scorer.getId()));
     }
     // A scorer with a full disk needs both peers in order to log.
     scorers.getLast().setPaused(!fault.equals("full"));
