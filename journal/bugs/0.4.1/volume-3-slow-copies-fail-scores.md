@@ -16,5 +16,6 @@
 
 - **A mistake on the way.** The first timer called the executor directly. Warm-up's thread had ended by then, and the rejection stopped the node. Only a real process showed that.
 - **Tests.** `AggregateQueueTest.noRequestWaitsBeyondTheDeadlineAndValuesReturnWithin5Seconds` draws delays, capacities, rates and call sizes for 200 seeds. `AggregateDeadlineTest` uses the real calls; its bursts took 625 and 660 ms before, against bounds of 480 and 640.
-  Two older cases required waits beyond the deadline. `oneLargeCallIsNotShed` (1 s of work) now requires every value that the copies give within 200 ms, and `aBulkLoadWaitsAndDelaysOthersByAtMostTheWindow` has half the load, which fits into the deadline.
-- **Cost.** A batch that needs more than 200 ms of the copies' time now lacks the values of its last rows, where it used to wait, with `wait_on_overload` too. A thread gets at most 512 values for each round trip. No format changes.
+  Two older cases required waits beyond the deadline. `oneLargeCallIsNotShed` (1 s of work) now requires every value that the copies give within 200 ms, and `aBulkLoadWaitsAndDelaysOthersByAtMostTheWindow` has half the load, which fits into the deadline. `anOverloadingBulkLoadDelaysOthersByAtMostTheWindow` has the original load.
+- **Cost.** A batch that needs more than 200 ms of the copies' time now lacks the values of its last rows, where it used to wait, with `wait_on_overload` too. A thread gets at most 512 values for each round trip.
+  An independent check by a model sent bursts of 10,000 rows to a healthy cluster on a loaded machine: 0 to 7,717 lacked values, and none on 0.4.0. No format changes.

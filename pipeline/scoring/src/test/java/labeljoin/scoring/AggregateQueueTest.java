@@ -180,6 +180,22 @@ final class AggregateQueueTest {
     assertThat(maxWaitMillis).isLessThan(2 * AggregateWindow.MAX_REQUEST_COUNT / CAPACITY);
   }
 
+  /** Its backlog outlasts the deadline, so only the bulk load lacks values. */
+  @Test
+  void anOverloadingBulkLoadDelaysOthersByAtMostTheWindow() {
+    for (int count = 0; count < 30; count++) {
+      addCall(true, 10 * CAPACITY);
+      runForMillis(5, CAPACITY / 2);
+    }
+    runForMillis(2000, CAPACITY / 2);
+    runForMillis(DEADLINE_MILLIS, 0);
+
+    assertThat(answeredCount).isEqualTo(2150 * CAPACITY / 2);
+    assertThat(maxWaitMillis).isLessThan(2 * AggregateWindow.MAX_REQUEST_COUNT / CAPACITY);
+    assertThat(answeredBulkCount + unansweredCount).isEqualTo(300 * CAPACITY);
+    assertThat(maxBulkWaitMillis).isLessThanOrEqualTo(DEADLINE_MILLIS);
+  }
+
   @Test
   void aLastingOverloadShedsTheExcessOfABulkLoadWithFewCallsInProgress() {
     int sentCount = 0;
