@@ -24,9 +24,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -36,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The dead-letter topic. It gets each rejected message unchanged, with headers for its reason and
- * origin. If it refuses a message, as for its size, it gets those headers alone.
+ * origin. If it cannot store that message, as for its size, it gets those headers alone.
  */
 final class RejectedMessages implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RejectedMessages.class);
@@ -49,6 +52,7 @@ final class RejectedMessages implements AutoCloseable {
 
   private final String topic;
   private final Producer<byte[], byte[]> producer;
+  private final long retryDelayMillis;
 
   /** {@code send} blocks while the topic is absent, which must not stop the valid labels. */
   private final ExecutorService sendExecutor = Executors.newSingleThreadExecutor();
@@ -62,7 +66,12 @@ final class RejectedMessages implements AutoCloseable {
   private volatile String unavailabilityCause = "it does not answer, or is absent";
 
   RejectedMessages(String topic, Producer<byte[], byte[]> producer) {
+    this(topic, producer, RETRY_DELAY_MILLIS);
+  }
+
+  RejectedMessages(String topic, Producer<byte[], byte[]> producer, long retryDelayMillis) {
     this.topic = topic;
+    this.retryDelayMillis = retryDelayMillis;
     this.producer = producer;
   }
 
@@ -130,28 +139,45 @@ final class RejectedMessages implements AutoCloseable {
         List.of(
             new RecordHeader("labeljoin.reason", reason.getBytes(StandardCharsets.UTF_8)),
             new RecordHeader("labeljoin.origin", origin));
-    ProducerRecord<byte[], byte[]> copy =
-        new ProducerRecord<>(topic, null, message.key(), message.value(), message.headers());
-    ownHeaders.forEach(copy.headers()::add);
+    List<Header> headers = new ArrayList<>(List.of(message.headers().toArray()));
+    headers.addAll(ownHeaders);
+    List<ProducerRecord<byte[], byte[]>> forms = new ArrayList<>();
+    forms.add(new ProducerRecord<>(topic, null, message.key(), message.value(), headers));
     // A compacted topic needs a key, and deletes a message without a value.
-    ProducerRecord<byte[], byte[]> reference =
-        new ProducerRecord<>(topic, null, origin, new byte[0], ownHeaders);
-    unconfirmed.add(sendUntilAccepted(copy, reference));
+    if (message.key() == null) {
+      forms.add(new ProducerRecord<>(topic, null, origin, message.value(), headers));
+    }
+    forms.add(new ProducerRecord<>(topic, null, origin, new byte[0], ownHeaders));
+    unconfirmed.add(sendUntilAccepted(forms));
     unconfirmedBytes +=
         MESSAGE_OVERHEAD_BYTES + message.serializedKeySize() + message.serializedValueSize();
   }
 
-  private CompletableFuture<Boolean> sendUntilAccepted(
-      ProducerRecord<byte[], byte[]> copy, ProducerRecord<byte[], byte[]> reference) {
-    return sendInBackground(copy)
-        .exceptionallyCompose(_ -> sendInBackground(reference))
+  private CompletableFuture<Boolean> sendUntilAccepted(List<ProducerRecord<byte[], byte[]>> forms) {
+    return sendFirstStorable(forms)
         .exceptionallyComposeAsync(
             failure -> {
               unavailabilityCause = ServiceException.unwrap(failure).toString();
-              return sendUntilAccepted(copy, reference);
+              return sendUntilAccepted(forms);
             },
             CompletableFuture.delayedExecutor(
-                RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, sendExecutor));
+                retryDelayMillis, TimeUnit.MILLISECONDS, sendExecutor));
+  }
+
+  /** Goes on to the next of {@code forms} only if the failure is caused by the record itself. */
+  private CompletableFuture<Boolean> sendFirstStorable(List<ProducerRecord<byte[], byte[]>> forms) {
+    return sendInBackground(forms.getFirst())
+        .exceptionallyCompose(
+            failure ->
+                forms.size() > 1 && isCausedByRecord(ServiceException.unwrap(failure))
+                    ? sendFirstStorable(forms.subList(1, forms.size()))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isCausedByRecord(Throwable failure) {
+    return failure instanceof RecordTooLargeException
+        || failure instanceof RecordBatchTooLargeException
+        || failure instanceof InvalidRecordException;
   }
 
   private CompletableFuture<Boolean> sendInBackground(ProducerRecord<byte[], byte[]> message) {
