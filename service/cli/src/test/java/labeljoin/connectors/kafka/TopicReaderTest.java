@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,6 +77,40 @@ class TopicReaderTest {
     appendWatermarks(LATER_TIME);
     runReader();
     assertThat(cluster.getWatermarks()).containsExactly(TIME, LATER_TIME);
+  }
+
+  /** Each call takes 100 ms, and the group's members must poll every 10 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void pollsInTimeThroughABacklogOfRefusedMessages(int seed) throws Exception {
+    Random random = new Random(seed);
+    int validCount = 0;
+    for (int index = 0; index < 200; index++) {
+      boolean isValid = random.nextInt(4) == 0;
+      validCount += isValid ? 1 : 0;
+      long time = isValid ? TIME : now + Duration.ofDays(1).toMillis();
+      topic.appendMessage(random.nextInt(2), formatLabel("p" + index, time));
+    }
+    AtomicInteger callCount = new AtomicInteger();
+    target =
+        createTarget(
+            batch -> {
+              now += 100;
+              assertThat(callCount.incrementAndGet()).as("calls since a poll").isLessThan(100);
+              return cluster.sendBatch(batch);
+            });
+    consumerFactory =
+        beforePoll ->
+            topic
+            .new FakeConsumer(
+                () -> {
+                  callCount.set(0);
+                  beforePoll.run();
+                });
+    runReader(Collections.<Runnable>nCopies(10, () -> {}).toArray(Runnable[]::new));
+    assertThat(cluster.getLabelIds()).hasSize(validCount);
+    assertThat(cluster.getState().rejectedCount()).isEqualTo(200 - validCount);
+    assertThat(rejectedTopic.history()).hasSize(200 - validCount);
   }
 
   @Test

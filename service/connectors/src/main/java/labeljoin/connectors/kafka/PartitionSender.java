@@ -48,8 +48,10 @@ final class PartitionSender {
    * The partition must be read again from {@code offset}, after {@code delay}.
    *
    * @param leaderEpoch the cluster's, under which the consumer must validate {@code offset}
+   * @param isGap whether the cluster asked for it, since it may lack messages from {@code offset}
+   *     on
    */
-  record Rewind(long offset, Optional<Integer> leaderEpoch, Duration delay) {}
+  record Rewind(long offset, Optional<Integer> leaderEpoch, Duration delay, boolean isGap) {}
 
   private record Message(
       ConsumerRecord<byte[], byte[]> record,
@@ -110,15 +112,21 @@ final class PartitionSender {
     }
   }
 
-  /** Sends the messages up to {@code end}. Returns null if all are durable. */
-  @Nullable Rewind sendRecords(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata end)
+  /**
+   * Sends the messages up to {@code end}. Returns null if all are durable. Each refused message
+   * takes several calls, so it leaves the rest to the next poll once {@code isCommitDue}.
+   */
+  @Nullable Rewind sendRecords(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      OffsetAndMetadata end,
+      BooleanSupplier isCommitDue)
       throws StoppedException {
     List<Message> messages = records.stream().map(this::parseMessage).toList();
     // A range with a rejected message is held whole, but the watermarks before that one count.
     int validCount = (int) messages.stream().takeWhile(message -> message.content != null).count();
     return validCount > 0 && validCount < messages.size()
-        ? sendInTwoParts(messages, validCount, end)
-        : sendMessages(messages, end);
+        ? sendInTwoParts(messages, validCount, end, isCommitDue)
+        : sendMessages(messages, end, isCommitDue);
   }
 
   /** Sends a watermark that holds once the messages before {@link #getNextOffset} are durable. */
@@ -174,7 +182,8 @@ final class PartitionSender {
    * The cluster refuses a batch whole, so a refused one is halved until the message at fault is
    * alone.
    */
-  private @Nullable Rewind sendMessages(List<Message> messages, OffsetAndMetadata end)
+  private @Nullable Rewind sendMessages(
+      List<Message> messages, OffsetAndMetadata end, BooleanSupplier isCommitDue)
       throws StoppedException {
     String refusal;
     try {
@@ -196,7 +205,7 @@ final class PartitionSender {
       refusal = String.valueOf(tooLarge.getMessage());
     }
     if (messages.size() > 1) {
-      return sendInTwoParts(messages, messages.size() / 2, end);
+      return sendInTwoParts(messages, messages.size() / 2, end, isCommitDue);
     }
     LabelMessage content = messages.isEmpty() ? null : messages.getFirst().content;
     if (content == null) {
@@ -206,20 +215,28 @@ final class PartitionSender {
     Duration delay = findRetryDelay(content);
     ConsumerRecord<byte[], byte[]> record = messages.getFirst().record;
     return delay != null
-        ? new Rewind(record.offset(), Optional.empty(), delay)
-        : sendMessages(List.of(new Message(record, null, refusal.replace("labels[0].", ""))), end);
+        ? new Rewind(record.offset(), Optional.empty(), delay, /* isGap= */ false)
+        : sendMessages(
+            List.of(new Message(record, null, refusal.replace("labels[0].", ""))),
+            end,
+            isCommitDue);
   }
 
   private @Nullable Rewind sendInTwoParts(
-      List<Message> messages, int firstCount, OffsetAndMetadata end) throws StoppedException {
+      List<Message> messages, int firstCount, OffsetAndMetadata end, BooleanSupplier isCommitDue)
+      throws StoppedException {
     ConsumerRecord<byte[], byte[]> next = messages.get(firstCount).record;
     Rewind rewind =
         sendMessages(
             messages.subList(0, firstCount),
-            new OffsetAndMetadata(next.offset(), next.leaderEpoch(), ""));
-    return rewind != null
-        ? rewind
-        : sendMessages(messages.subList(firstCount, messages.size()), end);
+            new OffsetAndMetadata(next.offset(), next.leaderEpoch(), ""),
+            isCommitDue);
+    if (rewind != null) {
+      return rewind;
+    }
+    return isCommitDue.getAsBoolean()
+        ? new Rewind(next.offset(), Optional.empty(), Duration.ZERO, /* isGap= */ false)
+        : sendMessages(messages.subList(firstCount, messages.size()), end, isCommitDue);
   }
 
   /** Returns when the cluster will accept a message that is slightly early, and otherwise null. */
@@ -316,7 +333,7 @@ final class PartitionSender {
           topic.getName(),
           nextOffset);
     }
-    return new Rewind(nextOffset, nextLeaderEpoch, Duration.ZERO);
+    return new Rewind(nextOffset, nextLeaderEpoch, Duration.ZERO, /* isGap= */ true);
   }
 
   private static String requireRefusal(LabeljoinException failure) {

@@ -139,7 +139,7 @@ final class TopicReader implements ConsumerRebalanceListener {
     }
 
     epochPositions.putAll(records.nextOffsets());
-    boolean isCommitDue = nanoClock.getAsLong() - nextCommitNanos >= 0;
+    boolean isCommitDue = isCommitDue();
     if (records.isEmpty() && !isCommitDue) {
       return;
     }
@@ -167,6 +167,10 @@ final class TopicReader implements ConsumerRebalanceListener {
     if (rejected.confirm(isStopped)) {
       commitOffsets();
     }
+  }
+
+  private boolean isCommitDue() {
+    return nanoClock.getAsLong() - nextCommitNanos >= 0;
   }
 
   /**
@@ -290,7 +294,7 @@ final class TopicReader implements ConsumerRebalanceListener {
     PartitionSender sender = Objects.requireNonNull(senders.get(partition));
     sender.limitStart(records.isEmpty() ? endOffset : records.getFirst().offset());
     PartitionSender.Rewind rewind =
-        sender.sendRecords(records, createPosition(partition, endOffset));
+        sender.sendRecords(records, createPosition(partition, endOffset), this::isCommitDue);
     if (rewind != null) {
       records.stream()
           .filter(record -> record.offset() == rewind.offset())
@@ -320,7 +324,7 @@ final class TopicReader implements ConsumerRebalanceListener {
     if (rewind == null) {
       return;
     }
-    if (rewind.leaderEpoch().isEmpty() && rewind.delay().isZero()) {
+    if (rewind.isGap() && rewind.leaderEpoch().isEmpty()) {
       // A restore can bring back an offset without an epoch. The next range is sent back further.
       reportTruncation(partition);
     }
