@@ -16,7 +16,14 @@ class TrainingDecisionTest {
   private final StoreFixture fixture = new StoreFixture();
 
   @ParameterizedTest
-  @CsvSource({"0.05, 1, true", "1, 1, false", "NaN, 1, false", "0.05, 0, true", "1, 0, false"})
+  @CsvSource({
+    "0.05, 1, true",
+    "1, 1, false",
+    "NaN, 1, false",
+    "0.05, 0, true",
+    "1, 0, false",
+    "NaN, 0, true"
+  })
   void trainingGetsADecisionOnlyIfAllRecordsHaveItsProbability(
       float otherDecision, int carriedAttempt, boolean measured) {
     PredictionRecord carried = fixture.createRecord("pay", ORIGIN, carriedAttempt, 1);

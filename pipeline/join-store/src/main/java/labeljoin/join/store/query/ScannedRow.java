@@ -124,14 +124,20 @@ final class ScannedRow {
         : record;
   }
 
-  /** Returns whether {@code record} has an {@code approve_probability} that another one lacks. */
+  /**
+   * Returns whether {@code record} and another one have different values of {@code
+   * approve_probability}. A later record without a decision is that of an import or a backtest,
+   * which decided nothing. A first one may be that of an attempt from before the policy.
+   */
   boolean hasVaryingProbability(byte[] record, RevisionHistory history, long cut) {
     float decision = PredictionRecord.readDecision(record);
     List<byte[]> attempts =
         Decisions.isPresent(decision) ? state.readAttemptRecords(history, 0, cut) : List.of();
     return !attempts.isEmpty()
-        && Stream.concat(attempts.stream(), Stream.of(block.readRecord(rowIndex)))
-            .map(other -> Decisions.getApproveProbability(PredictionRecord.readDecision(other)))
+        && Stream.concat(
+                attempts.stream().map(PredictionRecord::readDecision).filter(Decisions::isPresent),
+                Stream.of(PredictionRecord.readDecision(block.readRecord(rowIndex))))
+            .map(Decisions::getApproveProbability)
             .anyMatch(probability -> probability != Decisions.getApproveProbability(decision));
   }
 
