@@ -658,6 +658,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}, example: issuer}
         - {name: retire_topic, in: query, description: Only end the wait for this Kafka topic., schema: {type: string}, example: old-reports}
         - {name: accept_rejected, in: query, description: "Without it, a source that has both holds gets 409.", schema: {type: boolean}, example: true}
+        - {name: rejected_count, in: query, description: "Gets 409 unless the source has had this many rejected messages.", schema: {type: integer}, example: 0}
       responses: {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/tokens:
     get:

@@ -16,6 +16,7 @@ thresholds decided whether rejected messages held it. Testers, which were models
 | **The first one holds its partition; `--on-rejected skip` is the user's own statement** | Chosen. One bad message can hold training, so the status and an alert name its offset |
 
 A hold belongs to the partition and not to the topic, so retiring or replacing the topic does not end it. The hold of a removed partition limits all others.
+It limits manual watermarks too ([D6](../bugs/0.4.1/D6-manual-watermark-passes-a-hold.md)).
 
 ## Facts and derivation
 

@@ -184,10 +184,18 @@ public final class AdminClient {
 
   /** Ends the holds of a source's watermarks, or only their wait for {@code retiredStream}. */
   public CompletableFuture<?> resumeSource(
-      int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {
+      int sourceIndex,
+      @Nullable String retiredStream,
+      boolean acceptsRejected,
+      @Nullable Long rejectedCount) {
+    if (rejectedCount != null && !isUpgradeFinalized()) {
+      return CompletableFuture.failedFuture(
+          new ServiceException(
+              ErrorCode.CONFLICT, "rejected_count needs `labeljoin upgrade finalize`"));
+    }
     return sendCommand(
         SourceProtocol.RESUME,
-        new SourceProtocol.Resume(sourceIndex, retiredStream, acceptsRejected));
+        new SourceProtocol.Resume(sourceIndex, retiredStream, acceptsRejected, rejectedCount));
   }
 
   /** Completes when the live nodes accept the token whose SHA-256 is {@code hash}. */

@@ -80,7 +80,7 @@ class CommandRulesTest {
                   "sources add",
                   (admin, _) -> admin.addSource(new LabelSource("issuer", 1, 0), null)),
               entry("sources resize", (admin, _) -> admin.resizeSource(0, 3)),
-              entry("sources resume", (admin, _) -> admin.resumeSource(0, null, false)),
+              entry("sources resume", (admin, _) -> admin.resumeSource(0, null, false, null)),
               entry(
                   "sources calendar",
                   (_, models) ->

@@ -119,6 +119,13 @@ class SourceWatermarkTest {
       restored.replaceByRestore("--from=" + backup, "--insecure");
       ApiCaller api = new ApiCaller(restored.get());
       api.flush();
+      Map<String, String> aliasWatermark = Map.of("watermark", TIME.toString());
+      assertThat(api.send("/v1/aliases", aliasWatermark).statusCode()).isEqualTo(409);
+      api.post("/v1/admin/sources", Map.of("name", "added"));
+      assertThat(
+              api.send("/v1/labels", Map.of("source", "added", "watermark", TIME.toString()))
+                  .statusCode())
+          .isEqualTo(409);
       sendBatch(restored, createBatch("shared", "topic", 1, 2, LATER_TIME));
       assertThat(readWatermark(restored, "shared")).isEqualTo(TIME);
       api.post("/v1/admin/sources/shared/resume", Map.of());
@@ -131,8 +138,25 @@ class SourceWatermarkTest {
       assertThatThrownBy(() -> CommandRunner.runCommand(List.of("sources", "resume", "full", url)))
           .hasMessageContaining("--accept-rejected");
       assertThat(readWatermark(restored, "full")).isBefore(TIME);
+      assertThatThrownBy(
+              () ->
+                  CommandRunner.runCommand(
+                      List.of(
+                          "sources",
+                          "resume",
+                          "full",
+                          "--accept-rejected",
+                          "--rejected-count=0",
+                          url)))
+          .hasMessageContaining("has had 1 rejected messages");
       CommandRunner.runCommand(List.of("sources", "resume", "full", "--accept-rejected", url));
       assertThat(readWatermark(restored, "full")).isEqualTo(TIME);
+
+      for (String source : List.of("aliased", "resized", "added")) {
+        assertThat(api.send("/v1/aliases", aliasWatermark).statusCode()).isEqualTo(409);
+        api.post("/v1/admin/sources/" + source + "/resume", Map.of());
+      }
+      api.post("/v1/aliases", aliasWatermark);
     }
   }
 

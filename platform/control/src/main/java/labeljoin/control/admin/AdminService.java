@@ -211,12 +211,7 @@ public final class AdminService {
         (_, resize) ->
             deliver.apply(sources.resizeSource(resize.sourceIndex(), resize.partitionCount())));
     TimedCommand.serveEndpoint(
-        term,
-        SourceProtocol.RESUME,
-        (_, resume) ->
-            deliver.apply(
-                sources.resumeSource(
-                    resume.sourceIndex(), resume.retiredStream(), resume.acceptsRejected())));
+        term, SourceProtocol.RESUME, (_, resume) -> deliver.apply(sources.resumeSource(resume)));
     TimedCommand.serveEndpoint(
         term, ADD_TOKEN, (_, added) -> deliver.apply(tokens.addToken(added.hash(), added.token())));
     TimedCommand.serveEndpoint(

@@ -21,6 +21,7 @@ import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutNumbering;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
@@ -225,6 +226,8 @@ public final class CutLoop {
     CompletableFuture<?> commit;
     if (changed || !dueFlushes.isEmpty() || isIdleCutDue()) {
       lastCutMillis = roundStartMillis;
+      // A longer retention that a restore has lost is set again before any source is resumed.
+      long coveredTime = sources.awaitsFirstResume() ? Times.NONE : snapshots.getReleasedTime();
       CutSummary summary =
           new CutSummary(
               store.getNextNumber(),
@@ -234,8 +237,7 @@ public final class CutLoop {
               watermarks,
               0,
               progress,
-              expiryPlanner.planExpiry(
-                  previous, time, snapshots.getReleasedTime(), !proposal.segments().isEmpty()),
+              expiryPlanner.planExpiry(previous, time, coveredTime, !proposal.segments().isEmpty()),
               config.version());
       commit =
           store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));

@@ -109,8 +109,9 @@ record SourceFacts(Header header, List<PartitionFacts> partitions) {
   private SourceFacts addRange(int partition, StreamRange range, long watermark) {
     PartitionFacts previous = getPartition(partition);
     SourceFacts next = putPartition(partition, previous.addRange(range, watermark));
-    if (partition == 0 && previous.hasOtherId(range)) {
-      // No report will replace the positions in partitions that only the earlier id had.
+    if (partition == 0
+        && (previous.hasOtherId(range) || previous.findReadPosition(range.stream()) == null)) {
+      // No report will replace the positions in partitions that only an earlier id had.
       for (int other = Math.max(1, range.partitionCount()); other < partitions.size(); other++) {
         if (partitions.get(other).hasOtherId(range)) {
           next = next.putPartition(other, partitions.get(other).removeStream(range.stream()));

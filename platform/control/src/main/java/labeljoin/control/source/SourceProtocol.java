@@ -60,8 +60,14 @@ public final class SourceProtocol {
    * Ends the hold of a source's watermarks, or only its wait for {@code retiredStream}.
    *
    * @param acceptsRejected whether to end a hold for rejected messages together with a restore's
+   * @param rejectedCount the count that the source must have, so that no later rejection is
+   *     accepted; null for any
    */
-  public record Resume(int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {}
+  public record Resume(
+      int sourceIndex,
+      @Nullable String retiredStream,
+      boolean acceptsRejected,
+      @Nullable Long rejectedCount) {}
 
   /** Precedes a source's first label that names an alias. */
   public record AliasUse(int sourceIndex) {}

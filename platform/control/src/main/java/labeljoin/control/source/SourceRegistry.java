@@ -29,7 +29,6 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.runtime.Endpoint.Empty;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the {@link SourceFacts} and the alias watermark, and publishes {@link StateKeys#SOURCES}.
@@ -84,12 +83,23 @@ public final class SourceRegistry {
     config = configSupplier.get();
   }
 
-  /** Follows the configuration, and takes the facts of each new source from {@code stored}. */
+  /**
+   * Follows the configuration, and takes the facts of each new source from {@code stored}. One
+   * without stored facts may have been added after the backup, so it awaits a resend while any
+   * other does.
+   */
   private void addMissingSources(Map<String, byte[]> stored) {
     config = configSupplier.get();
     feedWatermarks = Times.extendArray(feedWatermarks, config.getFeedCount());
+    int knownCount = sources.size();
     while (sources.size() < config.labelSources().size()) {
       sources.add(SourceStorage.decodeSource(stored, config, sources.size()));
+    }
+    for (int sourceIndex = knownCount; sourceIndex < sources.size(); sourceIndex++) {
+      if (!stored.containsKey(SourceStorage.getHeaderKey(sourceIndex))
+          && getStates().awaitsAnyResend()) {
+        var _ = putSource(sourceIndex, sources.get(sourceIndex).requireResend());
+      }
     }
   }
 
@@ -137,13 +147,24 @@ public final class SourceRegistry {
     return putSource(sourceIndex, getSource(sourceIndex).resize(partitionCount, getNextCut()));
   }
 
-  /** Ends a source's holds, or only its wait for {@code retiredStream} if that is set. */
-  public CompletableFuture<?> resumeSource(
-      int sourceIndex, @Nullable String retiredStream, boolean acceptsRejected) {
+  /** Ends a source's holds, or only its wait for a retired stream. */
+  public CompletableFuture<?> resumeSource(SourceProtocol.Resume resume) {
+    int sourceIndex = resume.sourceIndex();
     SourceFacts source = getSource(sourceIndex);
-    if (retiredStream != null) {
-      return putSource(sourceIndex, source.retireStream(retiredStream, getNextCut()));
-    } else if (source.header().awaitsResend() && source.getState().isHeld() && !acceptsRejected) {
+    if (resume.retiredStream() != null) {
+      return putSource(sourceIndex, source.retireStream(resume.retiredStream(), getNextCut()));
+    } else if (resume.rejectedCount() != null
+        && resume.rejectedCount() != source.header().rejectedCount()) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          "rejected_count is %d, but source %s has had %d rejected messages; send the labels of the others again too, then pass that count"
+              .formatted(
+                  resume.rejectedCount(),
+                  config.labelSources().get(sourceIndex).name(),
+                  source.header().rejectedCount()));
+    } else if (source.header().awaitsResend()
+        && source.getState().isHeld()
+        && !resume.acceptsRejected()) {
       throw new ServiceException(
           ErrorCode.CONFLICT,
           "source %1$s is held by rejected messages as well as by the restore; send those labels again too, then run `labeljoin sources resume %1$s --accept-rejected`"
@@ -181,8 +202,8 @@ public final class SourceRegistry {
 
   /**
    * Returns the log's watermarks by feed, without the rises from {@code previous} in feeds that
-   * several partitions share. A scorer logs one there only if it knew of no resize, so it becomes a
-   * fact of the feed's first partition, for a later snapshot.
+   * several partitions share, or whose source is held. A scorer logs one only if it knew of no
+   * resize, so it becomes a fact of the feed's first partition, for a later snapshot.
    */
   public long[] attributeLoggedWatermarks(long[] previous, long[] logged) {
     addMissingSources(Map.of());
@@ -190,7 +211,11 @@ public final class SourceRegistry {
     for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
       int feedCount = sources.get(sourceIndex).getConfiguredCount();
       int addedCount = sources.get(sourceIndex).getPartitionCount() - feedCount;
-      for (int partition = 0; partition < Math.min(feedCount, addedCount); partition++) {
+      int derivedCount =
+          sources.get(sourceIndex).getState().isHeld()
+              ? feedCount
+              : Math.min(feedCount, addedCount);
+      for (int partition = 0; partition < derivedCount; partition++) {
         int feed = config.getFeedIndex(sourceIndex, partition);
         if (logged[feed] > previous[feed]) {
           var _ = applyReport(new Report(sourceIndex, partition, logged[feed], null));
@@ -199,6 +224,11 @@ public final class SourceRegistry {
       }
     }
     return watermarks;
+  }
+
+  /** Returns whether the cluster was restored, and no source has been resumed since. */
+  public boolean awaitsFirstResume() {
+    return sources.stream().allMatch(source -> source.header().awaitsResend());
   }
 
   /** Returns {@link SourceProgress#aliasedSources} as of now. */

@@ -10,14 +10,15 @@ import labeljoin.core.config.Times;
  * Derives watermarks from a source's facts. What is unknown counts as {@link Times#NONE}.
  *
  * <ul>
- *   <li>A partition's streams give it the lowest of their watermarks, and no more than its {@link
- *       Hold} allows. A watermark that was sent without a range is its sender's own statement, and
- *       counts if it is higher.
+ *   <li>A partition's streams give it the lowest of their watermarks. A watermark that was sent
+ *       without a range is its sender's own statement, and counts if it is higher.
+ *   <li>Neither passes the partition's {@link Hold}.
  *   <li>A feed has the lowest watermark of its partitions.
  *   <li>After a restore, nothing counts until an operator resumes the source.
  * </ul>
  *
- * <p>A result falls when the source gains a partition or a stream. A cut keeps each feed's highest.
+ * <p>A result falls when the source gains a partition, a stream or a hold. A cut keeps each feed's
+ * highest.
  */
 final class SourceWatermarks {
   private SourceWatermarks() {}
@@ -38,14 +39,14 @@ final class SourceWatermarks {
             .reduce(Long.MAX_VALUE, Math::min);
     for (int index = 0; index < watermarks.length; index++) {
       PartitionFacts partition = source.getPartition(index);
-      long streamed =
-          partition.positions().isEmpty()
-              ? Times.NONE
-              : Math.min(removedLimit, getHoldLimit(partition));
+      long streamed = partition.positions().isEmpty() ? Times.NONE : Long.MAX_VALUE;
       for (String stream : streams) {
         streamed = Math.min(streamed, deriveStreamWatermark(source, stream, index));
       }
-      watermarks[index] = Math.max(partition.directWatermark(), streamed);
+      watermarks[index] =
+          Math.min(
+              Math.max(partition.directWatermark(), streamed),
+              Math.min(removedLimit, getHoldLimit(partition)));
     }
     return watermarks;
   }

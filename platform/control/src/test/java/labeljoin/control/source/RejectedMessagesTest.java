@@ -126,13 +126,15 @@ class RejectedMessagesTest {
   }
 
   @Test
-  void aWatermarkWithoutOffsetsReleasesNoHeldOne() {
+  void aWatermarkWithoutOffsetsWaitsForTheResume() {
     for (int partition = 0; partition < 2; partition++) {
       source.sendRange(
           partition, createRange("topic", 0, 20).setPartitionCount(2).rejectOffsets(3), LATER_TIME);
-      source.sendDirectWatermark(partition, TIME);
+      source.sendDirectWatermark(partition, LATER_TIME + 1);
     }
-    assertThat(source.getFeedWatermark(0)).isEqualTo(TIME);
+    assertThat(source.getFeedWatermark(0)).isEqualTo(NONE);
+    source.resume();
+    assertThat(source.getFeedWatermark(0)).isEqualTo(LATER_TIME + 1);
   }
 
   @Test

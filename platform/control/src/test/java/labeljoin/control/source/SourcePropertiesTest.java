@@ -81,6 +81,8 @@ class SourcePropertiesTest {
       int choice = random.nextInt(100);
       if (choice < 40) {
         messages.add(new Message(++time, random.nextInt(12) == 0));
+      } else if (choice < 44) {
+        sendDirectWatermark(partition);
       } else if (choice < 90) {
         int start = random.nextBoolean() ? 0 : random.nextInt(messages.size() + 1);
         readRange(topic, partition, start, start + random.nextInt(messages.size() - start + 1));
@@ -92,6 +94,18 @@ class SourcePropertiesTest {
         source.resize(feedCount + random.nextInt(3));
       } else {
         replaceTopic(topic);
+      }
+    }
+
+    /** Its sender vouches for every unread message, but knows of no rejected one. */
+    private void sendDirectWatermark(int partition) {
+      boolean hasUnreadMessage =
+          topics.stream()
+              .flatMap(topic -> topic.partitions.stream())
+              .flatMap(List::stream)
+              .anyMatch(message -> !message.isRead);
+      if (!hasUnreadMessage && partition < source.getFacts().getPartitionCount()) {
+        source.sendDirectWatermark(partition, time);
       }
     }
 

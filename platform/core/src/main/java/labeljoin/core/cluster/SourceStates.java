@@ -23,7 +23,7 @@ public record SourceStates(List<SourceState> sources) {
    *
    * @param partitionCounts in cut order; the first is the configured one
    * @param rejectedCount the messages that its connectors could not deliver
-   * @param heldPartitions those whose connectors' watermarks wait for an operator, ascending
+   * @param heldPartitions those whose watermarks wait for an operator, ascending
    * @param awaitsResend whether the cluster was restored, and no operator has confirmed that the
    *     later labels were sent again. Only a watermark with a stream's range is accepted then
    * @param usesAliases whether any of its labels has named an alias
@@ -77,9 +77,14 @@ public record SourceStates(List<SourceState> sources) {
                         List.of(new PartitionCount(0, source.partitionCount())),
                         0,
                         List.of(),
-                        false,
+                        awaitsAnyResend(),
                         false));
     return new SourceStates(Stream.concat(sources.stream(), missing).toList());
+  }
+
+  /** Returns whether the cluster was restored, and a source has not been resumed since. */
+  public boolean awaitsAnyResend() {
+    return sources.stream().anyMatch(SourceState::awaitsResend);
   }
 
   public SourceState getSource(int sourceIndex) {

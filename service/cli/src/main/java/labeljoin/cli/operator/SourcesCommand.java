@@ -152,6 +152,13 @@ public final class SourcesCommand {
         description = "After a restore, also ends a hold for rejected messages.")
     private boolean acceptsRejected;
 
+    @Option(
+        names = "--rejected-count",
+        paramLabel = "N",
+        description =
+            "Fails unless the source has had N rejected messages, as `sources list` showed before you read them. Default: accepts any that were rejected since.")
+    private @Nullable Long rejectedCount;
+
     @Override
     protected void runCommand(OperatorClient client, PrintWriter output) {
       if (retiredTopic != null) {
@@ -161,7 +168,9 @@ public final class SourcesCommand {
         output.println("Source " + name + " does not wait for topic " + retiredTopic + ".");
         return;
       }
-      client.postJson(getPath(name, "resume?accept_rejected=" + acceptsRejected), Map.of());
+      String countParameter = rejectedCount == null ? "" : "&rejected_count=" + rejectedCount;
+      client.postJson(
+          getPath(name, "resume?accept_rejected=" + acceptsRejected + countParameter), Map.of());
       output.println("The watermarks of source " + name + " are accepted.");
     }
   }

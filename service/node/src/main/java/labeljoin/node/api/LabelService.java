@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.control.source.SourceProtocol.Outcome;
@@ -230,6 +231,12 @@ public final class LabelService {
 
   private CompletableFuture<Integer> encodeAndAppend(AliasBatch batch) {
     long watermark = clampWatermark(batch.watermark(), clock.getEventTime());
+    if (watermark != Times.NONE) {
+      checkResend(
+          SourceStates::awaitsAnyResend,
+          () ->
+              "Send the later aliases again, without a watermark, and run `labeljoin sources resume` for each source");
+    }
     CompletableFuture<?> appended = appendEntries(encodeAliases(batch.aliases()), 0, Times.NONE);
     if (watermark != Times.NONE) {
       SourceProtocol.AliasWatermark report = new SourceProtocol.AliasWatermark(watermark);
@@ -284,7 +291,11 @@ public final class LabelService {
     long now = clock.getEventTime();
     long watermark = clampWatermark(batch.watermark(), now);
     if (watermark != Times.NONE && batch.range() == null) {
-      checkLabelsWereResent(sourceIndex, batch.source());
+      checkResend(
+          states -> states.getSource(sourceIndex).awaitsResend(),
+          () ->
+              "Send the later labels of source %1$s again, without a watermark, and run `labeljoin sources resume %1$s`"
+                  .formatted(batch.source()));
     }
     byte[] entries = encodeLabels(batch, sourceIndex, now);
     int feedIndex = config.getFeedIndex(sourceIndex, batch.partition());
@@ -324,19 +335,21 @@ public final class LabelService {
     return state.callController(endpoint, request, REPORT_TIMEOUT_MILLIS, loop);
   }
 
-  /** After a restore, a watermark would pass the labels that only the lost cluster had. */
-  private void checkLabelsWereResent(int sourceIndex, String source) {
+  /**
+   * After a restore, a watermark would pass the labels or aliases that only the lost cluster had.
+   */
+  private void checkResend(Predicate<SourceStates> awaitsResend, Supplier<String> instruction) {
     if (restorePoint == null) {
       return;
     }
     if (state.get(StateKeys.SOURCES) == null) {
       throw ServiceException.unavailable(
           "watermark cannot be checked until this scorer knows the sources' states; retry on any scorer");
-    } else if (SourceStates.getCurrent(state, getConfig()).getSource(sourceIndex).awaitsResend()) {
+    } else if (awaitsResend.test(SourceStates.getCurrent(state, getConfig()))) {
       throw new ServiceException(
           ErrorCode.CONFLICT,
-          "watermark is refused, since the cluster was restored to cut %d. Send the later labels of source %s again, without a watermark, and run `labeljoin sources resume %s`"
-              .formatted(restorePoint.cut(), source, source));
+          "watermark is refused, since the cluster was restored to cut %d. %s"
+              .formatted(restorePoint.cut(), instruction.get()));
     }
   }
 

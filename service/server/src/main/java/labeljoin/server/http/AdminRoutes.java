@@ -135,7 +135,8 @@ final class AdminRoutes {
                     .resumeSource(
                         getSourceIndex(request),
                         request.getString("retire_topic"),
-                        request.getFlag("accept_rejected"))),
+                        request.getFlag("accept_rejected"),
+                        request.findNumber("rejected_count"))),
         createRoute("training/pause", request -> awaitPauseState(getModelAdmin(request).pause())),
         createRoute("training/resume", request -> awaitPauseState(resumeTraining(request))),
         createRoute(
