@@ -90,7 +90,7 @@ class DeadLetterTopicTest {
         rejected.add(new ConsumerRecord<>("labels", 0, offset, null, BODY), "malformed");
       }
       while (!rejected.confirm(() -> false)) {
-        Thread.yield();
+        Thread.onSpinWait();
       }
       return producer.history();
     }
