@@ -152,6 +152,27 @@ class GrpcApiTest {
   }
 
   @Test
+  void anUnknownFeatureRefusesOnlyTheRowsThatHaveIt() throws Exception {
+    for (int missingBits = 0; missingBits < 8; missingBits++) {
+      FeatureColumn.Builder column =
+          FeatureColumn.newBuilder()
+              .setName("lost")
+              .addAllFloat32Values(Collections.nCopies(3, 1f))
+              .setMissing(ByteString.copyFrom(new byte[] {(byte) missingBits}));
+      ScoreBatch reply = scoreBatch(createBatch("a", "b", "c").addFeatures(column).build());
+      if (missingBits == 0 || missingBits == 7) {
+        assertThat(reply.getBatchError().getMessage()).contains("unknown feature");
+        continue;
+      }
+      assertThat(reply.getModelVersionsList())
+          .containsExactly(
+              (missingBits & 1) - 1, (missingBits >> 1 & 1) - 1, (missingBits >> 2) - 1);
+      assertThat(reply.getRowErrors(0).getError().getMessage()).contains("unknown feature");
+    }
+    assertThat(scorer.log.records).hasSize(9);
+  }
+
+  @Test
   void refusesABatchWithMalformedColumns() throws Exception {
     FeatureColumn.Builder amounts =
         FeatureColumn.newBuilder().setName("amount").addFloat32Values(1);

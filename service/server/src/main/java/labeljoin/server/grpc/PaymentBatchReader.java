@@ -19,8 +19,10 @@ import static labeljoin.server.grpc.BatchTags.WAIT_ON_OVERLOAD;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import labeljoin.api.v1.FeatureColumn;
 import labeljoin.api.v1.PaymentBatch;
@@ -30,6 +32,7 @@ import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.SendIds;
+import labeljoin.core.record.Schema;
 import labeljoin.core.request.RequestRules;
 import labeljoin.scoring.FeatureIndex;
 
@@ -56,7 +59,11 @@ final class PaymentBatchReader {
     boolean hasOnlyValidFloats;
   }
 
+  /** A column whose name the schema lacks. It refuses the rows that have a value in it. */
+  private record UnknownFeature(BatchColumn column, ServiceException refusal) {}
+
   private final WireReader input = new WireReader();
+  private final List<UnknownFeature> unknownFeatures = new ArrayList<>();
   private final BatchColumn requestIds = new BatchColumn();
   private final BatchColumn merchantIds = new BatchColumn();
   private final BatchColumn eventTimes = new BatchColumn();
@@ -156,6 +163,7 @@ final class PaymentBatchReader {
     modelVersions.clear();
     imported.clear();
     seenIndexes.clear();
+    unknownFeatures.clear();
     featureCount = 0;
     input.selectRange(messageStart, messageEnd);
     while (input.hasField()) {
@@ -182,6 +190,11 @@ final class PaymentBatchReader {
 
   /** Fills an empty record, or refuses the row. Rows are read in ascending order. */
   void readRow(int row, PredictionRecord record) {
+    for (int index = 0; index < unknownFeatures.size(); index++) {
+      if (!unknownFeatures.get(index).column.isMissing(row, input)) {
+        throw unknownFeatures.get(index).refusal;
+      }
+    }
     record.requestIdLength = copyId("request_id", requestIds, row, record.requestId);
     record.merchantIdLength = copyId("merchant_id", merchantIds, row, record.merchantId);
     record.eventTime = eventTimes.getFixed64(row);
@@ -261,14 +274,30 @@ final class PaymentBatchReader {
     int start = input.position;
     int nameStart = 0;
     int nameLength = 0;
+    int missingStart = 0;
+    int missingLength = 0;
     while (input.hasField()) {
       int tag = input.readTag();
       if (tag == NAME) {
         nameStart = input.skipDelimited();
         nameLength = input.position - nameStart;
+      } else if (tag == MISSING) {
+        missingStart = input.skipDelimited();
+        missingLength = input.position - missingStart;
       } else {
         input.skipField(tag);
       }
+    }
+    if (!isAggregate
+        && missingLength > 0
+        && schema.findIndex(input.array, nameStart, nameLength) < 0) {
+      addUnknownFeature(
+          schema.refuseUnknown(
+              "features", new String(input.array, nameStart, nameLength, StandardCharsets.UTF_8)),
+          missingStart,
+          missingLength);
+      input.end = outerEnd;
+      return;
     }
     int index =
         isAggregate
@@ -282,6 +311,18 @@ final class PaymentBatchReader {
     input.position = start;
     readFeatureValues(addFeature(schema, index));
     input.end = outerEnd;
+  }
+
+  /** A retryable {@code refusal} applies to the whole batch, which another scorer may accept. */
+  private void addUnknownFeature(ServiceException refusal, int missingStart, int missingLength) {
+    if (refusal.getCode() != ErrorCode.INVALID_ARGUMENT
+        || unknownFeatures.size() == Schema.MAX_FEATURE_COUNT) {
+      throw refusal;
+    }
+    BatchColumn column = new BatchColumn();
+    column.missingStart = missingStart;
+    column.missingLength = missingLength;
+    unknownFeatures.add(new UnknownFeature(column, refusal));
   }
 
   private static int getAggregateIndex(FeatureIndex schema, String name) {
@@ -336,6 +377,9 @@ final class PaymentBatchReader {
   }
 
   private void checkColumns() {
+    for (int index = 0; index < unknownFeatures.size(); index++) {
+      checkSeparatesRows(unknownFeatures.get(index));
+    }
     checkValueCount("request_id", requestIds);
     requestIds.locateStrings("request_id", input);
     checkValueCount("merchant_id", merchantIds);
@@ -360,6 +404,16 @@ final class PaymentBatchReader {
         feature.column.clear();
       }
     }
+  }
+
+  /** Refuses the batch if all of its rows or none have a value of {@code feature}. */
+  private void checkSeparatesRows(UnknownFeature feature) {
+    for (int row = 1; row < getRowCount(); row++) {
+      if (feature.column.isMissing(row, input) != feature.column.isMissing(0, input)) {
+        return;
+      }
+    }
+    throw feature.refusal;
   }
 
   private void checkFeature(Feature feature) {
