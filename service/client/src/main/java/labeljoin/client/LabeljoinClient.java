@@ -410,12 +410,14 @@ public final class LabeljoinClient implements AutoCloseable {
    * StatusRuntimeException} if the stream fails; read the same cut again in that case.
    */
   public Iterator<ExampleBatch> readExamples(ExamplesRequest request) {
-    return calls.createBlockingStub().readExamples(request);
+    return calls.openStream(
+        stub -> stub.readExamples(request), ATTEMPT_TIMEOUT, CLUSTER_TIME_TIMEOUT);
   }
 
   /** Returns an iterator like that of {@link #readExamples}. */
   public Iterator<ExampleBatch> readExampleChanges(ExampleChangesRequest request) {
-    return calls.createBlockingStub().readExampleChanges(request);
+    return calls.openStream(
+        stub -> stub.readExampleChanges(request), ATTEMPT_TIMEOUT, CLUSTER_TIME_TIMEOUT);
   }
 
   /** Fails the calls that are pending, and releases the connections and threads. */

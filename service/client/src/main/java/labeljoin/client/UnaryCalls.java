@@ -1,5 +1,7 @@
 package labeljoin.client;
 
+import io.grpc.Channel;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -9,11 +11,16 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import labeljoin.api.v1.DiscoverRequest;
+import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.LabeljoinGrpc;
 import org.jspecify.annotations.Nullable;
 
@@ -102,12 +109,67 @@ final class UnaryCalls {
     return result;
   }
 
-  /** Opens a streamed read on the best scorer. It is not retried, since it may have begun. */
-  synchronized LabeljoinGrpc.LabeljoinBlockingStub createBlockingStub() {
+  /**
+   * Opens a streamed read on a scorer that answers a discovery within the timeouts. The stream has
+   * no deadline, and keepalive detects a paused scorer only on an established connection. It is not
+   * retried, since it may have begun.
+   */
+  synchronized <R> Iterator<R> openStream(
+      Function<LabeljoinGrpc.LabeljoinBlockingStub, Iterator<R>> method,
+      Duration attemptTimeout,
+      Duration timeout) {
     if (closed) {
       throw LabeljoinException.createClosed();
     }
-    return LabeljoinGrpc.newBlockingStub(getChannel(selectTarget()));
+    CompletableFuture<Iterator<R>> stream =
+        callWithRetries(UnaryCalls::probeChannel, attemptTimeout, timeout)
+            .thenApplyAsync(
+                channel -> method.apply(LabeljoinGrpc.newBlockingStub(channel)),
+                Context.current().fixedContextExecutor(Runnable::run));
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return awaitStream(stream).hasNext();
+      }
+
+      @Override
+      public R next() {
+        return awaitStream(stream).next();
+      }
+    };
+  }
+
+  private static void probeChannel(
+      LabeljoinGrpc.LabeljoinStub stub, StreamObserver<Channel> observer) {
+    stub.discover(
+        DiscoverRequest.getDefaultInstance(),
+        new StreamObserver<>() {
+          @Override
+          public void onNext(Discovery discovery) {
+            observer.onNext(stub.getChannel());
+          }
+
+          @Override
+          public void onError(Throwable cause) {
+            observer.onError(cause);
+          }
+
+          @Override
+          public void onCompleted() {}
+        });
+  }
+
+  /** Throws a failure of the discovery as the stream would have. */
+  private static <R> Iterator<R> awaitStream(CompletableFuture<Iterator<R>> stream) {
+    try {
+      return stream.join();
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof LabeljoinException failure)) {
+        throw e;
+      }
+      Status status = failure.isRetryable() ? Status.UNAVAILABLE : failure.getCode().toStatus();
+      throw status.withDescription(failure.getMessage()).withCause(e).asRuntimeException();
+    }
   }
 
   private synchronized void removeOpenCall(CompletableFuture<?> call) {
