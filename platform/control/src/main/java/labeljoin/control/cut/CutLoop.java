@@ -18,6 +18,7 @@ import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.LogCollector;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.PipelineConfig;
@@ -238,7 +239,10 @@ public final class CutLoop {
               0,
               progress,
               expiryPlanner.planExpiry(previous, time, coveredTime, !proposal.segments().isEmpty()),
-              config.version());
+              config.version(),
+              term.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1
+                  ? term.getProtocolVersion()
+                  : 0);
       commit =
           store.commitCut(summary, proposal, clamp).thenRun(() -> finishCut(summary, dueFlushes));
     } else if (hasWrites) {

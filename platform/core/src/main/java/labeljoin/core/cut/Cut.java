@@ -33,6 +33,9 @@ public record Cut(CutSummary summary, List<Segment> segments, long previousHash)
     if (summary.configVersion() != 0) {
       stream.putInt(summary.configVersion());
     }
+    if (summary.protocolVersion() != 0) {
+      stream.putInt(summary.protocolVersion());
+    }
     for (Segment segment : segments) {
       stream
           .putString(segment.streamId())

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param sourceProgress absent in the cuts of releases up to 0.3.1
  * @param expiry null in cut 0 and in the cuts of releases up to 0.3.1
  * @param configVersion the {@link PipelineConfig#version} by which it was planned, and is joined
+ * @param protocolVersion the version whose rules the join follows in it; 0 before {@code
+ *     ProtocolVersions.RELEASE_0_4_1}
  */
 public record CutSummary(
     long number,
@@ -29,9 +31,34 @@ public record CutSummary(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long expiryLag,
     SourceProgress sourceProgress,
     @Nullable Expiry expiry,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int configVersion) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int configVersion,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int protocolVersion) {
   public CutSummary {
     sourceProgress = Objects.requireNonNullElse(sourceProgress, SourceProgress.NONE);
+  }
+
+  /** Creates a summary without a protocol version. */
+  public CutSummary(
+      long number,
+      long time,
+      long[] frontiers,
+      double[] completeness,
+      long[] watermarks,
+      long expiryLag,
+      SourceProgress sourceProgress,
+      @Nullable Expiry expiry,
+      int configVersion) {
+    this(
+        number,
+        time,
+        frontiers,
+        completeness,
+        watermarks,
+        expiryLag,
+        sourceProgress,
+        expiry,
+        configVersion,
+        0);
   }
 
   /** Creates a summary of configuration version 0. */
@@ -82,7 +109,8 @@ public record CutSummary(
         expiryLag,
         sourceProgress,
         newExpiry,
-        configVersion);
+        configVersion,
+        protocolVersion);
   }
 
   /**
@@ -100,7 +128,8 @@ public record CutSummary(
         expiryLag,
         sourceProgress,
         expiry,
-        configVersion);
+        configVersion,
+        protocolVersion);
   }
 
   /** Returns {@link Expiry#time}, or {@link Times#NONE}. */

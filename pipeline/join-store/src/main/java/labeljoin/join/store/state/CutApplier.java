@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteReader;
@@ -17,6 +18,7 @@ import labeljoin.core.record.Alias;
 import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LogEntries;
+import labeljoin.core.request.RequestRules;
 import labeljoin.join.store.CorruptFileException;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.ReadPendingException;
@@ -52,6 +54,9 @@ public final class CutApplier {
 
   private final long maxAttemptDelay;
 
+  /** How long a record may be scored before its event time; unlimited before release 0.4.1. */
+  private final long maxRecordLead;
+
   /** How long a label event may precede its prediction; unlimited before release 0.4. */
   private final long maxLabelLead;
 
@@ -79,6 +84,10 @@ public final class CutApplier {
         Math.max(
             state.options.config().dedupeWindowMillis(),
             (long) (MIN_ATTEMPT_DELAY_WALL_MILLIS * state.options.config().clockSpeed()));
+    maxRecordLead =
+        summary.protocolVersion() < ProtocolVersions.RELEASE_0_4_1
+            ? DeadlineTable.TIME_LIMIT
+            : (long) (RequestRules.MAX_LEAD_WALL_MILLIS * state.options.config().clockSpeed());
     maxLabelLead =
         summary.expiry() == null
             ? DeadlineTable.TIME_LIMIT
@@ -342,11 +351,15 @@ public final class CutApplier {
         && !state.movableLabels.findFiltered(idHash, eventTime, eventTime).isEmpty();
   }
 
-  /** Returns the time of the cut that holds the row's first record, which was scored before it. */
+  /**
+   * Returns the time of the cut that holds the row's first record, which was scored before it. A
+   * held clock dates that cut too early, which the row's event time may prove.
+   */
   private long getArrivalTime(Row row) {
+    long minTime = Math.max(expiryTime, row.eventTime() - maxRecordLead);
     return row.arrivalCut() < state.cuts.getFirstCut()
-        ? expiryTime
-        : Math.max(expiryTime, state.cuts.getClockTime(row.arrivalCut()));
+        ? minTime
+        : Math.max(minTime, state.cuts.getClockTime(row.arrivalCut()));
   }
 
   private boolean hasRecord(Row row, byte[] record) {

@@ -1,0 +1,77 @@
+package labeljoin.join.store;
+
+import static labeljoin.join.store.StoreFixture.DAY;
+import static labeljoin.join.store.StoreFixture.HOUR;
+import static labeljoin.join.store.StoreFixture.ORIGIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.Expiry;
+import labeljoin.core.cut.SourceProgress;
+import labeljoin.core.format.ByteWriter;
+import labeljoin.core.record.LogEntries;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.join.store.partition.PartitionStore;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One minute of wall time is 6 days here, so an attempt is late after 60 days. */
+class HeldClockAttemptTest {
+  private final StoreFixture fixture = new StoreFixture();
+
+  /** The first record's cut has the time {@code ORIGIN}, and the days count from there. */
+  @ParameterizedTest
+  @CsvSource({
+    "6, 70, 70, true",
+    "6, 70, 124, true",
+    "6, 70, 125, false",
+    "6, 6, 60, true",
+    "6, 6, 61, false",
+    "0, 70, 70, false"
+  })
+  void anAttemptIsLateOnlyAfterTheEarliestTimeThatItsFirstRecordAllows(
+      int protocolVersion, int eventDay, int attemptDay, boolean isCarried) {
+    long eventTime = ORIGIN + eventDay * DAY;
+    PredictionRecord first = fixture.createRecord("pay", eventTime, 0, 1);
+    PredictionRecord attempt = fixture.createRecord("pay", eventTime, 1, 2);
+    fixture.applyCut(List.of(first));
+
+    long time = ORIGIN + attemptDay * DAY;
+    long[] frontiers = new long[fixture.frontiers.length];
+    Arrays.fill(frontiers, Times.NONE);
+    frontiers[0] = eventTime;
+    PartitionStore store = fixture.stores.getFirst();
+    store.beginCut(
+        new CutSummary(
+            ++fixture.cut,
+            time + HOUR,
+            frontiers,
+            new double[frontiers.length],
+            new long[0],
+            0,
+            SourceProgress.NONE,
+            Expiry.NONE,
+            0,
+            protocolVersion),
+        fixture.schema);
+    byte[] entry = encodeAttempt(attempt, time);
+    store.applyEntries(entry, 0, entry.length);
+    fixture.endCut();
+
+    assertThat(fixture.readExamples(0).getFirst().record())
+        .isEqualTo((isCarried ? attempt : first).encode());
+  }
+
+  private static byte[] encodeAttempt(PredictionRecord record, long scoredTime) {
+    ByteWriter writer = new ByteWriter(128);
+    writer.writeInt(record.encode().length + Long.BYTES);
+    writer.writeByte(LogEntries.ATTEMPT);
+    writer.writeLong(StoreFixture.HASHER.hash("pay"));
+    record.encode(writer);
+    writer.writeLong(scoredTime);
+    return writer.toByteArray();
+  }
+}
