@@ -51,7 +51,7 @@ class UnaryCallsTest {
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStreamAvoidsAScorerThatDoesNotAnswer() throws Exception {
-    InetAddress loopback = InetAddress.getByName("127.0.0.1");
+    InetAddress loopback = InetAddress.getLoopbackAddress();
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
             .addService(new OneBatchService())
