@@ -73,9 +73,7 @@ final class DataLossHandler {
     Set<String> lostKeys = new TreeSet<>();
     return CompletableFuture.allOf(
             ledger.getPartitions().stream()
-                .map(partition -> partition.record)
-                .filter(record -> record.checkpoint().coldByteCount() > 0)
-                .map(PartitionRecord::ownerId)
+                .map(partition -> partition.record.ownerId())
                 .distinct()
                 .filter(joiners::isResponsive)
                 .map(

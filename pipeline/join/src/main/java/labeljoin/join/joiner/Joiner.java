@@ -210,9 +210,14 @@ public final class Joiner {
           for (JoinerProtocol.Assignment assignment : instructions.assignments()) {
             CheckpointCatalog catalog =
                 Objects.requireNonNull(copies.get(assignment.checkpoint())).catalog;
-            if (isOwned(assignment) && catalog != null) {
+            if (isOwned(assignment)) {
               Set<ColdFileId> namedIds =
-                  catalog.listColdFiles().stream().map(ColdFile::id).collect(Collectors.toSet());
+                  catalog == null
+                      ? Set.of()
+                      : catalog.listColdFiles().stream()
+                          .map(ColdFile::id)
+                          .collect(Collectors.toSet());
+              discardLostUploads(assignment, keys, namedIds);
               keysByStartSlot.put(
                   assignment.range().startSlot(),
                   keys.stream()
@@ -223,6 +228,25 @@ public final class Joiner {
           return new ColdStorageProtocol.LostObjects(keysByStartSlot);
         },
         loop);
+  }
+
+  /**
+   * Retires a store that has uploaded one of {@code absentKeys} since its committed checkpoint.
+   * That checkpoint still has those rows on disk, and the next check opens it.
+   */
+  private void discardLostUploads(
+      JoinerProtocol.Assignment assignment, List<String> absentKeys, Set<ColdFileId> namedIds) {
+    PartitionRunner runner = partitions.findRunner(assignment.range());
+    if (runner != null
+        && absentKeys.stream()
+            .map(ColdFileId::parseKey)
+            .anyMatch(
+                id ->
+                    id != null
+                        && id.range().equals(assignment.range())
+                        && !namedIds.contains(id))) {
+      partitions.retirePartition(runner);
+    }
   }
 
   private void handleCopyStatusChange() {

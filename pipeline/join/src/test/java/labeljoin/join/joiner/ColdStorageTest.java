@@ -381,6 +381,30 @@ class ColdStorageTest {
   }
 
   @Test
+  void declaringDataLostRecoversAnObjectThatNoCheckpointNames() {
+    startCluster(ConfigParser.parse(TestClusters.CONFIG_YAML), 10_000);
+    updateSettings(JoinFixture.COLD_URL, 1000);
+    cluster.log.predictionsPerSegment = 100;
+    simulator.waitUntil(
+        "an upload exists",
+        () -> bucket.getObjects().keySet().stream().anyMatch(path -> !path.endsWith("probe")),
+        30_000);
+    simulator.runForMillis(100);
+    cluster.removedObjects.addAll(bucket.getObjects().keySet());
+    cluster.removedObjects.removeAll(cluster.listNamedObjects());
+    cluster.removedObjects.removeIf(path -> path.endsWith("probe"));
+    cluster.removedObjects.forEach(path -> bucket.replaceObject(path, null));
+    simulator.runForMillis(1000);
+    cluster.log.predictionsPerSegment = 0;
+    simulator.runForMillis(25_000);
+    assertThat(listReasons()).anyMatch(reason -> reason.contains("the join waits"));
+
+    List<String> losses = simulator.await(cluster.control.declareDataLost(), 5000);
+    cluster.waitUntilJoined(30_000);
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
   void declaringDataLostGivesUpAnObjectInBothHalvesOfASplit() {
     String upperOwnerId = removeObjectOfSplitPartition();
     // Its new process does not know of the loss.
