@@ -31,8 +31,8 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.record.Decisions;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
-import labeljoin.core.record.SendIds;
 import labeljoin.core.record.Schema;
+import labeljoin.core.record.SendIds;
 import labeljoin.core.request.RequestRules;
 import labeljoin.scoring.FeatureIndex;
 
