@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Policies and retirements take effect by event time, so that no retry gets another answer. */
 class PolicyScenarioTest {
@@ -184,6 +185,30 @@ class PolicyScenarioTest {
 
     assertThat(getAmountFeature())
         .isEqualTo(simulator.getCluster().config().initialSchema().features().getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "record-2: a policy's effective time is fixed without any scorer's confirmation",
+      withExceptions = AssertionError.class)
+  void retriesKeepTheirDecisionsIfTwoScorersMissAChange() {
+    cluster.callUntilAvailable(scorer -> createModelAdmin(scorer).pause());
+    simulator.runForMillis(3000);
+    List<String> separatedIds = cluster.getScorerIds().subList(1, 3);
+    scenario.partitionNodes(separatedIds);
+    simulator.runForMillis(5000);
+    cluster.call(
+        cluster.getScorerIds().getFirst(),
+        20_000,
+        scorer -> scorer.admin().setPolicy(EXPLORE_HALF).thenApply(_ -> true));
+    simulator.runForMillis(8000);
+    PredictionRecord payment = createPayment(900);
+    ScoreResult first = scorePayment(payment, 1);
+
+    simulator.getNetwork().heal();
+    simulator.runForMillis(5000);
+
+    assertThat(scorePayment(payment, 1)).isEqualTo(first);
   }
 
   private void setPolicyWithRate() {

@@ -7,6 +7,7 @@ import labeljoin.core.config.Role;
 import labeljoin.node.api.StatusService;
 import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts, reboots and snapshots in zone b of nine nodes while zone a is away, under traffic. */
 class RebootScenarioTest {
@@ -65,6 +66,24 @@ class RebootScenarioTest {
     cluster.start(away.getId());
 
     scenario.assertAuditPasses();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "replica-7: a held clock restarts from a time that is saved only every 30 s",
+      withExceptions = AssertionError.class)
+  void theStatusTimeDoesNotGoBackAfterEveryMachineHasRebooted() {
+    scenario.clients.stop();
+    scenario.simulator.runForMillis(20_000);
+    long timeBeforeOutage = cluster.readStatus().now();
+    scenario.simulator.getMachines().forEach(SimulatedMachine::losePower);
+    scenario.simulator.runForMillis(65_000);
+
+    startMachines(listZone("b"));
+    startMachines(listZone("c"));
+    scenario.simulator.runForMillis(5000);
+
+    assertThat(cluster.readStatus().now()).isGreaterThanOrEqualTo(timeBeforeOutage);
   }
 
   private List<SimulatedMachine> listZone(String zone) {

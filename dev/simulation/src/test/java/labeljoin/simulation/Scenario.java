@@ -80,6 +80,16 @@ final class Scenario {
         .toList();
   }
 
+  /** Blocks both directions between {@code nodeIds} and all other nodes. */
+  void partitionNodes(List<String> nodeIds) {
+    for (SimulatedMachine other : listMachines(node -> !nodeIds.contains(node.id()))) {
+      for (String nodeId : nodeIds) {
+        simulator.getNetwork().block(nodeId, other.getId());
+        simulator.getNetwork().block(other.getId(), nodeId);
+      }
+    }
+  }
+
   /** Runs the cluster for {@code durationMillis}. */
   Gaps measureGaps(long durationMillis) {
     ProgressMonitor monitor = new ProgressMonitor(cluster);

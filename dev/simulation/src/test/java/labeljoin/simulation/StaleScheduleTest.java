@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
@@ -17,6 +18,7 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a scorer answers about versions while it reaches no controller. */
 class StaleScheduleTest {
@@ -158,6 +160,37 @@ class StaleScheduleTest {
         cluster.call(scorerId, 5000, scorer -> scorer.services().models().loadVersion(number)),
         ErrorCode.NOT_FOUND);
     assertFails(readArtifact(number), ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "record-3: an overdue version is published although only one zone has it",
+      withExceptions = AssertionError.class)
+  void anOldRequestGetsNoStaleVersionIfTwoZonesMissAnAnnouncement() {
+    Supplier<String> getLastVersionKey =
+        () -> simulator.getMetadata().getEntries().lowerKey("training.versions/");
+    simulator.runForMillis(100);
+    String lastKey = getLastVersionKey.get();
+    simulator.waitUntil(
+        "a version is committed",
+        () -> !getLastVersionKey.get().equals(lastKey),
+        Scenario.TIMEOUT_MILLIS);
+    List<String> separatedIds =
+        Stream.concat(listScorers("b").stream(), listScorers("c").stream())
+            .map(SimulatedMachine::getId)
+            .toList();
+    scenario.partitionNodes(separatedIds);
+    simulator.runForMillis(5000);
+    ScoreRequest payment = createPayment();
+    simulator.runForMillis(HORIZON_MILLIS + 10);
+    var first = awaitReply(cluster.score(separatedIds.getFirst(), payment, 5000));
+
+    simulator.getNetwork().heal();
+    simulator.runForMillis(5000);
+
+    ScoreReply retry = awaitReply(cluster.score(scorerId, payment, 5000)).resultNow();
+    // A 503 is correct too.
+    assertThat(first.exceptionally(_ -> retry)).isCompletedWithValue(retry);
   }
 
   private List<SimulatedMachine> listScorers(String zone) {

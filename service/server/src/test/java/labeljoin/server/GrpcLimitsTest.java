@@ -7,8 +7,10 @@ import com.google.protobuf.UnknownFieldSet;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -40,6 +42,7 @@ import labeljoin.server.security.Authorizer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node-wide limits on gRPC messages that arrive slowly, and on connections. */
 @Timeout(60)
@@ -100,6 +103,39 @@ class GrpcLimitsTest {
 
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     FakeScorer.waitUntil("connections are served again", this::isConnectionServed);
+  }
+
+  @Test
+  void acceptsSmallMetadata() {
+    assertThat(scoreWithMetadata(4000)).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "outside-10: a header block over Netty's default limit ends the connection",
+      withExceptions = AssertionError.class)
+  void largeMetadataEndsAtMostItsOwnCall() {
+    assertThat(scoreWithMetadata(12_000)).isIn(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
+  }
+
+  private Status.Code scoreWithMetadata(int valueBytes) {
+    startScorer(Duration.ofSeconds(30));
+    Metadata metadata = new Metadata();
+    metadata.put(
+        Metadata.Key.of("x-trace", Metadata.ASCII_STRING_MARSHALLER), "x".repeat(valueBytes));
+    try {
+      LabeljoinGrpc.newBlockingStub(channel)
+          .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(metadata))
+          .score(
+              Payment.newBuilder()
+                  .setRequestId("a")
+                  .setMerchantId("m")
+                  .setEventTimeMs(System.currentTimeMillis())
+                  .build());
+      return Status.Code.OK;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode();
+    }
   }
 
   private void startScorer(Duration requestTimeout) {

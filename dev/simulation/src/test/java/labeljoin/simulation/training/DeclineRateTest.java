@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.ConfigParser;
@@ -15,6 +17,8 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule.VersionThreshold;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +73,114 @@ class DeclineRateTest {
     assertThat(measureRateAfterDrift(fixture, policy)).isBetween(0.9 * RATE, 1.1 * RATE);
   }
 
+  @Test
+  void theLearnersVersionsFollowADrift() {
+    assertThat(measureRateOfLearner("[1h, 12h]", 1)).isBetween(0.8 * RATE, 1.2 * RATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "skew-4: a round's threshold fits the sample, which ends at the newest frontier",
+      withExceptions = AssertionError.class)
+  void theLearnersVersionsFollowADriftWhileTheNewestFrontierLags() {
+    assertThat(measureRateOfLearner("[3d]", 4)).isBetween(0.8 * RATE, 1.2 * RATE);
+  }
+
+  @Test
+  void aFirstImportGetsAThresholdAfterARound() {
+    assertThat(findFirstThreshold("1h")).isLessThan(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "workflow-6: a threshold needs the trainer's sample, which is empty until a round",
+      withExceptions = AssertionError.class)
+  void aFirstImportGetsAThresholdBeforeTheNextRound() {
+    assertThat(findFirstThreshold("1d")).isLessThan(1);
+  }
+
+  @Test
+  void anImportedModelOfAnEstablishedFeatureKeepsTheRate() {
+    assertThat(measureRateAfterImport(List.of("amount"))).isBetween(0.7 * RATE, 1.3 * RATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "skew-6: the threshold fits earlier records, which lack the new feature",
+      withExceptions = AssertionError.class)
+  void anImportedModelOfANewFeatureKeepsTheRate() {
+    assertThat(measureRateAfterImport(List.of("amount", "risk"))).isBetween(0.7 * RATE, 1.3 * RATE);
+  }
+
+  private static double measureRateOfLearner(String windows, int warmUpDayCount) {
+    String configYaml =
+        SteadyTraffic.CONFIG_YAML
+            .replace("[1h, 12h]", windows)
+            .replace("speed: 3600", "speed: 14400")
+            .replace("interval: 1h", "interval: 6h");
+    long dayWallMillis = DAY_WALL_MILLIS / 4;
+    var fixture = new TrainingFixture(1, 3, configYaml);
+    fixture.simulator.runForMillis(warmUpDayCount * dayWallMillis);
+    return measureRateAfterDrift(fixture, setDeclineRate(fixture), dayWallMillis);
+  }
+
+  /** Returns the threshold of a model that is imported when 700 payments have an example. */
+  private static float findFirstThreshold(String trainingInterval) {
+    var fixture =
+        new TrainingFixture(
+            1,
+            3,
+            SteadyTraffic.CONFIG_YAML
+                .replace("interval: 1h", "interval: " + trainingInterval)
+                .replace("retention: 20d", "retention: 200d"));
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 3);
+    fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
+    return setDeclineRate(fixture).threshold();
+  }
+
+  /** Starts to send {@code risk}, and returns the decline rate of a model of {@code features}. */
+  private static double measureRateAfterImport(List<String> features) {
+    String configYaml =
+        SteadyTraffic.CONFIG_YAML.replace("float32}", "float32}, {name: risk, type: float32}");
+    var fixture = new TrainingFixture(1, 3, configYaml);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
+    Policy policy = setDeclineRate(fixture);
+    fixture.traffic.stopPayments();
+    SplittableRandom random = new SplittableRandom(1);
+    scorePaymentsWithRisk(fixture, random, "before");
+    Manifest imported =
+        fixture.runAdminCommand(admin -> admin.importModel(createStepModel(features, configYaml)));
+    fixture.simulator.waitUntil(
+        "the import is effective",
+        () -> fixture.simulator.getEventTime() > imported.effectiveFrom(),
+        TrainingFixture.TIMEOUT_MILLIS);
+
+    List<ScoreReply> replies = scorePaymentsWithRisk(fixture, random, "after");
+    long declinedCount =
+        replies.stream()
+            .filter(reply -> reply.score() >= readThreshold(fixture, reply.modelVersion(), policy))
+            .count();
+    return declinedCount * (1.0 - policy.exploreShare()) / replies.size();
+  }
+
+  private static List<ScoreReply> scorePaymentsWithRisk(
+      TrainingFixture fixture, SplittableRandom random, String idPrefix) {
+    List<ScoreReply> replies = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      var request =
+          new ScoreRequest(
+              idPrefix + index,
+              fixture.simulator.getEventTime(),
+              "m0",
+              Map.of(
+                  "amount", (float) random.nextGaussian(),
+                  "risk", (float) random.nextGaussian(2, 1)),
+              0);
+      replies.add(fixture.simulator.await(fixture.cluster.score("n1", request, 5000), 5000));
+    }
+    return replies;
+  }
+
   /** No frontier advances afterwards, so the trainer sees no later payment. */
   private static TrainingFixture startWithStoppedFeeds() {
     TrainingFixture fixture = new TrainingFixture(1, 3);
@@ -86,12 +198,17 @@ class DeclineRateTest {
     return policy;
   }
 
-  /** Raises the scores, and returns the decline rate of a later day. */
   private static double measureRateAfterDrift(TrainingFixture fixture, Policy policy) {
+    return measureRateAfterDrift(fixture, policy, DAY_WALL_MILLIS);
+  }
+
+  /** Raises the scores, and returns the decline rate of a later day. */
+  private static double measureRateAfterDrift(
+      TrainingFixture fixture, Policy policy, long dayWallMillis) {
     fixture.traffic.setFraudRate(0.4);
-    fixture.simulator.runForMillis(DAY_WALL_MILLIS * 5 / 4);
+    fixture.simulator.runForMillis(dayWallMillis * 5 / 4);
     int startIndex = fixture.traffic.getScored().size();
-    fixture.simulator.runForMillis(DAY_WALL_MILLIS);
+    fixture.simulator.runForMillis(dayWallMillis);
 
     List<SteadyTraffic.Scored> scored = List.copyOf(fixture.traffic.getScored());
     List<SteadyTraffic.Scored> lastDay = scored.subList(startIndex, scored.size());
@@ -115,8 +232,12 @@ class DeclineRateTest {
     return own == null ? policy.threshold() : own.score();
   }
 
-  /** Its score rises with the amount in 200 steps, so that few payments are tied. */
   private static ImportedModel createStepModel() {
+    return createStepModel(List.of("amount"), SteadyTraffic.CONFIG_YAML);
+  }
+
+  /** Its score rises with {@code features} in 200 steps, so that few payments are tied. */
+  private static ImportedModel createStepModel(List<String> features, String configYaml) {
     String trees =
         IntStream.range(0, 200)
             .mapToObj(
@@ -124,18 +245,22 @@ class DeclineRateTest {
                     """
         Tree=%d
         num_leaves=2
-        split_feature=0
+        split_feature=%d
         decision_type=2
         threshold=%s
         left_child=-1
         right_child=-2
         leaf_value=-0.02 0
         """
-                        .formatted(index, index / 40.0 - 1))
+                        .formatted(index, index % features.size(), index / 40.0 - 1))
             .collect(Collectors.joining());
     return ImportedModel.compileFile(
-        ("tree\nobjective=binary sigmoid:1\nfeature_names=amount\n" + trees + "end of trees\n")
+        ("tree\nobjective=binary sigmoid:1\nfeature_names="
+                + String.join(" ", features)
+                + "\n"
+                + trees
+                + "end of trees\n")
             .getBytes(StandardCharsets.UTF_8),
-        ConfigParser.parse(SteadyTraffic.CONFIG_YAML).initialSchema());
+        ConfigParser.parse(configYaml).initialSchema());
   }
 }

@@ -20,6 +20,7 @@ import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.TestExamples;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
@@ -148,6 +149,76 @@ class ErasureTest {
 
     Preconditions.checkState(fixture.listFilesContaining(MARKER).isEmpty(), "the card is erased");
     assertThat(fixture.listFilesContaining(requestId)).isEmpty();
+  }
+
+  @Test
+  void anErasedCardLeavesTheCheckpointsOfHourlyTraining() {
+    assertThat(listFilesAtErasureDeadline("1h")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "access-4: a base checkpoint is overdue only a whole training.interval later",
+      withExceptions = AssertionError.class)
+  void anErasedCardLeavesTheCheckpointsOfInfrequentTraining() {
+    assertThat(listFilesAtErasureDeadline("4d")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "access-5: erasures run one at a time, and each retries without a limit",
+      withExceptions = AssertionError.class)
+  void anErasureThatWaitsForALostObjectBlocksNoLaterOne() {
+    fixture =
+        new TrainingFixture(
+            3, 3, CONFIG_YAML + "cold_storage: {url: 's3://bucket', hot_period: 5h}");
+    score("cold", fixture.simulator.getEventTime(), MARKER, 0);
+    fixture.traffic.stopPayments();
+    fixture.simulator.runForMillis(2 * DAY / SPEED);
+    Preconditions.checkState(isInBucket(MARKER), "the card is not in cold storage");
+    SimulatedBucket bucket = fixture.simulator.getBucket();
+    for (var object : Map.copyOf(bucket.getObjects()).entrySet()) {
+      if (new String(object.getValue(), StandardCharsets.ISO_8859_1).contains(MARKER)) {
+        bucket.replaceObject(object.getKey(), null);
+      }
+    }
+    // The restart empties the block caches.
+    fixture.getNodeIds(Role.JOINER).forEach(fixture.cluster::start);
+    fixture.simulator.runForMillis(10_000);
+    score("local", fixture.simulator.getEventTime(), "CardOfAnother/Xw", 0);
+    ErasureProtocol.Status first = waitForJob(startErasure());
+    Preconditions.checkState(first.state() == ErasureProtocol.State.RUNNING, "job is %s", first);
+
+    ErasureProtocol.Status second =
+        callController(
+            ErasureProtocol.START, new ErasureProtocol.Selection(null, List.of("local")));
+
+    assertThat(waitForJob(second).state()).isEqualTo(ErasureProtocol.State.DONE);
+  }
+
+  /** Erases a card that the trainer has sampled, and returns the files that still contain it. */
+  private List<String> listFilesAtErasureDeadline(String trainingInterval) {
+    fixture =
+        new TrainingFixture(
+            3, 3, CONFIG_YAML.replace("interval: 1h", "interval: " + trainingInterval));
+    long eventTime = fixture.simulator.getEventTime();
+    score("pay", eventTime, MARKER, 0);
+    var label = new Label("pay", eventTime, Label.Value.FRAUD, 0);
+    fixture.simulator.await(
+        fixture.cluster.sendLabels(
+            "n1", new LabelBatch("customer", 1, List.of(label), null), TIMEOUT_MILLIS),
+        TIMEOUT_MILLIS);
+    fixture.traffic.stopPayments();
+    for (int dayCount = 0;
+        fixture.listFilesContaining(MARKER).stream().noneMatch(path -> path.contains("archive"));
+        dayCount++) {
+      Preconditions.checkState(dayCount < 5, "no checkpoint contains the card");
+      fixture.simulator.runForMillis(DAY / SPEED);
+    }
+    ErasureProtocol.Status status = waitForJob(startErasure());
+    Preconditions.checkState(status.state() == ErasureProtocol.State.DONE, "job is %s", status);
+    fixture.simulator.runForMillis(RETENTION / 8 / SPEED);
+    return fixture.listFilesContaining(MARKER);
   }
 
   /** Starts to erase the card {@link #MARKER}. */

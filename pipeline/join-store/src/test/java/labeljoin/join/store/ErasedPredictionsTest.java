@@ -32,6 +32,7 @@ import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures among random splits and restarts, with and without a bucket. */
 class ErasedPredictionsTest {
@@ -175,6 +176,31 @@ class ErasedPredictionsTest {
     assertThat(fixture.readAll(store -> store.readHeldLabels(fixture.cut)))
         .extracting(LabelEvent::requestId)
         .containsExactly("id1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "record-6: an erased row is subtracted also from the cuts before its erasure",
+      withExceptions = AssertionError.class)
+  void theCountOfEmittedExamplesDoesNotDependOnTheTimeOfARound() {
+    fixture.advanceTime(fixture.time + HOUR);
+    fixture.applyCut(
+        List.of(
+            fixture.createRecord("erased", fixture.time, 0, 1),
+            fixture.createRecord("kept", fixture.time, 0, 1)));
+    fixture.advanceTime(fixture.time + 2 * HOUR);
+    long emissionCut = fixture.cut;
+    fixture.applyCut(List.of(new StoreFixture.Erasure("erased")));
+    long countOfTwoRounds = countExamples(0, emissionCut) + countExamples(emissionCut, fixture.cut);
+
+    assertThat(countExamples(0, fixture.cut)).isEqualTo(countOfTwoRounds);
+  }
+
+  private long countExamples(long afterCut, long cut) {
+    return fixture
+        .readAll(store -> store.readActivity(afterCut, cut))
+        .getFirst()
+        .exampleCounts()[0];
   }
 
   private List<TrainingChange> readTrainingChanges(long afterCut, long cut) {

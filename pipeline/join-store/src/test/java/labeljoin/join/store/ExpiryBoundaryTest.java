@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records, labels, examples and cuts that depend on something that has expired. */
 class ExpiryBoundaryTest {
@@ -462,6 +463,21 @@ class ExpiryBoundaryTest {
     }
     assertThatThrownBy(() -> fixture.readAll(store -> store.readActivity(0, 1)))
         .hasMessageContaining("expired");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "record-5: the join remembers only the expired uses of an id that had a label",
+      withExceptions = AssertionError.class)
+  void theFirstLabelOfAnExpiredPredictionLabelsNoUseOfTheNextDays() {
+    fixture.applyCut(List.of(createPayment(ORIGIN)));
+    advanceAndExpire(ORIGIN + RETENTION + 2 * DAY);
+    long nextUseTime = ORIGIN + 8 * DAY;
+
+    fixture.applyCut(
+        List.of(createPayment(nextUseTime), createFraud("pay", nextUseTime - DAY - DAY / 4)));
+
+    assertThat(listLabels()).containsExactly(0);
   }
 
   private void passDaysWithoutWatermarks(int dayCount) {

@@ -2,7 +2,9 @@ package labeljoin.log.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.limits.LogLimits;
@@ -14,6 +16,7 @@ import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The clock is so fast that a file is replaced for its age every 500 ms. */
 class WalDirectoryTest {
@@ -51,6 +54,42 @@ class WalDirectoryTest {
   @Test
   void filesThatAreFilledQuicklyGrow() {
     assertThat(runLog(2000)).endsWith(limits.maxFileBytes());
+  }
+
+  @Test
+  void anIdleLogKeepsNoTruncatedRecordsOfAFileThatWasNotFilled() {
+    assertThat(listFilesWithTruncatedRecords(limits.minFileBytes() / 2)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "replica-3, replica-8: a recycled file that is preallocated has no age limit",
+      withExceptions = AssertionError.class)
+  void anIdleLogKeepsNoTruncatedRecordsOfAFilledFile() {
+    assertThat(listFilesWithTruncatedRecords(limits.minFileBytes() * 3 / 2)).isEmpty();
+  }
+
+  /** Appends {@code byteCount} bytes that no index references, and idles for the retention. */
+  private List<String> listFilesWithTruncatedRecords(long byteCount) {
+    String marker = "CardFingerprint/";
+    byte[] records =
+        marker
+            .repeat((int) limits.minFileBytes() / 8 / marker.length())
+            .getBytes(StandardCharsets.ISO_8859_1);
+    Chunk chunk = new Chunk(STREAM_ID, 0, 0, true, records);
+    loop.execute(log::start);
+    loop.repeatMillis(LogLimits.TICK_MILLIS, log::runPeriodicTasks);
+    for (long appendedBytes = 0; appendedBytes < byteCount; appendedBytes += records.length) {
+      loop.execute(() -> log.append(List.of(chunk), true));
+      simulator.runForMillis(2);
+    }
+    simulator.runForMillis(200);
+    loop.repeatMillis(LogLimits.TICK_MILLIS, () -> directory.releaseUnreferencedFiles(false));
+    simulator.runForMillis(20_000);
+    return simulator.getMachine("n1").getDisk().takeSnapshot().entrySet().stream()
+        .filter(file -> new String(file.getValue(), StandardCharsets.ISO_8859_1).contains(marker))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Appends {@code chunkBytes} every 10 ms, and returns the sizes of the files. */

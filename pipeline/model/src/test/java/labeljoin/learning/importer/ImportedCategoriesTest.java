@@ -1,6 +1,7 @@
 package labeljoin.learning.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportedCategoriesTest {
   @ParameterizedTest
@@ -80,6 +82,24 @@ class ImportedCategoriesTest {
     assertThat(model.score(record)).isGreaterThan(0.7f);
     record.setString(1, "merchant-16187");
     assertThat(model.score(record)).isLessThan(0.3f);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "workflow-5: a later count may own the list of an int64 category",
+      withExceptions = AssertionError.class)
+  void acceptsAnIntegerCategoryBetweenAStringCategoryAndACount() {
+    Schema schema =
+        new Schema(
+            List.of(
+                new Feature("channel", FeatureType.STRING, false),
+                new Feature("category", FeatureType.INT64, false),
+                new Feature("tier", FeatureType.INT64, false)));
+    String lists = "[\"app\", \"web\"], [4111, 5411, 5812]";
+
+    assertThatCode(
+            () -> compileFile(schema, "channel category tier", "-1:0:1 -1:0:1:2 [0:2]", lists))
+        .doesNotThrowAnyException();
   }
 
   private static Schema createSchema(FeatureType categoryType) {

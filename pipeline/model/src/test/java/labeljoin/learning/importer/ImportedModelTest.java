@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import labeljoin.core.ErrorCode;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixtures come from {@code make_imported_models.py}. The property selects larger ones. */
 class ImportedModelTest {
@@ -285,5 +289,90 @@ class ImportedModelTest {
   void aHeapOf512MibReplacesOneLargeModelByAnother() {
     assertThatCode(() -> new ModelHeap(512 << 20, 1_900_000).checkNodeCount(1_900_000))
         .doesNotThrowAnyException();
+  }
+
+  /** Release 3.2 omits the category names from {@code booster[:N]}. */
+  @Test
+  @ExpectedToFail(
+      value = "public-2: without category names, raw integer values are taken for codes",
+      withExceptions = AssertionError.class)
+  void refusesAnXgboostSliceThatHasLostItsCategories() {
+    String text =
+        """
+        {"version": [3, 2, 0], "learner": {
+          "feature_names": ["mcc"], "feature_types": ["c"],
+          "objective": {"name": "binary:logistic"},
+          "learner_model_param": {"base_score": "[5E-1]"},
+          "gradient_booster": {"name": "gbtree", "model": {
+            "cats": {"enc": [], "feature_segments": [], "sorted_idx": []},
+            "trees": [{
+              "left_children": [1, -1, -1], "right_children": [2, -1, -1],
+              "split_indices": [0, 0, 0], "split_conditions": [0, -1, 1],
+              "split_type": [1, 0, 0], "default_left": [0, 0, 0],
+              "categories_nodes": [0], "categories_segments": [0],
+              "categories_sizes": [1], "categories": [1]}]}}}}
+        """;
+
+    assertThatThrownBy(() -> compileText(text, SCHEMA)).isInstanceOf(ServiceException.class);
+  }
+
+  @Test
+  void theContributionsOfAShallowTreeAddUpToTheLogit() {
+    assertThat(computeExplanationError(20)).isLessThan(1e-3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "public-5: TreeSHAP's subtraction is unstable on paths of over 60 features",
+      withExceptions = AssertionError.class)
+  void theContributionsOfADeepTreeAddUpToTheLogit() {
+    assertThat(computeExplanationError(126)).isLessThan(1e-3);
+  }
+
+  /** Explains a tree that splits one value of a one-hot encoding off at each level. */
+  private static double computeExplanationError(int depth) {
+    Function<IntFunction<Object>, String> formatSplits =
+        getValue ->
+            IntStream.range(0, depth)
+                .mapToObj(split -> getValue.apply(split).toString())
+                .collect(Collectors.joining(" "));
+    String text =
+        """
+        tree
+        objective=binary sigmoid:1
+        feature_names=%s
+        Tree=0
+        num_leaves=%d
+        split_feature=%s
+        decision_type=%s
+        threshold=%s
+        left_child=%s
+        right_child=%s
+        leaf_value=%s -1
+        leaf_count=%s 2400
+        end of trees
+        """
+            .formatted(
+                formatSplits.apply(split -> "f" + split),
+                depth + 1,
+                formatSplits.apply(split -> split),
+                formatSplits.apply(_ -> 2),
+                formatSplits.apply(_ -> 0.5),
+                formatSplits.apply(split -> split + 1 < depth ? split + 1 : ~depth),
+                formatSplits.apply(split -> ~split),
+                formatSplits.apply(split -> split % 3),
+                formatSplits.apply(_ -> 100));
+    Schema schema =
+        new Schema(
+            IntStream.range(0, depth)
+                .mapToObj(index -> new Feature("f" + index, FeatureType.INT64, false))
+                .toList());
+    PredictionRecord record = new PredictionRecord(schema);
+    IntStream.range(0, depth).forEach(index -> record.setBits(index, 0));
+    Model model = Artifacts.load(compileText(text, schema).artifact(), List.of());
+    Explanation explanation = model.explainScore(record, schema);
+    double score = model.score(record);
+    double sum = explanation.contributions().values().stream().mapToDouble(term -> term).sum();
+    return Math.abs(explanation.baseLogit() + sum - Math.log(score / (1 - score)));
   }
 }

@@ -17,6 +17,7 @@ import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.model.Artifacts;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ColdStartTest {
   private static final long DAY = DailyCount.DAY_MILLIS;
@@ -41,6 +42,38 @@ class ColdStartTest {
     for (int index = PAYMENT_COUNT; index > 0; index--) {
       addPayment(NOW - 3 * DAY * index / PAYMENT_COUNT, random.nextDouble());
     }
+    Model model = Artifacts.load(trainRound().candidate().artifact(), List.of());
+    double score = model.score(new PredictionRecord(CONFIG.initialSchema()));
+    assertThat(score / (FRAUD_RATE * CONFIG.delayPrior().computeShare(60.0 * DAY)))
+        .isBetween(0.85, 1.15);
+  }
+
+  @Test
+  void historyWithFraudInEveryStepEndsTheColdStart() {
+    assertThat(trainOnHistory(/* hasEarlyFraud= */ true).notes()).doesNotContainKey("cold_start");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "workflow-4: a step has history only if frauds were reported within it",
+      withExceptions = AssertionError.class)
+  void historyOfChargebacksAloneEndsTheColdStart() {
+    assertThat(trainOnHistory(/* hasEarlyFraud= */ false).notes()).doesNotContainKey("cold_start");
+  }
+
+  /** Trains on 100 days of payments. Early fraud is reported within a day. */
+  private RoundResult trainOnHistory(boolean hasEarlyFraud) {
+    SplittableRandom random = new SplittableRandom(1);
+    double maxEarlyUniform = FRAUD_RATE * CONFIG.delayPrior().computeShare((double) DAY);
+    for (int index = PAYMENT_COUNT; index >= 0; index--) {
+      addPayment(
+          NOW - NOW * index / PAYMENT_COUNT,
+          random.nextDouble(hasEarlyFraud ? 0 : maxEarlyUniform, 1));
+    }
+    return trainRound();
+  }
+
+  private RoundResult trainRound() {
     long[] frontiers =
         CONFIG.windows().stream().mapToLong(window -> NOW - window.lengthMillis()).toArray();
     Learner learner = new Learner(CONFIG);
@@ -49,10 +82,7 @@ class ColdStartTest {
         CONFIG.initialSchema(),
         new JoinActivity(PAYMENT_COUNT + 1, new long[5], reportedCounts, List.of()));
     learner.train(changes);
-    Model model = Artifacts.load(learner.finishRound().candidate().artifact(), List.of());
-    double score = model.score(new PredictionRecord(CONFIG.initialSchema()));
-    assertThat(score / (FRAUD_RATE * CONFIG.delayPrior().computeShare(60.0 * DAY)))
-        .isBetween(0.85, 1.15);
+    return learner.finishRound();
   }
 
   /** Adds a payment whose label and delay follow from {@code uniform} and the delay prior. */

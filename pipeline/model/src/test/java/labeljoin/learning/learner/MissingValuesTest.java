@@ -17,6 +17,7 @@ import labeljoin.learning.model.Forest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissingValuesTest {
   private static final int NUMBER = 0;
@@ -230,6 +231,35 @@ class MissingValuesTest {
     assertThat(forest.weights()[root]).isEqualTo(1);
     assertThat(forest.weights()[forest.children()[root]]).isCloseTo(0.9f, within(0.02f));
     assertThat(forest.weights()[forest.children()[root] + 1]).isCloseTo(0.1f, within(0.02f));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "skew-12: an aggregate of no earlier payment is missing, as in an outage",
+      withExceptions = AssertionError.class)
+  void aCardsFirstPaymentIsScoredByItsOwnRiskOrReported() {
+    List<Schema.Feature> features = new ArrayList<>(driver.schema.features());
+    features.add(
+        Schema.Feature.createAggregate(
+            "card_mean",
+            FeatureType.FLOAT64,
+            new Aggregate(TEXT, Aggregate.Function.MEAN, NUMBER, "1h", LearnerDriver.HOUR)));
+    driver.schema = new Schema(features);
+
+    RoundResult result =
+        driver.trainRound(
+            driver.createChanges(
+                20_000,
+                record -> {
+                  record.setFloat64(2, driver.random.nextGaussian());
+                  return drawGuestRisk(record, 2);
+                }));
+
+    double firstPaymentScore = driver.computeMeanScore(record -> record.setMissing(2));
+    assertThat(result.notes())
+        .satisfiesAnyOf(
+            _ -> assertThat(firstPaymentScore).isCloseTo(0.4, within(0.08)),
+            notes -> assertThat(notes).containsEntry("predictive_absence", "card_mean"));
   }
 
   private void addFeatures(FeatureType type, int count) {

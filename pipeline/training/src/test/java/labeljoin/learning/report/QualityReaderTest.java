@@ -31,6 +31,7 @@ import labeljoin.learning.quality.QualityReport.Code;
 import labeljoin.learning.quality.QualityReport.Note;
 import labeljoin.learning.report.QualityQuery.Subject;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QualityReaderTest {
   private static final PipelineConfig CONFIG =
@@ -175,6 +176,16 @@ class QualityReaderTest {
     assertThatThrownBy(
             () -> reader.readReport(new QualityQuery(0, 1, subjects, List.of(), null, "country")))
         .hasMessageStartingWith("amount_feature ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "quality-4: a sampled report's payment_count is the sum of the sample's weights",
+      withExceptions = AssertionError.class)
+  void aSampledReportHasTheExactPaymentCount() {
+    QualityReport report = readReport(createReader(600, NOW, NOW, NOW), 100, Subject.LOGGED);
+
+    assertThat(report.total().paymentCount()).isEqualTo(60_000);
   }
 
   private static QualityReport readReport(QualityReader reader, int dayCount, Subject... subjects) {

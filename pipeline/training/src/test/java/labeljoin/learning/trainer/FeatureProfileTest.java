@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.function.DoubleFunction;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleColumnsWriter;
@@ -21,6 +22,7 @@ import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeatureProfileTest {
   private static final int AMOUNT = 0;
@@ -182,5 +184,39 @@ class FeatureProfileTest {
     FeatureProfile earlierNight = addPayments(500, setNight);
     assertThat(FeatureMonitor.checkFeature(FLAG, night, week, earlierNight).warning()).isNull();
     assertThat(FeatureMonitor.checkFeature(COUNTRY, night, week, earlierNight).warning()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "workflow-3: payments that share a large key's aggregate count as independent values",
+      withExceptions = AssertionError.class)
+  void doesNotWarnOfTheStationaryAggregateOfALargeMerchant() {
+    // The merchant has 25% of the payments, and its weekly count varies by 1% within a week.
+    List<Double> counts = List.of(9950.0, 9970.0, 9990.0, 10_010.0, 10_030.0, 10_050.0);
+    DoubleFunction<Consumer<PredictionRecord>> setLargeCount =
+        count ->
+            record -> {
+              if (random.nextInt(4) == 0) {
+                record.setFloat64(AMOUNT, count);
+              }
+            };
+    FeatureProfile earlierHour = addPayments(500, setLargeCount.apply(counts.getFirst()));
+    counts.forEach(count -> addPayments(2000, setLargeCount.apply(count)));
+    FeatureProfile week = readProfile(0, 64_000_000);
+    FeatureProfile hour = addPayments(500, setLargeCount.apply(counts.getLast()));
+
+    assertThat(FeatureMonitor.checkFeature(AMOUNT, hour, week, earlierHour).warning()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-20: a drift of 0 is reported with its rounding error",
+      withExceptions = AssertionError.class)
+  void aStableIdHasNoDrift() {
+    Consumer<PredictionRecord> setId = record -> record.setString(COUNTRY, "id" + nextTime);
+    FeatureProfile week = addPayments(7000, setId);
+    FeatureProfile period = addPayments(3000, setId);
+
+    assertThat(period.computeDrift(COUNTRY, week)).isZero();
   }
 }

@@ -14,6 +14,7 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatermarkWaitsTest {
   private static final long HOUR = 3_600_000;
@@ -77,6 +78,17 @@ class WatermarkWaitsTest {
             WaitReason.formatTexts(
                 WatermarkWaits.listReasons(CONFIG, SourceStates.createInitial(CONFIG), cut)))
         .containsExactly("Aliases hold back window 10h: their watermark is 1970-01-04T13:00:00Z.");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-14: every old partition is named once any window of its source lags",
+      withExceptions = AssertionError.class)
+  void omitsASourceWhoseWatermarksAreAheadOfTheSilentPartition() {
+    long[] frontiers = {49 * HOUR, 40 * HOUR, 30 * HOUR};
+
+    assertThat(listReasons(frontiers, 50 * HOUR, NOW - 4 * HOUR, NOW - 4 * HOUR))
+        .noneMatch(reason -> reason.startsWith("Source issuer"));
   }
 
   private static CutSummary createCut(

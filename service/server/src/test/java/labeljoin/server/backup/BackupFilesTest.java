@@ -1,16 +1,22 @@
 package labeljoin.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import labeljoin.core.ServiceException;
+import labeljoin.core.runtime.BlobStore;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.storage.FileRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupFilesTest {
   @TempDir private Path backups;
@@ -84,6 +90,28 @@ class BackupFilesTest {
   void aBucketUrlThatLacksASlashIsNoDirectory() {
     assertThatThrownBy(() -> BackupLocation.parse("s3:/bucket/prefix", null, null))
         .hasMessageContaining("s3://");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "outside-6: the catalog reads an index that is not listed, and needs a 404 for it",
+      withExceptions = AssertionError.class)
+  void anEmptyBucketThatDeniesReadsOfAbsentKeysHasNoManifests() {
+    BlobStore bucket =
+        (BlobStore)
+            Proxy.newProxyInstance(
+                BlobStore.class.getClassLoader(),
+                new Class<?>[] {BlobStore.class},
+                (_, method, _) ->
+                    method.getName().equals("list")
+                        ? CompletableFuture.completedFuture(new BlobStore.Page(List.of(), null))
+                        : CompletableFuture.failedFuture(
+                            ServiceException.unavailable("AccessDenied")));
+
+    try (BlockingBlobStore store = new BlockingBlobStore(getLocation(), bucket)) {
+      assertThatCode(() -> new BackupCatalog(store, "cluster").listManifests())
+          .doesNotThrowAnyException();
+    }
   }
 
   private IdentityDirectory createIdentityWithDeletedBackup() {
