@@ -103,7 +103,9 @@ final class ExportExamplesCommand extends ConnectorCommand {
   private static Set<String> listUntrainableNames(Discovery discovery) {
     return Stream.concat(
             discovery.getFeaturesList().stream()
-                .filter(feature -> feature.getLogOnly() || feature.getRetired())
+                .filter(
+                    feature ->
+                        feature.getLogOnly() || feature.getRetiring() || feature.getRetired())
                 .map(FeatureInfo::getName),
             discovery.getAggregatesList().stream()
                 .filter(aggregate -> Set.of("retiring", "retired").contains(aggregate.getState()))

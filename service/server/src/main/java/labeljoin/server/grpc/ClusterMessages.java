@@ -173,6 +173,7 @@ public final class ClusterMessages {
           .setName(feature.name())
           .setKind(toKind(feature.type()))
           .setLogOnly(feature.logOnly())
+          .setRetiring(feature.retiring())
           .setRetired(feature.retired());
     }
     for (int index : api.getConfig().sourcePrecedence()) {
