@@ -22,6 +22,8 @@ import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
 import labeljoin.api.v1.Discovery;
+import labeljoin.api.v1.ErasedIds;
+import labeljoin.api.v1.ErasedIdsRequest;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
@@ -345,6 +347,15 @@ public final class LabeljoinClient implements AutoCloseable {
             ATTEMPT_TIMEOUT,
             CALL_TIMEOUT)
         .thenApply(AggregateCut::getNumber);
+  }
+
+  /** Returns those of up to 4,096 {@code requestIds} that are erased. It needs the scope admin. */
+  public CompletableFuture<ErasedIds> findErasedIds(List<String> requestIds) {
+    ErasedIdsRequest request = ErasedIdsRequest.newBuilder().addAllRequestIds(requestIds).build();
+    return calls.callWithRetries(
+        (stub, observer) -> stub.findErasedIds(request, observer),
+        STATUS_ATTEMPT_TIMEOUT,
+        FLUSH_TIMEOUT);
   }
 
   /**

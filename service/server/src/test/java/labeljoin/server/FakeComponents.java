@@ -203,6 +203,11 @@ final class FakeComponents {
     }
 
     @Override
+    public CompletableFuture<ErasedIds> findErasedIds(List<String> requestIds, long cut) {
+      return CompletableFuture.completedFuture(new ErasedIds(List.of(), false));
+    }
+
+    @Override
     public Pages<PredictionKey> readMatchingIds(FeatureMatch match, long cut) {
       throw new UnsupportedOperationException();
     }

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.cli.CommandRunner;
 import labeljoin.cli.Main;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.api.ApiCaller;
@@ -179,6 +180,39 @@ class ImportEqualsLiveTest {
           .hasMessageContainingAll("line 2", "seems to be a date");
       api.flush();
       assertThat(api.send("/v1/predictions/midnight", null).statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void anErasedRowCountsForNoOtherRow() throws Exception {
+    Instant time = ORIGIN.minus(Duration.ofDays(3));
+    String header = HEADER + ",number,card";
+    String erasedRow = "erased,%s,m,fraud,%s,900,c".formatted(time, time.plusSeconds(1));
+    String keptRow = "kept%s,%s,m,,,5,c";
+    try (TestCluster cluster = TestCluster.start(CONFIG + AGGREGATES, 3)) {
+      ApiCaller api = new ApiCaller(cluster.get());
+      Path ids = Files.writeString(directory.resolve("ids.txt"), "erased\n");
+      CommandRunner.runCommand(
+          List.of(
+              "erase",
+              "--request-ids=" + ids,
+              "--url=" + cluster.get().getScorerUrls().getFirst()));
+      for (List<String> lines :
+          List.of(
+              List.of(header, erasedRow),
+              List.of(
+                  header,
+                  keptRow.formatted(1, time.plusSeconds(5)),
+                  erasedRow,
+                  keptRow.formatted(2, time.plusSeconds(9))))) {
+        Path file = Files.write(directory.resolve("payments.csv"), lines);
+        runCommand(cluster, "payments", "import", file.toString());
+      }
+
+      JsonNode values = api.get("/v1/predictions/kept2").at("/records/0/derived_features");
+      assertThat(AGGREGATE_NAMES)
+          .map(name -> values.get(name).asText())
+          .containsExactly("1", "5.0", "0", "0", "0");
     }
   }
 

@@ -36,6 +36,7 @@ final class QueryServer {
     QueryProtocol.RELAYED_ENDPOINTS.forEach(endpoint -> serveRelay(network, loop, endpoint));
     network.serve(QueryProtocol.LOOK_UP, loop, (_, request) -> lookUp(request));
     network.serve(QueryProtocol.LOOK_UP_USES, loop, (_, request) -> lookUpUses(request));
+    network.serve(QueryProtocol.FIND_ERASED_IDS, loop, (_, request) -> findErasedIds(request));
     network.serve(QueryProtocol.SCAN, loop, (_, request) -> readPages(request));
     network.serve(
         QueryProtocol.RENEW_SCAN,
@@ -86,6 +87,13 @@ final class QueryServer {
         .getQueries()
         .submitQuery(
             request.cut(), store -> store.lookUpUses(request.requestId(), request.cut(), reads));
+  }
+
+  private CompletableFuture<JoinReader.ErasedIds> findErasedIds(
+      QueryProtocol.ErasedIdsRequest request) {
+    return getRunner(request.range())
+        .getQueries()
+        .submitQuery(request.cut(), store -> store.findErasedIds(request.requestIds()));
   }
 
   private CompletableFuture<QueryProtocol.ScanReply> readPages(QueryProtocol.ScanRequest request) {

@@ -1,7 +1,9 @@
 package labeljoin.join.query;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -72,6 +74,16 @@ public final class JoinClient implements JoinReader {
   @Override
   public CompletableFuture<IdUses> lookUpUses(String requestId, long cut) {
     return lookUpAtOwner(QueryProtocol.LOOK_UP_USES, requestId, cut, 0);
+  }
+
+  /** Any partition can answer, so the first id only spreads the load. */
+  @Override
+  public CompletableFuture<ErasedIds> findErasedIds(List<String> requestIds, long cut) {
+    return callOwner(
+        QueryProtocol.FIND_ERASED_IDS,
+        requestIds.isEmpty() ? "" : requestIds.getFirst(),
+        range -> new QueryProtocol.ErasedIdsRequest(range, requestIds, cut),
+        requestIds.stream().mapToInt(String::length).sum());
   }
 
   @Override
@@ -239,6 +251,18 @@ public final class JoinClient implements JoinReader {
 
   private <R> CompletableFuture<R> lookUpAtOwner(
       Endpoint<QueryProtocol.LookUpRequest, R> endpoint, String requestId, long cut, int maxBytes) {
+    return callOwner(
+        endpoint,
+        requestId,
+        range -> new QueryProtocol.LookUpRequest(range, requestId, cut, maxBytes),
+        maxBytes);
+  }
+
+  private <Q, R> CompletableFuture<R> callOwner(
+      Endpoint<Q, R> endpoint,
+      String requestId,
+      Function<HashRange, Q> createRequest,
+      int maxBytes) {
     Clock clock = context.getClock();
     return RetryPolicy.CALL.callUntil(
         keyLoop,
@@ -246,12 +270,15 @@ public final class JoinClient implements JoinReader {
         clock.getMonotonicMillis() + Timeouts.LOOK_UP_WAIT_MILLIS,
         () ->
             keyLoop
-                .submit(() -> sendLookUp(endpoint, requestId, cut, maxBytes))
+                .submit(() -> sendLookUp(endpoint, requestId, createRequest, maxBytes))
                 .thenCompose(reply -> reply));
   }
 
-  private <R> CompletableFuture<R> sendLookUp(
-      Endpoint<QueryProtocol.LookUpRequest, R> endpoint, String requestId, long cut, int maxBytes) {
+  private <Q, R> CompletableFuture<R> sendLookUp(
+      Endpoint<Q, R> endpoint,
+      String requestId,
+      Function<HashRange, Q> createRequest,
+      int maxBytes) {
     PartitionTable table = state.get(PartitionTable.STATE_KEY);
     if (table == null) {
       throw ServiceException.unavailable("the join's partition table has not arrived");
@@ -260,7 +287,7 @@ public final class JoinClient implements JoinReader {
     return keyRouter.callOwner(
         route.ownerId(),
         endpoint,
-        new QueryProtocol.LookUpRequest(route.range(), requestId, cut, maxBytes),
+        createRequest.apply(route.range()),
         LOOK_UP_TIMEOUT_MILLIS + maxBytes / MIN_LINK_BYTES_PER_MILLISECOND);
   }
 }

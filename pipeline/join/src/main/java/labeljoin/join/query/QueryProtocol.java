@@ -46,6 +46,13 @@ public final class QueryProtocol {
           LookUpRequest.class,
           JoinReader.IdUses.class,
           Endpoint.TrafficClass.BULK);
+  public static final Endpoint<ErasedIdsRequest, JoinReader.ErasedIds> FIND_ERASED_IDS =
+      new Endpoint<>(
+          "join.find-erased-ids",
+          1,
+          ErasedIdsRequest.class,
+          JoinReader.ErasedIds.class,
+          Endpoint.TrafficClass.BULK);
   public static final Endpoint<ScanRequest, ScanReply> SCAN =
       new Endpoint<>(
           "join.scan", 6, ScanRequest.class, ScanReply.class, Endpoint.TrafficClass.BULK);
@@ -73,11 +80,14 @@ public final class QueryProtocol {
 
   /** Every joiner forwards these to another, for an {@link OwnerRouter}. */
   public static final List<Endpoint<?, ?>> RELAYED_ENDPOINTS =
-      List.of(PROBE, LOOK_UP, LOOK_UP_USES, SCAN, RENEW_SCAN, CLOSE_SCAN);
+      List.of(PROBE, LOOK_UP, LOOK_UP_USES, FIND_ERASED_IDS, SCAN, RENEW_SCAN, CLOSE_SCAN);
 
   public record RelayRequest(String ownerId, byte[] encodedRequest, long timeoutMillis) {}
 
   public record LookUpRequest(HashRange range, String requestId, long cut, int maxBytes) {}
+
+  /** The ids need not be in {@code range}. */
+  public record ErasedIdsRequest(HashRange range, List<String> requestIds, long cut) {}
 
   /** Selects a {@link ScanType}. */
   public enum ScanKind {

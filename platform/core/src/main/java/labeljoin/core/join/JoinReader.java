@@ -87,6 +87,13 @@ public interface JoinReader {
    */
   record IdUses(List<Long> eventTimes, boolean hasErasedPrediction) {}
 
+  /**
+   * Those of some request ids that are erased.
+   *
+   * @param hasErasures whether the cluster has erased any id
+   */
+  record ErasedIds(List<String> requestIds, boolean hasErasures) {}
+
   /** Selects examples. */
   record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {
     /**
@@ -130,6 +137,9 @@ public interface JoinReader {
   CompletableFuture<History> lookUp(String requestId, long cut, int maxBytes);
 
   CompletableFuture<IdUses> lookUpUses(String requestId, long cut);
+
+  /** Reads as of {@code cut} or a later one. It needs protocol version 6. */
+  CompletableFuture<ErasedIds> findErasedIds(List<String> requestIds, long cut);
 
   Pages<ExampleColumns> readExamples(ExampleQuery query, boolean omitFeatures);
 

@@ -55,7 +55,9 @@ public final class HistoryAggregates implements AutoCloseable {
 
   /** Takes rows on one thread. */
   public interface RowWriter {
-    /** Adds the file's row {@code rowIndex}. The indexes count from 0, without a gap. */
+    /**
+     * Adds the file's row {@code rowIndex}. The indexes count from 0; an omitted row has no values.
+     */
     void addPayment(long rowIndex, PredictionRecord record, @Nullable LabelEvent label);
 
     /** Unless the file has this prediction, each value whose window contains it is missing. */

@@ -1,14 +1,17 @@
 package labeljoin.connectors.payment;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -20,6 +23,7 @@ import labeljoin.api.v1.FeatureInfo;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.PaymentBatch;
 import labeljoin.client.LabeljoinClient;
+import labeljoin.client.LabeljoinException;
 import labeljoin.client.column.FeatureColumnWriter;
 import labeljoin.client.column.PaymentBatchWriter;
 import labeljoin.connectors.history.HistoryAggregates;
@@ -39,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class FileAggregates implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_WARNING = 300;
+  private static final int ERASURE_QUERY_ROW_COUNT = 1024;
 
   /**
    * A row of the file.
@@ -59,11 +64,13 @@ public final class FileAggregates implements AutoCloseable {
   private final int inputCount;
 
   private final HistoryAggregates history;
+  private final boolean hasErasures;
 
   /** {@code createDisk} returns an empty temporary disk for a name, which the caller deletes. */
   public FileAggregates(
       LabeljoinClient client, Discovery cluster, Function<String, Disk> createDisk) {
     this.client = client;
+    hasErasures = detectErasures(client);
     schema = createSchema(cluster);
     inputCount = schema.features().size() - schema.listAggregates().size();
     history =
@@ -87,18 +94,56 @@ public final class FileAggregates implements AutoCloseable {
         dateOnly);
   }
 
-  /** Adds consecutive rows, after {@code firstRowIndex} earlier ones. Thread-safe. */
+  /**
+   * Adds consecutive rows, after {@code firstRowIndex} earlier ones. A row of an erased id counts
+   * for no other, and has no values. Thread-safe.
+   */
   public void addRows(long firstRowIndex, Stream<Row> rows) {
+    long rowIndex = firstRowIndex;
+    for (var batches = Iterators.partition(rows.iterator(), ERASURE_QUERY_ROW_COUNT);
+        batches.hasNext(); ) {
+      List<Row> batch = batches.next();
+      addBatch(rowIndex, batch);
+      rowIndex += batch.size();
+    }
+  }
+
+  private void addBatch(long firstRowIndex, List<Row> rows) {
+    Set<String> erasedIds =
+        hasErasures
+            ? Set.copyOf(
+                LabelSink.await(client.findErasedIds(Lists.transform(rows, Row::id)))
+                    .getRequestIdsList())
+            : Set.of();
     PredictionRecord record = new PredictionRecord(schema);
     history.addRows(
         writer -> {
-          long rowIndex = firstRowIndex;
-          for (Iterator<Row> iterator = rows.iterator(); iterator.hasNext(); ) {
-            Row row = iterator.next();
-            fillRecord(row, record);
-            writer.addPayment(rowIndex++, record, row.label);
+          for (int index = 0; index < rows.size(); index++) {
+            Row row = rows.get(index);
+            if (!erasedIds.contains(row.id)) {
+              fillRecord(row, record);
+              writer.addPayment(firstRowIndex + index, record, row.label);
+            }
           }
         });
+  }
+
+  /** A cluster that may still roll back to release 0.4.0 cannot tell, and imports as that did. */
+  private static boolean detectErasures(LabeljoinClient client) {
+    // This waits while the join is down.
+    PaymentSender.flushCut(client);
+    try {
+      return LabelSink.await(client.findErasedIds(List.of())).getHasErasures();
+    } catch (LabeljoinException e) {
+      if (e.getCode() != Status.Code.FAILED_PRECONDITION
+          && e.getCode() != Status.Code.UNIMPLEMENTED) {
+        throw e;
+      }
+      LoggerFactory.getLogger(FileAggregates.class)
+          .warn(
+              "until `labeljoin upgrade finalize`, rows of erased ids count in the other rows' aggregates");
+      return false;
+    }
   }
 
   /** Reads the times of the cluster's predictions as of {@code cut}, and computes every value. */

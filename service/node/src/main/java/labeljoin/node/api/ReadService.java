@@ -7,6 +7,7 @@ import java.util.function.ToIntBiFunction;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.StateLookUp;
 import labeljoin.core.config.PipelineConfig;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadService {
   public static final long FLUSH_TIMEOUT_MILLIS = 30_000;
+
+  private static final int MAX_ERASED_ID_QUERY_COUNT = 4096;
 
   /**
    * A streamed result as of {@code cut}.
@@ -114,6 +117,20 @@ public final class ReadService {
               }
               return history;
             });
+  }
+
+  /** Throws {@code CONFLICT} while a joiner may run release 0.4.0. */
+  public CompletableFuture<JoinReader.ErasedIds> findErasedIds(List<String> requestIds) {
+    if (state.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT, "this call needs `labeljoin upgrade finalize`");
+    } else if (requestIds.size() > MAX_ERASED_ID_QUERY_COUNT) {
+      throw ServiceException.invalid(
+          "request_ids has more than " + MAX_ERASED_ID_QUERY_COUNT + " ids");
+    }
+    requestIds.forEach(id -> RequestRules.checkId("request_ids", id));
+    return observe(cuts.readJoinedCut())
+        .thenCompose(cut -> join.findErasedIds(requestIds, cut.number()));
   }
 
   public CompletableFuture<Snapshot<ExampleColumns>> readExamples(

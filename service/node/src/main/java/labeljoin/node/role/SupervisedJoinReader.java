@@ -1,5 +1,6 @@
 package labeljoin.node.role;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import labeljoin.core.cluster.ClusterState;
@@ -89,5 +90,10 @@ public final class SupervisedJoinReader implements JoinReader {
   @Override
   public CompletableFuture<IdUses> lookUpUses(String requestId, long cut) {
     return client.call(join -> join.lookUpUses(requestId, cut));
+  }
+
+  @Override
+  public CompletableFuture<ErasedIds> findErasedIds(List<String> requestIds, long cut) {
+    return client.call(join -> join.findErasedIds(requestIds, cut));
   }
 }

@@ -2,6 +2,7 @@ package labeljoin.server.grpc;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,6 +17,8 @@ import labeljoin.api.v1.ClusterStatus;
 import labeljoin.api.v1.Cut;
 import labeljoin.api.v1.DiscoverRequest;
 import labeljoin.api.v1.Discovery;
+import labeljoin.api.v1.ErasedIds;
+import labeljoin.api.v1.ErasedIdsRequest;
 import labeljoin.api.v1.ExampleBatch;
 import labeljoin.api.v1.ExampleChangesRequest;
 import labeljoin.api.v1.ExamplesRequest;
@@ -111,6 +114,22 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
           WorkerCalls.checkScope(Authorizer.READ);
           return AggregateCut.newBuilder()
               .setNumber(Blocking.await(api.scoring.readAggregateCut()))
+              .build();
+        });
+  }
+
+  @Override
+  public void findErasedIds(ErasedIdsRequest request, StreamObserver<ErasedIds> observer) {
+    sendReply(
+        observer,
+        Kind.READ,
+        () -> {
+          WorkerCalls.checkScope(Authorizer.ADMIN);
+          var erased =
+              Blocking.await(api.reads.findErasedIds(List.copyOf(request.getRequestIdsList())));
+          return ErasedIds.newBuilder()
+              .addAllRequestIds(erased.requestIds())
+              .setHasErasures(erased.hasErasures())
               .build();
         });
   }

@@ -14,6 +14,7 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.AggregateQuery;
+import labeljoin.core.join.JoinReader.ErasedIds;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.IdUses;
@@ -203,6 +204,15 @@ final class DiskPartitionStore implements PartitionStore {
   public IdUses lookUpUses(String requestId, long cut, BlockReads reads) {
     checkCuts(0, cut);
     return new HistoryReader(state, reads).readUses(requestId, cut);
+  }
+
+  @Override
+  public ErasedIds findErasedIds(List<String> requestIds) {
+    return new ErasedIds(
+        requestIds.stream()
+            .filter(id -> state.erasures.isErased(state.options.hasher().hash(id)))
+            .toList(),
+        !state.erasures.isEmpty());
   }
 
   @Override

@@ -16,6 +16,7 @@ import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.AggregateQuery;
+import labeljoin.core.join.JoinReader.ErasedIds;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
 import labeljoin.core.join.JoinReader.IdUses;
@@ -187,6 +188,9 @@ public interface PartitionStore extends AutoCloseable {
 
   /** A repeated call must pass the same {@code reads}. */
   IdUses lookUpUses(String requestId, long cut, BlockReads reads);
+
+  /** Every partition has the tombstones of all ranges. */
+  ErasedIds findErasedIds(List<String> requestIds);
 
   /** Returns batches of about {@code batchBytes}, none of them empty. */
   Cursor<ExampleColumns> readExamples(
