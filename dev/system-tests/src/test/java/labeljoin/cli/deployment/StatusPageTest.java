@@ -23,6 +23,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.Keys;
@@ -165,6 +166,84 @@ class StatusPageTest {
         """);
     browser.waitForText("nowcast", "(?s)2%.*1% to 4%.*50%");
     browser.waitForText("suggestions", "Suggested declaration: calendar_undeclared: <b>issuer</b>");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-13: the model page does not read the status's stale flag",
+      withExceptions = AssertionError.class)
+  void modelPageSaysThatItsStatusIsStale() {
+    openModelPage("");
+
+    updateWithChangedReply("v1/status", "{stale: true, training_warnings: ['changed reply']}");
+    browser.waitForText("suggestions", "changed reply");
+
+    assertThat(browser.findElement("banner").getText()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-15: a feature's state depends on its drift alone",
+      withExceptions = AssertionError.class)
+  void modelPageFlagsAFeatureThatHasBeenMissingForWeeks() {
+    openModelPage("");
+
+    updateWithChangedReply(
+        "v1/feature-statistics",
+        "{payment_count: 1000, features: {unsent: {missing_share: 1, drift: 0}}}");
+
+    assertThat(browser.waitForText("drift", "unsent")).doesNotContain("stable");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-16: every training warning except cold_start is attributed to the labels",
+      withExceptions = AssertionError.class)
+  void doesNotAttributeAMissingFeatureToTheLabels() {
+    String change = "status.training_warnings = ['feature_missing: amount is missing'];";
+
+    assertThat(renderChangedStatus(change, "#health")).doesNotContain("Check the labels");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-18: the error of an invalid date is reported as the scorer's",
+      withExceptions = AssertionError.class)
+  void modelPageDoesNotAttributeAnInvalidDateToTheScorer() {
+    openModelPage("?from=20266-01-01T00:00");
+
+    assertThat(browser.findElement("banner").getText()).doesNotContain("does not answer");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-19: a datetime-local input discards a time that has a zone",
+      withExceptions = AssertionError.class)
+  void modelPageAcceptsALinkWithAUtcTime() {
+    openModelPage("?from=2026-01-01T00:00:00Z");
+
+    assertThat(browser.findElement("from").getDomProperty("value")).startsWith("2026-01-01T00:00");
+  }
+
+  private void openModelPage(String query) {
+    browser.driver.get(url + "/model" + query);
+    browser.waitForText("nowcast", "nowcast");
+  }
+
+  /**
+   * Submits the model page's form, and merges {@code changeJson} into the reply to {@code path}.
+   */
+  private void updateWithChangedReply(String path, String changeJson) {
+    browser.driver.executeScript(
+        """
+        const fetchOriginal = window.fetch;
+        window.fetch = async (url, options) => {
+          const reply = await fetchOriginal(url, options);
+          return String(url).includes('%s') ? Response.json({...await reply.json(), ...%s}) : reply;
+        };
+        """
+            .formatted(path, changeJson));
+    browser.submitText("compare", "");
   }
 
   @Test
