@@ -132,3 +132,17 @@ With several sources the nowcast follows a real change sooner than the learner, 
 The share of the level that rests on the delay prior is free.
 
 **Not adopted, for gate-16.** A source's exposure took a merchant's pooled risk for the share of its labels that repeat another's. On three scenarios the false warnings fell from 41 days to 10, but the gate harmed 4 days instead of 1, and the matrix did not change.
+
+Seeds 3001 to 3050 then ran once on the final code, in memory only. Release 0.4.0 was not run on their new effects.
+
+| Target | With declarations | Without |
+|---|---|---|
+| At most 5% of days off by over 1.25 | 9.5%, missed | 11.8% |
+| No run off by over 1.6 | 5, missed | 8 |
+| The gate takes no honest day beyond 1.25 | 1, missed | 32 |
+| At most 10% of a blocked segment scores below the threshold | At most 7%, met | Not evaluated |
+
+Some tuning seeds missed the last target, such as seed 15 with 17%. `replay` gave an average precision of 0.651 on Bank Marketing and 0.221 on the claims, against 0.649 and 0.224 before, in one run each.
+
+- **Seed 3012** has 48 of the days. Fraud drifts upward during the only source's declared fault, and the ratio falls to 0.40. The nowcast was at 0.6, so the bound probably costs here.
+- **Seeds 3041 and 3046.** A source has a finding while a pinned model declines by a log-only feature. The gate then calibrates to the approved payments, and the ratio is 0.52 and 0.43 after the pin.
