@@ -21,6 +21,9 @@ the caller had used, in 389 of 600 examples (check1-1). Times cannot tell two ca
 
 A record that equals the carried one is dropped, unless a send may lie between them. If sends 0 and 2 are equal and send 1 arrives last with other values, only the stored send 2 keeps it from winning.
 
+The stricter audit of the network workload then failed in three of three runs, for 4 to 9 of 1.76 million payments. Timeouts of the gateways were a wrong guess. The workload repeats 0.5% of its payments and discards those replies,
+and a hedge of such a repetition had the highest `attempt`. The first call now starts at a higher one, and so does a resend after a failed call.
+
 ## Costs
 
 `bench --pending 2400000 --seconds 24 --fault pause --seed 5` at 40,000/s on 32 vCPUs, in three runs that alternate with 0.4.0. Every audit passed, and no request failed.

@@ -10,7 +10,7 @@ import labeljoin.workload.api.ScoreRequest;
 
 /**
  * Sends a share of the requests again, 0.1 to 30 s later, as a caller that has lost the reply does.
- * The result of a repetition is discarded.
+ * The result of a repetition is discarded, so it has a lower attempt than the first call (rule 3).
  */
 public final class RepeatingScoreClient implements ScoreClient {
   private static final int MIN_DELAY_MILLIS = 100;
@@ -36,6 +36,7 @@ public final class RepeatingScoreClient implements ScoreClient {
               () -> client.score(request),
               random.nextInt(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS),
               TimeUnit.MILLISECONDS);
+      return client.score(request.withAttempt(request.attempt() + ATTEMPT_STEP));
     }
     return client.score(request);
   }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.workload.api.ScoreReply;
+import labeljoin.workload.api.ScoreRequest;
 import labeljoin.workload.client.ClusterClock;
 import labeljoin.workload.client.ScoreClient;
 import labeljoin.workload.traffic.ClientShare;
@@ -112,39 +113,43 @@ final class PaymentSender {
       }
       if (sequence < paymentCount) {
         permits.acquire();
-        send(payment, System.nanoTime(), false);
+        send(payment, System.nanoTime(), 0);
         sequence += stride;
         nextSequences.setRelease(threadIndex, sequence);
       }
     }
   }
 
-  private void send(Payment payment, long sendNanos, boolean hadFailed) {
+  /** A resend outranks every transmission of the failed calls, which may span two steps. */
+  private void send(Payment payment, long sendNanos, int failureCount) {
+    ScoreRequest request = generator.toScoreRequest(payment);
     client
-        .score(generator.toScoreRequest(payment))
+        .score(
+            failureCount == 0
+                ? request
+                : request.withAttempt(2 * ScoreClient.ATTEMPT_STEP * failureCount))
         .whenComplete(
             (reply, failure) -> {
               if (failure == null) {
-                listener.onReply(payment, reply, sendNanos, hadFailed);
+                listener.onReply(payment, reply, sendNanos, failureCount > 0);
                 permits.release();
               } else {
-                handleFailure(payment, sendNanos, hadFailed, failure);
+                handleFailure(payment, sendNanos, failureCount, failure);
               }
             });
   }
 
-  private void handleFailure(
-      Payment payment, long sendNanos, boolean hadFailed, Throwable failure) {
+  private void handleFailure(Payment payment, long sendNanos, int failureCount, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (!(cause instanceof ClusterException exception) || exception.isRefusal()) {
       abort.accept(Objects.requireNonNullElse(cause, failure));
       return;
     }
     lastFailure = String.valueOf(exception.getMessage());
-    if (!hadFailed) {
+    if (failureCount == 0) {
       listener.onFailure(payment, sendNanos);
     }
     CompletableFuture.delayedExecutor(RESEND_DELAY_MILLIS, TimeUnit.MILLISECONDS)
-        .execute(() -> send(payment, sendNanos, true));
+        .execute(() -> send(payment, sendNanos, failureCount + 1));
   }
 }
