@@ -1,7 +1,96 @@
 # Bugs by mechanism
 
 Each report has a bug's symptom, cause, fix and test as of the release that its directory names. Release 0.4 replaced several of these mechanisms, and with them their fixes,
-so each section links the present design. [Known issues](../../docs/known-issues.md) lists what is open.
+so each section links the present design. [Known issues](../../README.md#known-issues) lists what is open.
+
+## Release 0.4.1
+
+By ID. The sections after this one have the earlier releases' bugs.
+
+- [access-3: a call in progress outlived its token](0.4.1/access-3-revoked-token-publishes-model.md)
+- [access-6: `erase --feature` deleted another cardholder's payment](0.4.1/access-6-erase-deletes-another-cardholders-payment.md)
+- [access-7: after a pause, gRPC served reads to a revoked token](0.4.1/access-7-grpc-serves-revoked-token.md)
+- [access-8: a declaration that lost nothing marked every later manifest](0.4.1/access-8-declaration-without-loss.md)
+- [check1-1: a hedged redelivery replaced the served record](0.4.1/check1-1-hedged-redelivery-replaces-the-served-record.md)
+- [check1-2: `erase --feature` took another cardholder's payment for a retry](0.4.1/check1-2-erase-takes-another-payment-for-a-retry.md)
+- [check1-3: a backfilled payment can expire before its cut is joined (open)](0.4.1/check1-3-backfill-expires-before-it-is-joined.md)
+- [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
+- [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)
+- [core2-4: `clock confirm` made the next attempt of a recent payment late](0.4.1/core2-4-attempt-after-clock-confirm.md)
+- [core2-5: an attempt overwrote another use of its id in the aggregates](0.4.1/core2-5-attempt-overwrites-other-use.md)
+- [core2-6: with `--log-dir`, a recovered copy never formed a quorum](0.4.1/core2-6-recovered-copy-with-newer-log-directory.md)
+- [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
+- [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
+- [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
+- [estimate-2, training-8: a declined attack took the nowcast to 1, and publishing stopped](0.4.1/estimate-2-declined-attack-stops-publishing.md)
+- [feed-1: false `declined` labels raised the scores 2.4 times](0.4.1/feed-1-false-declines-raise-scores.md)
+- [feeds-1: an acknowledged alias loses to a later, conflicting one (open)](0.4.1/feeds-1-later-alias-wins.md)
+- [feeds-2: importing payments that were scored live made them unmeasured](0.4.1/feeds-2-import-removes-exploration-weights.md)
+- [feeds-3: after a restore, a source that was added since the backup took watermarks at once](0.4.1/feeds-3-added-source-skips-the-resend.md)
+- [feeds-4: after a restore, the alias watermark passed the lost aliases](0.4.1/feeds-4-alias-watermark-passes-a-restore.md)
+- [feeds-5: `payments import` moved a label to its payment's time](0.4.1/feeds-5-import-moves-dated-label.md)
+- [feeds-6: a directory import skipped an unreadable part](0.4.1/feeds-6-directory-import-skips-a-part.md)
+- [feeds-7: a backlog of refused messages made the Kafka connector repeat one poll](0.4.1/feeds-7-refused-messages-repeat-a-poll.md)
+- [feeds-8: one payment with an unknown feature failed the others of its batch](0.4.1/feeds-8-lost-feature-fails-other-payments.md)
+- [feeds-9: `examples export` hung while one scorer was paused](0.4.1/feeds-9-export-hangs-on-a-paused-scorer.md)
+- [gate-19: irregular batches of the only source scaled a right model by up to 16](0.4.1/gate-19-batches-move-the-level.md)
+- [gate-20: a loss of labels just after `models resume --real` was followed](0.4.1/gate-20-loss-after-a-real-change.md)
+- [gate-21: with a longest window of a few hours, the nowcast was 1 and models were refused](0.4.1/gate-21-short-window-refuses-models.md)
+- [ingest-1: a label with only a date leaked into `fraud_count`](0.4.1/ingest-1-dated-label-leaks-into-fraud-count.md)
+- [ingest-2: `labels import` dropped `label_id` and `event_time`](0.4.1/ingest-2-import-drops-label-id.md)
+- [ingest-3: `payments import` gave a row's label to another use of its id](0.4.1/ingest-3-label-moves-to-reused-id.md)
+- [ingest-4: an import mixed two versions of a file](0.4.1/ingest-4-import-mixes-two-versions.md)
+- [ingest-6: `exposure` ignored `date_only`](0.4.1/ingest-6-exposure-ignores-dates.md)
+- [ingest-7: Parquet's empty string was stored as missing](0.4.1/ingest-7-empty-string-becomes-missing.md)
+- [ingest-8: `--for-training` kept a retiring feature](0.4.1/ingest-8-export-keeps-retiring-feature.md)
+- [ingest-9: `payments import` filled its heap while the join was down](0.4.1/ingest-9-import-fills-its-heap.md)
+- [J8: `full-disks-3` failed once, and its cluster did not stop](0.4.1/J8-remounted-volume-stays-shut-down.md)
+- [J12: `sources resume` accepted a message that was rejected after the operator's read (partly open)](0.4.1/J12-resume-accepts-an-unread-rejection.md)
+- [J15: the dead-letter topic lost a message's body after any failed write](0.4.1/J15-dead-letter-loses-the-body.md)
+- [J20: `feed_degraded` named the source of `declined` labels after the model declined less](0.4.1/J20-fewer-declines-are-a-degraded-feed.md)
+- [network-1: a copy that lagged an import overrode a current one](0.4.1/network-1-lagging-copy-outvotes-newer.md)
+- [ops-1: a corrected `cold-storage enable` left payments under the first URL](0.4.1/ops-1-changed-bucket-leaves-objects.md)
+- [ops-2: a replaced coordinator never joined ZooKeeper if its DNS record was set later](0.4.1/ops-2-replaced-coordinator-keeps-old-address.md)
+- [ops-3: `declare-data-lost` ignored a lost object that no committed checkpoint names](0.4.1/ops-3-declare-data-lost-ignores-a-new-object.md)
+- [ops-4: with TLS, a host with an underscore was accepted, and no peer could connect to it](0.4.1/ops-4-host-with-underscore.md)
+- [ops-5: a restore deleted predictions before a longer retention could be repeated](0.4.1/ops-5-restore-expires-by-the-earlier-retention.md)
+- [outside-14: epoch seconds as a Parquet DOUBLE were refused](0.4.1/outside-14-epoch-seconds-as-double.md)
+- [peak-1: a late witness omitted a key that was small at the request's time](0.4.1/peak-1-late-witness-omits-small-key.md)
+- [public-3: an import logged aggregates that contained erased payments](0.4.1/public-3-import-counts-erased-rows.md)
+- [public-7: a local time in a clock change was guessed](0.4.1/public-7-repeated-local-hour.md)
+- [record-1: the example carried another reply than the caller got](0.4.1/record-1-example-has-another-reply.md)
+- [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
+- [replica-1: a destroyed block of ZooKeeper's log stopped the cluster](0.4.1/replica-1-destroyed-block-of-zookeeper-log.md)
+- [replica-2: a torn group commit of ZooKeeper counted as damage](0.4.1/replica-2-torn-group-commit-counts-as-damage.md)
+- [replica-4: an empty or older disk forgot a seal, so a flush passed an acknowledged label](0.4.1/replica-4-empty-disk-forgets-seal.md)
+- [replica-5: a reinstalled scorer acknowledged scores in a deleted group](0.4.1/replica-5-reinstalled-scorer-acknowledges-in-deleted-group.md)
+- [replica-6: a lost commit of ZooKeeper changed a flushed cut](0.4.1/replica-6-lost-metadata-commit-changes-cut.md)
+- [replica-9: repeated power losses left every log of ZooKeeper "damaged"](0.4.1/replica-9-repeated-power-loss-tears-every-log.md)
+- [restore-1: a longer retention deleted the predictions whose expiry was postponed](0.4.1/restore-1-longer-retention-deletes-postponed-predictions.md)
+- [restore-2: a second replacement at one address did nothing, and reported success](0.4.1/restore-2-second-replacement-keeps-old-key.md)
+- [restore-3: a paused scorer ran `erase` after its deadline](0.4.1/restore-3-erase-after-its-deadline.md)
+- [restore-4: two `nodes replace` at once retired two coordinators](0.4.1/restore-4-two-replacements-at-once.md)
+- [restore-5: a backup under a held clock was pruned within `--keep`](0.4.1/restore-5-backup-under-a-held-clock.md)
+- [skew-1: one busy hour made an established merchant new, and halved its scores](0.4.1/skew-1-established-merchant-taken-for-new.md)
+- [skew-2: a segment without exploration was approved in full after `retention`](0.4.1/skew-2-unmeasured-segment-is-forgotten.md)
+- [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)
+- [skew-5: a rollback published a model that reads a retired feature](0.4.1/skew-5-rollback-reads-retired-feature.md)
+- [skew-7: a decline rate got the threshold of another model](0.4.1/skew-7-decline-rate-races-with-a-version.md)
+- [skew-8: `policy clear` stopped publishing with `feed_silent`](0.4.1/skew-8-policy-clear-stops-publishing.md)
+- [skew-9: history with reversals caused a `feed_changed` that never ended](0.4.1/skew-9-imported-reversals-cause-feed-changed.md)
+- [skew-10: a promotion or a refused import left a pin](0.4.1/skew-10-failed-command-leaves-a-pin.md)
+- [skew-11: blocked merchants were approved again during their attack](0.4.1/skew-11-blocked-merchants-are-approved-again.md)
+- [velocity-1: with short windows, a late retry counted as a new payment](0.4.1/velocity-1-retry-of-expired-prediction-counts.md)
+- [velocity-2: refunds gave a ratio of 1e16](0.4.1/velocity-2-ratio-to-rounding-error.md)
+- [velocity-3: a large key's retry got another distinct count](0.4.1/velocity-3-retry-changes-distinct-count.md)
+- [velocity-4: a lagging copy served an erased card's count and sum](0.4.1/velocity-4-lagging-copy-serves-erased-key.md)
+- [velocity-5: an import counted a dated fraud before its report](0.4.1/velocity-5-dated-fraud-counts-before-its-report.md)
+- [velocity-6: quick retries with new event times left a permanent extra row](0.4.1/velocity-6-moved-row-outlives-its-tombstone.md)
+- [volume-1: `aggregates add` filled the disks to 0 bytes](0.4.1/volume-1-aggregates-fill-the-disks.md)
+- [volume-2: a full disk refused the watermarks that would free it](0.4.1/volume-2-full-disk-refuses-watermarks.md)
+- [volume-3: slow copies of aggregates made scores wait for seconds, and fail](0.4.1/volume-3-slow-copies-fail-scores.md)
+- [volume-5: after a latency spike, most values stayed missing](0.4.1/volume-5-window-stays-at-its-minimum.md)
+- [workflow-2: a customer's confirmation of a declined payment collapsed its segment's scores](0.4.1/workflow-2-confirmed-declines-skew-training.md)
 
 ## Copies, snapshots and forks
 

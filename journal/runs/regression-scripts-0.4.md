@@ -6,7 +6,7 @@ At 800e132c, 40 of the 44 for the API, operators and training passed; the other 
 
 | Scripts | Result | Why | Covered by |
 |---|---|---|---|
-| K31 | Shows its bug | It is [open](../../docs/known-issues.md). K17 passes since the clock's steps are verified | Its expected failure |
+| K31 | Shows its bug | It is [open](../../README.md#known-issues). K17 passes since the clock's steps are verified | Its expected failure |
 | api-12, training-9 | Set-up error | They read `logged_answers_available`, which went with the look-up | `RetryScenarioTest.acrossTheHorizonBeforeItsRecordIsJoined` |
 | K19, join-2 | Fail | They emulate an outage by a step of the wall clocks, which the cluster clock [no longer follows](../decisions/verified-clock-steps.md) | Their option `--real-outage`; `ClockScenarioTest` |
 | history-8 | Set-up error | It waits for an expiry that rule 13 now postpones, since it sends no current watermark | `PostponedExpiryTest`, for the new rule; its own case has no checked replacement |
