@@ -24,4 +24,4 @@
 
 - **Tests.** `FullDiskTest.aBuildThatDoesNotFitWaitsAndTheServingCopiesStay` and `servingCopiesYieldToScoringAndARetirementBringsValuesBack`; `CopyEvictionTest`; `HashStoreTest.aMergeUsesOnlySpareDiskSpaceAndIsRepeatedOnceItFits`.
 - **Cost.** A disk that is full for 5 s, for whatever reason, loses its copies, and rebuilds them from the join. While a shard's runs do not fit once more, its expired and erased rows stay on the disk, although no value counts them.
-  An erasure completes only once two copies of each slot have space. The wait reason `aggregates_disk_full` is sent from protocol version 6 on.
+  The wait reason `aggregates_disk_full` is sent from protocol version 6 on.

@@ -373,6 +373,12 @@ public final class CopyHost {
       return CompletableFuture.completedFuture(
           new Answers(epoch, 0, AggregateProtocol.Coverage.NONE, 0, contents));
     }
+    Assignment assignment = assignmentsBySlotId.get(batch.slotId());
+    if (assignment != null && assignment.isEvicted && batch.sections().isEmpty()) {
+      // An empty batch reads the applied cut. A rebuilt copy answers only after a later flush.
+      return CompletableFuture.completedFuture(
+          new Answers(epoch, state.getJoinedCut(), AggregateProtocol.Coverage.NONE, 0, List.of()));
+    }
     return getCopy(batch.slotId()).answerBatch(batch);
   }
 
