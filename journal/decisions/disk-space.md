@@ -92,7 +92,7 @@ That exit needed a watermark, which the [log refused](../bugs/0.4.1/volume-2-ful
 | Serving copies, old model versions | 264 MiB and the backlog | 72 MiB |
 | Predictions | 256 MiB and the backlog | 64 MiB |
 | Labels, aliases, the log's repair | 192 MiB and the backlog | 48 MiB |
-| Watermarks, tombstones | 64 MiB | 16 MiB |
+| Watermarks, tombstones, [repair that a barrier waits for](../bugs/0.4.1/check2-6-restart-on-full-disks-stops-flushes.md) | 64 MiB | 16 MiB |
 | The join, the archive, the metadata | Nothing | Nothing |
 
 These are limits on the measured free space, and no accounts: the join's and the archive's sizes are not known in advance, and other programs share the disk. The last row has no limit, for the reason of the previous section.

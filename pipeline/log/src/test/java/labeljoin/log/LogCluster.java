@@ -71,8 +71,13 @@ final class LogCluster {
 
   /** A scorer's zone is the first letter of its id. */
   LogCluster(long seed, String... scorerIds) {
+    this(seed, List.of(Role.SCORER), scorerIds);
+  }
+
+  /** {@code scorerRoles} select the scorers' disk budget. Only the log runs on them. */
+  LogCluster(long seed, List<Role> scorerRoles, String... scorerIds) {
     List<NodeSpec> nodes =
-        new ArrayList<>(Stream.of(scorerIds).map(LogCluster::createScorerSpec).toList());
+        new ArrayList<>(Stream.of(scorerIds).map(id -> createScorerSpec(id, scorerRoles)).toList());
     nodes.forEach(node -> members.put(node.id(), node));
     nodes.add(new NodeSpec(CONTROLLER_ID, "a", List.of(Role.COORDINATOR), "127.0.0.1", 7000));
     ClusterSpec template = TestClusters.createSpec(3);
@@ -93,8 +98,8 @@ final class LogCluster {
     return cluster;
   }
 
-  private static NodeSpec createScorerSpec(String nodeId) {
-    return new NodeSpec(nodeId, nodeId.substring(0, 1), List.of(Role.SCORER), "127.0.0.1", 7000);
+  private static NodeSpec createScorerSpec(String nodeId, List<Role> roles) {
+    return new NodeSpec(nodeId, nodeId.substring(0, 1), roles, "127.0.0.1", 7000);
   }
 
   List<String> getScorerIds() {
@@ -185,7 +190,8 @@ final class LogCluster {
   }
 
   void addScorer(String nodeId) {
-    members.put(nodeId, simulator.addMachine(createScorerSpec(nodeId)).getSpec());
+    members.put(
+        nodeId, simulator.addMachine(createScorerSpec(nodeId, List.of(Role.SCORER))).getSpec());
     startScorer(nodeId);
   }
 

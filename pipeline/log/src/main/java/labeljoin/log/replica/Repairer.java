@@ -29,6 +29,7 @@ final class Repairer {
   private final EventLoop loop;
   private final LocalStorage storage;
   private final PeerExchange exchange;
+  private final RecoveryTracker recovery;
   private final LongConsumer repairedBytes;
   private boolean fetching;
 
@@ -37,13 +38,15 @@ final class Repairer {
       LogLimits limits,
       EventLoop loop,
       LocalStorage storage,
-      PeerExchange exchange) {
+      PeerExchange exchange,
+      RecoveryTracker recovery) {
     this.network = context.getNetwork();
     this.clock = context.getClock();
     this.timeoutMillis = getFetchTimeoutMillis(limits);
     this.loop = loop;
     this.storage = storage;
     this.exchange = exchange;
+    this.recovery = recovery;
     this.repairedBytes =
         context.getMetrics().addCounter("log_repaired_bytes_total", "Log data copied from peers.");
   }
@@ -57,7 +60,7 @@ final class Repairer {
    * last.
    */
   void fetchNextGap() {
-    if (fetching || !storage.wal().isWritable(DiskBudget.Use.LABELS)) {
+    if (fetching || !storage.wal().isWritable(DiskBudget.Use.WATERMARKS)) {
       return;
     }
     List<Peer> sources = new ArrayList<>(exchange.getPeers());
@@ -77,11 +80,23 @@ final class Repairer {
     }
     for (StreamInventory stream : source.settledInventory.reply().streams()) {
       RangeSet.Range gap = storage.catalog().findFirstGap(stream, stream.truncatedOffset());
-      if (gap != null && storage.catalog().holdsGroup(stream.groupId())) {
+      if (gap != null
+          && storage.catalog().holdsGroup(stream.groupId())
+          && hasSpace(stream.groupId())) {
         return new FetchRequest(stream.streamId(), gap);
       }
     }
     return null;
+  }
+
+  /**
+   * Barriers count this replica only once it has caught up, so that repair may use the space of
+   * watermarks. Any other would fill it with the predictions that the peers still accept.
+   */
+  private boolean hasSpace(long groupId) {
+    return storage.wal().isWritable(DiskBudget.Use.LABELS)
+        || recovery.listPendingGroups().stream()
+            .anyMatch(group -> group.id() == groupId && group.state().needsBarrier());
   }
 
   private void fetchChunks(Peer source, FetchRequest request) {

@@ -127,7 +127,7 @@ public final class Replica implements ReplicaView {
             rollbackDetector,
             exchange::hasAnswered,
             this::adoptGroups);
-    repairer = new Repairer(context, limits, loop, storage, exchange);
+    repairer = new Repairer(context, limits, loop, storage, exchange, recovery);
     reader = new StreamReader(context, limits, loop, catalog, scrubber);
     waker = new CollectorWaker(clusterState, loop);
     pollResponder = new PollResponder(limits, storage, stateStore, recovery);

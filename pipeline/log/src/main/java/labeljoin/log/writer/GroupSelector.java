@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * few such groups at a time, and moves on to the next ones while none has a quorum. This needs no
  * controller: barriers already cover every stream of a group, whoever writes it.
  *
- * <p>If no group has space for predictions, the other kinds of data go to one of the scorer's own.
+ * <p>If no group has space for predictions, the other kinds of data go to one that accepts them.
  */
 final class GroupSelector {
   private static final int MAX_NON_MEMBER_GROUPS = 2;
@@ -69,10 +69,7 @@ final class GroupSelector {
     replica.setCandidateGroups(candidates);
     selected = chooseGroup(candidates, Use.PREDICTIONS, selected);
     reserveGroup =
-        selected != null
-            ? selected
-            : chooseGroup(
-                candidates.stream().filter(this::isMember).toList(), Use.WATERMARKS, reserveGroup);
+        selected != null ? selected : chooseGroup(candidates, Use.WATERMARKS, reserveGroup);
   }
 
   private @Nullable Group chooseGroup(List<Group> candidates, Use use, @Nullable Group previous) {
@@ -81,8 +78,8 @@ final class GroupSelector {
         .filter(group -> hasQuorum(group, use))
         .max(
             Comparator.comparing(Group::acceptsStreams)
-                .thenComparing(this::isMember)
                 .thenComparing(group -> hasQuorum(group, Use.LABELS))
+                .thenComparing(this::isMember)
                 .thenComparingLong(group -> countAcceptingMembers(group, use))
                 .thenComparing(group -> group.id() == previousId))
         .orElse(null);
@@ -108,6 +105,13 @@ final class GroupSelector {
         candidates.add(
             nonMemberGroups.get(
                 Math.floorMod(firstNonMemberIndex + index, nonMemberGroups.size())));
+      }
+      // The rotation looks for space for predictions, and must not move the other kinds' streams.
+      if (selected == null
+          && reserveGroup != null
+          && nonMemberGroups.contains(reserveGroup)
+          && !candidates.contains(reserveGroup)) {
+        candidates.add(reserveGroup);
       }
     }
     return candidates;

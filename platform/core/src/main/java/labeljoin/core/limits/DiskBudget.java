@@ -21,7 +21,10 @@ public final class DiskBudget {
     /** Labels and aliases, which their watermarks wait for, and the repair of the log. */
     LABELS,
 
-    /** Watermarks and the tombstones of erasures, which let the join delete predictions. */
+    /**
+     * Watermarks and the tombstones of erasures, which let the join delete predictions, and the
+     * repair that their barriers wait for.
+     */
     WATERMARKS
   }
 

@@ -1,0 +1,122 @@
+package labeljoin.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import labeljoin.core.config.Role;
+import labeljoin.core.limits.DiskBudget.Use;
+import labeljoin.log.History.Call;
+import labeljoin.log.protocol.LogProtocol;
+import labeljoin.testkit.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Watermarks reach a cut while the disks have no space for predictions or labels. */
+class FullLogDiskTest {
+  private LogCluster cluster;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void restartedReplicasCatchUpBelowTheLimitOfLabels(long seed) {
+    startGroups(seed, 1);
+    List<String> nodeIds = cluster.getScorerIds();
+    // Each replica misses one peer's appends, and no truncation removes that gap.
+    cluster.checkpointsPaused = true;
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, receiverId, _, request) ->
+                request instanceof LogProtocol.AppendRequest
+                    && nodeIds.indexOf(receiverId) == (nodeIds.indexOf(senderId) + 1) % 3);
+    fillDisks(nodeIds, Use.WATERMARKS, Use.LABELS);
+
+    for (String nodeId : nodeIds) {
+      cluster.getMachine(nodeId).kill();
+      cluster.startScorer(nodeId);
+      cluster.simulator.runForMillis(2000);
+    }
+
+    commitLabels("a1", 0);
+    cluster.flush();
+  }
+
+  @Test
+  void anUpToDateReplicaCopiesNothingBelowTheLimitOfLabels() {
+    startGroups(1, 1);
+    fillDisks(List.of("c1"), Use.WATERMARKS, Use.LABELS);
+    double repairedBytes = cluster.getMetric("c1", "log_repaired_bytes_total");
+
+    assertThat(cluster.runLoad(3000, 5, "a1")).allMatch(Call::isAcknowledged);
+
+    assertThat(cluster.getMetric("c1", "log_repaired_bytes_total")).isEqualTo(repairedBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 2", "3, 4", "4, 5"})
+  void theMembersOfAClosedGroupWriteLabelsAndWatermarksToAnother(long seed, int groupCount) {
+    startGroups(seed, groupCount);
+    List<String> firstIds = List.of("a1", "b1", "c1");
+    fillDisks(firstIds, Use.LABELS, Use.PREDICTIONS);
+    cluster.simulator.waitUntil(
+        "the first group is closed",
+        () ->
+            cluster.getGroups().stream()
+                .noneMatch(group -> group.state().needsBarrier() && group.nodeIds().contains("a1")),
+        60_000);
+    List<String> otherIds = new ArrayList<>(cluster.getScorerIds());
+    otherIds.removeAll(firstIds);
+    fillDisks(otherIds, Use.LABELS, Use.PREDICTIONS);
+    assertThat(cluster.getScorerIds()).noneMatch(nodeId -> cluster.getWriter(nodeId).isWritable());
+
+    for (int round = 0; round < 4; round++) {
+      cluster.getScorerIds().forEach(nodeId -> commitLabels(nodeId, 1));
+      cluster.simulator.runForMillis(700);
+    }
+
+    cluster.flush();
+  }
+
+  private void startGroups(long seed, int groupCount) {
+    cluster =
+        new LogCluster(
+            seed,
+            List.of(Role.SCORER, Role.JOINER),
+            IntStream.rangeClosed(1, groupCount)
+                .boxed()
+                .flatMap(number -> Stream.of("a" + number, "b" + number, "c" + number))
+                .toArray(String[]::new));
+    cluster.startScorers();
+    cluster.startController();
+    cluster.waitUntilHealthy();
+  }
+
+  /**
+   * Leaves free space halfway between the reserves of {@code accepted} and {@code refused}, and
+   * uses up the log files that are already allocated.
+   */
+  private void fillDisks(List<String> nodeIds, Use accepted, Use refused) {
+    // The second round takes the space that the truncation of the first one's log has freed.
+    for (int round = 0; round < 2; round++) {
+      for (String nodeId : nodeIds) {
+        var budget = cluster.getMachine(nodeId).getProcess().getDiskBudget();
+        long freeBytes = (budget.getReserveBytes(accepted) + budget.getReserveBytes(refused)) / 2;
+        SimulatedDisk disk = cluster.getDisk(nodeId);
+        disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+      }
+      cluster.runLoad(2000, 10, nodeIds.toArray(String[]::new));
+      cluster.simulator.runForMillis(2000);
+    }
+  }
+
+  /** Appends a watermark after {@code labelCount} labels, and waits for the acknowledgement. */
+  private void commitLabels(String nodeId, int labelCount) {
+    Call call = cluster.history.appendLabels(cluster.getWriter(nodeId), labelCount, true);
+    cluster.simulator.await(call.future, 5000);
+  }
+}
