@@ -7,7 +7,7 @@
 ## Fix
 
 A new copy whose log directory has a longer history moves that log to `newer-than-copy-*` beside it, and starts as after the loss of its log. The status then asks for `declare-data-lost`.
-A node that runs before `recover-copy` extends the data directory's history, so it first saves the copy's own, with the marker `cluster/newer-log`. A controller's reply deletes both.
+A node that runs before `recover-copy` extends the data directory's history, so it first saves each directory's own history in that directory ([check3-2](check3-2-recover-copy-sets-own-log-aside.md)). A controller's reply deletes both.
 
 | Option | Verdict |
 |---|---|

@@ -6,6 +6,8 @@ import java.lang.reflect.Proxy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import labeljoin.control.agent.AgentProtocol.StateEntry;
 import labeljoin.control.agent.AgentProtocol.Version;
 import labeljoin.control.agent.AgentStorage;
@@ -21,6 +23,7 @@ import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AgentStorageTest {
@@ -141,11 +144,59 @@ class AgentStorageTest {
     NodeContext context = startWithLogDisk();
     assertThat(isLogNewerThanCopy(context)).isEqualTo(isLogNewer);
     if (isLogNewer) {
-      AgentStorage.forgetNewerLog(context.getDisk(), context.getLogDisk());
+      AgentStorage.forgetNewerLog(context.getLogDisk());
     }
 
     assertThat(new AgentStorage(context).getHistory()).isEqualTo(copied);
     assertThat(isLogNewerThanCopy(context)).isFalse();
+  }
+
+  /** Before {@code recover-copy}, an operator restores directories and starts, in any order. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void judgesThePresentLogDirectoryAfterPrematureStarts(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedMachine logMachine = simulator.getMachine("n2");
+    MetadataHistory copied = MetadataHistory.NONE.addCommit(7);
+    MetadataHistory later = copied.addCommit(8);
+    storeHistory(startWithLogDisk(), copied, true);
+    Map<String, byte[]> dataCopy = machine.getDisk().takeSnapshot();
+    Map<String, byte[]> logCopy = logMachine.getDisk().takeSnapshot();
+    storeHistory(startWithLogDisk(), later, true);
+    restoreDisk(machine, dataCopy);
+    boolean isLogNewer = true;
+    for (int stepCount = random.nextInt(2, 7); stepCount > 0; stepCount--) {
+      switch (random.nextInt(5)) {
+        case 0 -> restoreDisk(machine, dataCopy);
+        case 1 -> {
+          restoreDisk(logMachine, logCopy);
+          isLogNewer = false;
+        }
+        default -> {
+          later = random.nextBoolean() ? later : later.addCommit(9 + stepCount);
+          storeHistory(startWithLogDisk(), later, false);
+        }
+      }
+    }
+    markCopy();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      NodeContext context = startWithLogDisk();
+      assertThat(isLogNewerThanCopy(context)).isEqualTo(isLogNewer && startCount == 0);
+      if (isLogNewerThanCopy(context)) {
+        AgentStorage.forgetNewerLog(context.getLogDisk());
+      }
+      assertThat(new AgentStorage(context).getHistory()).isEqualTo(copied);
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 100);
+  }
+
+  private static void restoreDisk(SimulatedMachine owner, Map<String, byte[]> files) {
+    owner.kill();
+    owner.getDisk().restoreSnapshot(files);
   }
 
   /** Starts a process whose log directory is the disk of another machine. */

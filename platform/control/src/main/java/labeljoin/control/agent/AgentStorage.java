@@ -56,8 +56,8 @@ public final class AgentStorage {
    */
   private static final String OWN_HISTORY_PATH = DIRECTORY + "/own-history";
 
-  /** It exists with {@link #OWN_HISTORY_PATH} if the log directory had a longer history. */
-  private static final String NEWER_LOG_PATH = DIRECTORY + "/newer-log";
+  /** The same for a separate log directory, which may be restored without the data directory. */
+  private static final String LOG_OWN_HISTORY_PATH = "log-own-history";
 
   /** The state entries of those peers, which a copy's controller may ask for after a restart. */
   private static final String DISCARDED_ENTRIES_PATH = DIRECTORY + "/discarded-entries";
@@ -114,7 +114,8 @@ public final class AgentStorage {
   private final List<PositionFile<MetadataHistory>> historyFiles;
   private final AtomicReference<List<StateEntry>> unwrittenAccess = new AtomicReference<>();
   private final MetadataHistory startHistory;
-  private final boolean startedWithNewerLog;
+  private final Disk logDisk;
+  private final MetadataHistory logStartHistory;
   private final boolean discardedPeerState;
   private final List<StateEntry> discardedEntries;
   private volatile boolean hasReachedController;
@@ -130,7 +131,11 @@ public final class AgentStorage {
     positionFile = openPositionFile(identityDisk);
     position.set(getWrittenPosition());
     startedAsNewCopy = context.isCopy() && position.get() == 0;
-    Disk logDisk = context.getLogDisk();
+    logDisk = context.getLogDisk();
+    if (startedAsNewCopy && logDisk.exists(LOG_OWN_HISTORY_PATH) && disk.exists(HISTORY_PATH)) {
+      // The data directory may have been restored again since peers extended the log's history.
+      saveIfAbsent(disk, OWN_HISTORY_PATH, getWrittenHistory(openHistoryFile(disk, HISTORY_PATH)));
+    }
     MetadataHistory ownHistory =
         startedAsNewCopy ? openHistoryFile(disk, OWN_HISTORY_PATH).getSaved() : null;
     discardedPeerState = ownHistory != null;
@@ -151,8 +156,9 @@ public final class AgentStorage {
             : List.of(
                 openHistoryFile(disk, HISTORY_PATH), openHistoryFile(logDisk, LOG_HISTORY_PATH));
     history = ownHistory != null ? ownHistory : findLongestHistory(historyFiles.stream());
-    startedWithNewerLog = !discardedPeerState && isLogHistoryLonger(disk, logDisk);
-    startHistory = startedWithNewerLog ? getWrittenHistory(historyFiles.getFirst()) : history;
+    MetadataHistory dataHistory = getWrittenHistory(historyFiles.getFirst());
+    startHistory = dataHistory.commitCount() > 0 ? dataHistory : history;
+    logStartHistory = getWrittenHistory(historyFiles.getLast());
   }
 
   /**
@@ -162,26 +168,41 @@ public final class AgentStorage {
   public static boolean isLogNewerThanCopy(Disk disk, Disk logDisk, Disk identityDisk) {
     return identityDisk.exists(NodeContext.COPY_MARKER)
         && openPositionFile(identityDisk).getSaved() == null
-        && (disk.exists(NEWER_LOG_PATH) || isLogHistoryLonger(disk, logDisk));
+        && isLogHistoryLonger(disk, logDisk);
   }
 
   /** Call it once the log for which {@link #isLogNewerThanCopy} holds has been set aside. */
-  public static void forgetNewerLog(Disk disk, Disk logDisk) {
+  public static void forgetNewerLog(Disk logDisk) {
     logDisk.delete(LOG_HISTORY_PATH);
+    logDisk.delete(LOG_OWN_HISTORY_PATH);
     logDisk.syncDirectory("");
-    disk.delete(NEWER_LOG_PATH);
-    disk.syncDirectory(DIRECTORY);
   }
 
-  /** An empty data directory has no history to compare with. */
+  /**
+   * Compares the own histories if a start has saved the log's, since that start has written the
+   * same history to both directories. An empty data directory has no history to compare with.
+   */
   private static boolean isLogHistoryLonger(Disk disk, Disk logDisk) {
     if (logDisk.equals(disk)) {
       return false;
     }
-    long commitCount = getWrittenHistory(openHistoryFile(disk, HISTORY_PATH)).commitCount();
-    return commitCount > 0
-        && getWrittenHistory(openHistoryFile(logDisk, LOG_HISTORY_PATH)).commitCount()
-            > commitCount;
+    MetadataHistory logHistory = openHistoryFile(logDisk, LOG_OWN_HISTORY_PATH).getSaved();
+    MetadataHistory dataHistory =
+        logHistory == null ? null : openHistoryFile(disk, OWN_HISTORY_PATH).getSaved();
+    if (logHistory == null) {
+      logHistory = getWrittenHistory(openHistoryFile(logDisk, LOG_HISTORY_PATH));
+    }
+    if (dataHistory == null) {
+      dataHistory = getWrittenHistory(openHistoryFile(disk, HISTORY_PATH));
+    }
+    return dataHistory.commitCount() > 0 && logHistory.commitCount() > dataHistory.commitCount();
+  }
+
+  private static void saveIfAbsent(Disk disk, String path, MetadataHistory history) {
+    PositionFile<MetadataHistory> file = openHistoryFile(disk, path);
+    if (file.getSaved() == null) {
+      file.save(history);
+    }
   }
 
   private static PositionFile<StoredPosition> openPositionFile(Disk identityDisk) {
@@ -422,15 +443,19 @@ public final class AgentStorage {
     MetadataHistory current = history;
     if (current.commitCount() > 0 && getWrittenPosition() > 0) {
       boolean confirmed = hasReachedController;
-      if (!confirmed && startedWithNewerLog && !disk.exists(NEWER_LOG_PATH)) {
-        disk.writeAtomically(NEWER_LOG_PATH, new byte[0]);
+      boolean isExtended = !current.equals(startHistory);
+      if (!confirmed && !logDisk.equals(disk) && (isExtended || !current.equals(logStartHistory))) {
+        saveIfAbsent(logDisk, LOG_OWN_HISTORY_PATH, logStartHistory);
       }
-      if (!confirmed && !current.equals(startHistory) && !disk.exists(OWN_HISTORY_PATH)) {
-        openHistoryFile(disk, OWN_HISTORY_PATH).save(startHistory);
+      if (!confirmed && isExtended) {
+        saveIfAbsent(disk, OWN_HISTORY_PATH, startHistory);
       }
       historyFiles.forEach(file -> file.save(current));
-      if (confirmed && (disk.exists(OWN_HISTORY_PATH) || disk.exists(NEWER_LOG_PATH))) {
-        disk.delete(NEWER_LOG_PATH);
+      if (confirmed && logDisk.exists(LOG_OWN_HISTORY_PATH)) {
+        logDisk.delete(LOG_OWN_HISTORY_PATH);
+        logDisk.syncDirectory("");
+      }
+      if (confirmed && disk.exists(OWN_HISTORY_PATH)) {
         disk.delete(OWN_HISTORY_PATH);
         disk.syncDirectory(DIRECTORY);
       }

@@ -266,7 +266,7 @@ public final class DataDirectory implements AutoCloseable {
       Files.move(logPath.resolve(WalFileId.DIRECTORY), target, StandardCopyOption.ATOMIC_MOVE);
       logDisk.syncDirectory("");
     }
-    AgentStorage.forgetNewerLog(disk, logDisk);
+    AgentStorage.forgetNewerLog(logDisk);
   }
 
   private String describeRefill() {
