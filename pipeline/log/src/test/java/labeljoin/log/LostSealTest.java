@@ -12,6 +12,7 @@ import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica acknowledges in a group only if it cannot have forgotten that group's seal. */
 class LostSealTest {
@@ -119,6 +120,26 @@ class LostSealTest {
 
     assertThat(cluster.runLoad(1000, 100, "b1"))
         .allMatch(call -> call.isAcknowledged() == (loss == StateLoss.REBOOT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void acknowledgesAfterARebootWhileAnotherGroupIsForming(long seed) {
+    LogCluster cluster = LogCluster.startHealthy(seed, "a1", "b1", "c1");
+    cluster.addScorer("c2");
+    cluster.simulator.getNetwork().block("b1", "c2");
+    cluster.simulator.getNetwork().block("c2", "b1");
+    cluster.simulator.runForMillis(5000);
+    cluster.getController().stopRounds();
+    cluster.simulator.runForMillis(1000);
+    assertThat(getGroup(cluster).state()).isEqualTo(State.FORMING);
+    cluster.getMachine("c1").kill();
+    cluster.getMachine("c2").kill();
+
+    cluster.getMachine("b1").losePower();
+    cluster.startScorer("b1");
+
+    assertThat(cluster.runLoad(1000, 100, "a1", "b1")).allMatch(Call::isAcknowledged);
   }
 
   @Test

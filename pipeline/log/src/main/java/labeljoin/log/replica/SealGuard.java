@@ -101,9 +101,11 @@ final class SealGuard {
             || (hasCoordinatorAnswered && recovery.isTrusted(groupId)));
   }
 
-  /** Returns whether {@link #knowsSeal} holds for each open group of this member. */
+  /** Returns whether {@link #knowsSeal} holds for each group of this member that writers use. */
   boolean knowsOwnSeals() {
-    return knowsAllSeals || listBlockedGroups().isEmpty();
+    return knowsAllSeals
+        || listBlockedGroups().stream()
+            .allMatch(group -> group.state() == ReplicaGroups.State.FORMING);
   }
 
   /**
