@@ -79,17 +79,24 @@ public record ClusterDirectory(Path path) {
         useTls);
   }
 
-  void checkCanCreate(List<NodeSpec> nodes) {
+  void checkCanCreate(List<NodeSpec> nodes, boolean useTls) {
     Topology.validate(nodes);
+    checkHosts(nodes, useTls);
     if (exists()) {
       throw ServiceException.invalid(path + " already holds a cluster");
+    }
+  }
+
+  private static void checkHosts(List<NodeSpec> nodes, boolean useTls) {
+    if (useTls) {
+      nodes.forEach(node -> NodeSpec.checkTlsHost(node.host()));
     }
   }
 
   /** Creates the cluster that {@code template} describes, with a new authority and new tokens. */
   void create(NodeIdentity template, boolean useTls) throws IOException {
     PipelineConfig config = ConfigParser.parse(template.configYaml());
-    checkCanCreate(template.initialNodes());
+    checkCanCreate(template.initialNodes(), useTls);
     Posix.restrictFileCreation();
     Files.createDirectories(path);
     if (useTls) {
@@ -110,6 +117,7 @@ public record ClusterDirectory(Path path) {
     }
     Topology.validate(
         Stream.concat(identities.stream().map(NodeIdentity::self), nodes.stream()).toList());
+    checkHosts(nodes, identities.getFirst().usesTls());
     Posix.restrictFileCreation();
     for (NodeSpec node : nodes) {
       writeIdentity(identities.getFirst().withSelf(node).withoutTokens(), List.of())

@@ -59,9 +59,6 @@ public final class InitCommand implements Callable<Integer> {
         && (insecure || (add && !directory.readIdentities().getFirst().usesTls()))) {
       throw new UsageException("--certificate-name needs a cluster with TLS");
     }
-    if (add ? directory.exists() && directory.readIdentities().getFirst().usesTls() : !insecure) {
-      nodes.forEach(node -> NodeSpec.checkTlsHost(node.host()));
-    }
     if (add) {
       directory.addNodes(nodes);
     } else if (configFile == null) {

@@ -117,7 +117,7 @@ public final class RestoreCommand implements Callable<Integer> {
         erasuresFile == null
             ? Set.of()
             : RequestIdFile.readIds(erasuresFile, StandardCharsets.UTF_8).keySet();
-    directory.checkCanCreate(nodes);
+    directory.checkCanCreate(nodes, !insecure);
     backup.verifyFiles();
     NodeIdentity identity = backup.createIdentity(nodes, System.currentTimeMillis());
     backup.copyColdFiles(identity.clusterId());
