@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.txn.SetDataTxn;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -65,11 +68,49 @@ class TransactionLogCheckTest {
 
   @Test
   void refusesAGapUnlessTheSnapshotCoversIt() throws IOException {
-    TransactionLogCheck check =
-        checkLogs(List.of(writeLog(EPOCH + 1), writeLog(EPOCH + 5, EPOCH + 6)));
+    assertThat(writeDatabase(true, 4, 1, 5, 6).verifyDatabase().zxid()).isEqualTo(6);
+    assertThatThrownBy(writeDatabase(true, 3, 1, 5, 6)::verifyDatabase)
+        .isInstanceOf(DamagedDatabaseException.class)
+        .hasMessageContaining("are missing");
+  }
 
-    check.checkContinuity(EPOCH + 4);
-    assertThatThrownBy(() -> check.checkContinuity(EPOCH + 3)).hasMessageContaining("are missing");
+  /** Without trailers, one fsync may have covered the newest log and the end of the previous. */
+  @Test
+  void truncatesLogsWithoutTrailersOnlyAtAGapBeforeTheNewest() throws IOException {
+    assertThat(writeDatabase(false, 4, 1, 5, 6).verifyDatabase().zxid()).isEqualTo(6);
+    assertThat(writeDatabase(false, 3, 1, 5, 6).verifyDatabase().zxid()).isEqualTo(3);
+    assertThatThrownBy(writeDatabase(false, 3, 1, 5, 6, 8)::verifyDatabase)
+        .isInstanceOf(DamagedDatabaseException.class)
+        .hasMessageContaining("are missing");
+  }
+
+  /** Writes a snapshot, and one log file for each consecutive range of {@code zxids}. */
+  private DatabaseDirectory writeDatabase(boolean hasTrailers, long snapshotZxid, long... zxids)
+      throws IOException {
+    Path root = Files.createTempDirectory(directory, "database");
+    DatabaseDirectory database = new DatabaseDirectory(root);
+    database.createDirectory(true);
+    FileTxnSnapLog files =
+        hasTrailers
+            ? new FailStopFiles(database, _ -> {}, () -> {})
+            : new FileTxnSnapLog(root.toFile(), root.toFile());
+    DataTree tree = new DataTree();
+    tree.lastProcessedZxid = snapshotZxid;
+    files.save(tree, new ConcurrentHashMap<>(), true);
+    for (int index = 0; index < zxids.length; index++) {
+      if (index > 0 && zxids[index] != zxids[index - 1] + 1) {
+        files.rollLog();
+      }
+      files.append(createRequest(zxids[index]));
+      files.commit();
+    }
+    files.close();
+    return database;
+  }
+
+  private static Request createRequest(long zxid) {
+    TxnHeader header = new TxnHeader(1, 1, zxid, 1, ZooDefs.OpCode.setData);
+    return new Request(1, 1, header.getType(), header, new SetDataTxn("/a", new byte[3], 1), zxid);
   }
 
   private TransactionLogCheck checkLogs(List<Path> logs) throws IOException {
@@ -82,10 +123,7 @@ class TransactionLogCheckTest {
   private Path writeLog(long... zxids) throws IOException {
     try (FileTxnLog log = new FileTxnLog(directory.toFile())) {
       for (long zxid : zxids) {
-        TxnHeader header = new TxnHeader(1, 1, zxid, 1, ZooDefs.OpCode.setData);
-        log.append(
-            new Request(
-                1, 1, header.getType(), header, new SetDataTxn("/a", new byte[3], 1), zxid));
+        log.append(createRequest(zxid));
       }
       log.commit();
     }
