@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import labeljoin.control.admin.AdminService;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
@@ -34,6 +35,36 @@ class LostSealScenarioTest {
     }
 
     assertThat(tryScore()).isTrue();
+  }
+
+  @Test
+  void scoresAfterARestartWithOnePeerAndNoCoordinator() {
+    assertScoresWithOnePeerAndNoCoordinator(SimulatedMachine::kill);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check2-1: a snapshot from before a seal leaves the same state as this reboot",
+      withExceptions = AssertionError.class)
+  void scoresAfterARebootWithOnePeerAndNoCoordinator() {
+    assertScoresWithOnePeerAndNoCoordinator(SimulatedMachine::losePower);
+  }
+
+  /** Uses a cluster of its own, whose scorers are not coordinators. */
+  private static void assertScoresWithOnePeerAndNoCoordinator(Consumer<SimulatedMachine> stop) {
+    Scenario separate = new Scenario(1, 9);
+    separate.waitUntilReplicated();
+    String scorerId = separate.cluster.getScorerIds().getFirst();
+    ReplicaGroups groups = separate.cluster.getNode(scorerId).state().get(StateKeys.REPLICA_GROUPS);
+    List<String> liveIds = groups.groups().getFirst().nodeIds().subList(0, 2);
+    separate
+        .listMachines(node -> node.hasRole(Role.COORDINATOR) || !liveIds.contains(node.id()))
+        .forEach(SimulatedMachine::kill);
+
+    stop.accept(separate.simulator.getMachine(liveIds.getFirst()));
+    separate.cluster.start(liveIds.getFirst());
+
+    assertThat(tryScore(separate, liveIds.getFirst())).isTrue();
   }
 
   /** To n1 and n3, a snapshot of n1 from before the seal would look like that reboot. */
@@ -89,12 +120,18 @@ class LostSealScenarioTest {
     assertThat(tryScore()).isFalse();
   }
 
-  /** Returns whether n1 acknowledges a score, some seconds after its start. */
   private boolean tryScore() {
+    return tryScore(scenario, "n1");
+  }
+
+  /** Returns whether {@code nodeId} acknowledges a score, some seconds after its start. */
+  private static boolean tryScore(Scenario scenario, String nodeId) {
+    Simulator simulator = scenario.simulator;
     simulator.runForMillis(10_000);
     ScoreRequest request = new ScoreRequest("probe", simulator.getEventTime(), "m0", Map.of(), 0);
     return simulator.await(
-        cluster.score("n1", request, 5000).handle((_, failure) -> failure == null), 6000);
+        scenario.cluster.score(nodeId, request, 5000).handle((_, failure) -> failure == null),
+        6000);
   }
 
   private ReplicaGroups.Group getFirstGroup() {
