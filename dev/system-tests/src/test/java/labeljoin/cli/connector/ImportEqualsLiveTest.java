@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An imported or replayed row has the record, labels and example of the same payment served live.
@@ -213,6 +215,68 @@ class ImportEqualsLiveTest {
       assertThat(AGGREGATE_NAMES)
           .map(name -> values.get(name).asText())
           .containsExactly("1", "5.0", "0", "0", "0");
+    }
+  }
+
+  /** Each id has a prediction in the cluster, and rows at random distances around it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsFormTheSamePredictionsAsRequestsInTheOrderOfTheirTimes(boolean hasAggregates)
+      throws Exception {
+    Instant servedTime = ORIGIN.minus(Duration.ofDays(3));
+    Random random = new Random(2);
+    try (TestCluster cluster = TestCluster.start(hasAggregates ? CONFIG + AGGREGATES : CONFIG, 3)) {
+      ApiCaller api = new ApiCaller(cluster.get());
+      List<String> lines = new ArrayList<>(List.of(HEADER + ",number,card"));
+      List<String> expected = new ArrayList<>();
+      for (int index = 0; index < 60; index++) {
+        String id = "p" + index;
+        api.score(id, servedTime, Map.of());
+        Map<Instant, Integer> labelsByTime = new TreeMap<>(Map.of(servedTime, 0));
+        for (int seconds : random.ints(-150, 200).distinct().limit(5).sorted().toArray()) {
+          Instant time = servedTime.plusSeconds(seconds);
+          int label = random.nextInt(3) / 2;
+          Instant predictionTime =
+              labelsByTime.keySet().stream()
+                  .filter(other -> Duration.between(other, time).abs().toSeconds() <= 60)
+                  .findFirst()
+                  .orElse(time);
+          labelsByTime.merge(predictionTime, label, Math::max);
+          lines.add(
+              "%s,%s,m,%s,1,c"
+                  .formatted(id, time, label == 1 ? "fraud," + time.plusSeconds(1) : ","));
+        }
+        labelsByTime.forEach((time, label) -> expected.add(id + " " + time + " " + label));
+      }
+      Path file = Files.write(directory.resolve("payments.csv"), lines);
+      runCommand(cluster, "payments", "import", file.toString(), "--watermark=" + ORIGIN);
+      api.flush();
+
+      assertThat(api.getLines("/v1/examples?window=5m"))
+          .map(
+              example ->
+                  "%s %s %s"
+                      .formatted(
+                          example.get("request_id").asText(),
+                          getTime(example, "event_time"),
+                          example.get("label")))
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  @Test
+  void aPaymentKeepsALabelWhoseDateBeganBeforeTheRetention() throws Exception {
+    Instant time = ORIGIN.minus(Duration.ofDays(30)).plus(Duration.ofHours(2));
+    String row = "p,%s,m,fraud,%s,1".formatted(time, time.toString().substring(0, 10));
+    Path file = Files.write(directory.resolve("payments.csv"), List.of(HEADER + ",number", row));
+    try (TestCluster cluster = TestCluster.start(CONFIG + "retention: 30d\n", 3)) {
+      ApiCaller api = new ApiCaller(cluster.get());
+      runCommand(cluster, "payments", "import", file.toString(), "--watermark=" + ORIGIN);
+      api.flush();
+
+      assertThat(api.getLines("/v1/examples?window=1d"))
+          .map(example -> example.get("label").asInt())
+          .containsExactly(1);
     }
   }
 

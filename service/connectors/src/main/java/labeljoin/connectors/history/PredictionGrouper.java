@@ -12,6 +12,7 @@ import labeljoin.connectors.sort.ExternalSorter;
 import labeljoin.connectors.sort.ExternalSorter.Entry;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.LabelEvent;
@@ -22,8 +23,9 @@ import labeljoin.join.store.LabelResolver;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the rows of a file into those of its series. Rows with one id within the dedupe window are
- * one prediction, with the labels of all, and the first stands for it. Not thread-safe.
+ * Turns the rows of a file into those of its series. Rows with one id within the dedupe window of a
+ * prediction are that prediction, with the labels of all, and the first stands for it. Not
+ * thread-safe.
  *
  * <pre>
  * hash of the id | id | time | hash of the record | row index = has label | label | record
@@ -94,6 +96,12 @@ final class PredictionGrouper {
 
   private long lastRowTime;
 
+  /** The time of the prediction whose rows are being read: the cluster's, or its first row's. */
+  private long predictionTime;
+
+  /** The time of this id's latest prediction in the cluster so far, or {@link Times#NONE}. */
+  private long lastClusterTime = Times.NONE;
+
   /** The times of this id's predictions in the cluster that no earlier row of the file matches. */
   private final LongArrayList unmatchedTimes = new LongArrayList();
 
@@ -129,20 +137,26 @@ final class PredictionGrouper {
     if (entry.value().length > 0) {
       resolveUnmatchedTimes(time - dedupeWindowMillis);
       addRow(time, ExternalSorter.readLong(key, key.length - Long.BYTES), entry.value());
-    } else if (rowIndex < 0 || time - lastRowTime > dedupeWindowMillis) {
-      unmatchedTimes.add(time);
+      return;
     }
+    if (rowIndex < 0 || time - lastRowTime > dedupeWindowMillis) {
+      unmatchedTimes.add(time);
+    } else if (predictionTime != lastClusterTime && time - predictionTime <= dedupeWindowMillis) {
+      predictionTime = time;
+    }
+    lastClusterTime = time;
   }
 
   private void addRow(long time, long index, byte[] value) {
     ByteReader reader = new ByteReader(value);
     LabelEvent label = reader.readUnsignedByte() == 1 ? LabelEvent.decode(reader) : null;
-    if (rowIndex >= 0 && time - record.eventTime <= dedupeWindowMillis) {
+    if (rowIndex >= 0 && time - predictionTime <= dedupeWindowMillis) {
       values.addSkippedRow(index);
     } else {
       finishPrediction();
       record.decode(reader);
       rowIndex = index;
+      predictionTime = lastClusterTime >= time - dedupeWindowMillis ? lastClusterTime : time;
     }
     lastRowTime = time;
     if (label != null) {
@@ -161,6 +175,7 @@ final class PredictionGrouper {
   }
 
   private void finishId() {
+    lastClusterTime = Times.NONE;
     resolveUnmatchedTimes(Long.MAX_VALUE);
     finishPrediction();
   }

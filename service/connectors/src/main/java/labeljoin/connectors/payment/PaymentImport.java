@@ -70,8 +70,7 @@ public final class PaymentImport implements Closeable {
   private final LabelSpool labels = new LabelSpool();
   private PredictionTimes predictionTimes = new PredictionTimes();
 
-  /** Of the rows that have a label. */
-  private LongSummaryStatistics labelledTimes = new LongSummaryStatistics();
+  private LongSummaryStatistics paymentTimes = new LongSummaryStatistics();
 
   private final Map<String, Integer> featureIndexesByName = new HashMap<>();
   private Counts counts = new Counts(0, 0, 0);
@@ -192,16 +191,15 @@ public final class PaymentImport implements Closeable {
   }
 
   private void resolvePredictionTimes(long dedupeWindowMillis) {
-    if (labelledTimes.getCount() > 0) {
+    if (paymentTimes.getCount() > 0) {
       long cut = PaymentSender.flushCut(client);
-      // A row's prediction is within one window of a first row, which is within one of the row.
       predictionTimes.addClusterPredictions(
           consumer ->
               FileAggregates.readClusterPredictions(
                   client,
                   cut,
-                  labelledTimes.getMin() - 2 * dedupeWindowMillis,
-                  labelledTimes.getMax() + dedupeWindowMillis + 1,
+                  paymentTimes.getMin() - dedupeWindowMillis,
+                  paymentTimes.getMax() + dedupeWindowMillis + 1,
                   consumer));
     }
     predictionTimes.resolveTimes(dedupeWindowMillis);
@@ -283,7 +281,7 @@ public final class PaymentImport implements Closeable {
     @Override
     public void startPass() {
       labels.clear();
-      labelledTimes = new LongSummaryStatistics();
+      paymentTimes = new LongSummaryStatistics();
       predictionTimes.close();
       predictionTimes = new PredictionTimes();
     }
@@ -302,8 +300,8 @@ public final class PaymentImport implements Closeable {
 
   private void spoolLabels(Chunk chunk) {
     for (Payment payment : chunk.payments()) {
+      paymentTimes.accept(payment.eventTime());
       if (payment.label() != null) {
-        labelledTimes.accept(payment.eventTime());
         labels.addEntry(
             new LabelSpool.Entry(
                 chunk.firstRowIndex() + payment.index(),

@@ -227,12 +227,11 @@ final class PaymentSender {
     long rowCount = Long.MAX_VALUE;
     for (LabelSpool.Entry entry;
         rowCount == Long.MAX_VALUE && (entry = labels.readEntry()) != null; ) {
-      if (entry.eventTime() >= minEventTime) {
+      long predictionTime = predictionTimes.readPredictionTime(entry.rowIndex(), entry.eventTime());
+      if (Math.min(entry.eventTime(), predictionTime) >= minEventTime) {
         List<Label> batch =
             batchesBySource.computeIfAbsent(entry.sourceIndex(), _ -> new ArrayList<>());
-        long predictionTime =
-            predictionTimes.readPredictionTime(entry.rowIndex(), entry.eventTime());
-        batch.add(entry.label().toBuilder().setEventTimeMs(predictionTime).build());
+        batch.add(createLabel(entry.label(), predictionTime, minEventTime));
         if (batch.size() == LABEL_BATCH_SIZE) {
           sendLabels(entry.sourceIndex(), batch);
           batchesBySource.remove(entry.sourceIndex());
@@ -249,6 +248,18 @@ final class PaymentSender {
       flushCut(client);
     }
     return rowCount;
+  }
+
+  /**
+   * By rule 6, a label that waits for its prediction is unmatched once its own time expires. So one
+   * that precedes its payment, and is about to expire, gets the payment's time.
+   */
+  private static Label createLabel(Label label, long predictionTime, long minEventTime) {
+    Label.Builder builder = label.toBuilder().setEventTimeMs(predictionTime);
+    if (label.getLabelTimeMs() < minEventTime + PaymentTable.MAX_LABEL_LEAD_MILLIS) {
+      builder.setLabelTimeMs(Math.max(label.getLabelTimeMs(), predictionTime));
+    }
+    return builder.build();
   }
 
   private void sendLabels(int sourceIndex, List<Label> batch) {

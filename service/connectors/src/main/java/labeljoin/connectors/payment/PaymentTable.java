@@ -51,7 +51,7 @@ public final class PaymentTable {
   private static final int OBSERVED_CHUNK_COUNT = 64;
 
   /** A label time without a time of day can be this much before its payment. */
-  private static final long MAX_LABEL_LEAD_MILLIS = Duration.ofDays(1).toMillis();
+  static final long MAX_LABEL_LEAD_MILLIS = Duration.ofDays(1).toMillis();
 
   /** One that is rounded down to the minute can be this much before it. */
   private static final long MAX_ROUNDING_MILLIS = Duration.ofMinutes(1).toMillis();

@@ -123,7 +123,7 @@ final class PredictionTimes implements AutoCloseable {
         clusterTimes.add(time);
         continue;
       }
-      if (!hasRow || time - firstRowTime > windowMillis) {
+      if (!hasRow || time - predictionTime > windowMillis) {
         hasRow = true;
         firstRowTime = time;
         while (clusterIndex < clusterTimes.size()

@@ -153,10 +153,13 @@ class HistoryAggregatesPropertyTest {
     }
     // An interrupted import has stored these, or a live attempt. The last is another use of an id.
     for (int index = 0; index < 100; index++) {
-      Row row = rows.get(index);
+      Payment payment = rows.get(index).payment;
+      // By rule 3, a row two windows after the cluster's prediction would be another one.
+      boolean hasLaterRow =
+          rows.stream().anyMatch(row -> row.payment.equals(payment) && row.time > payment.time);
       writer.addClusterPrediction(
-          row.payment.id.getBytes(StandardCharsets.UTF_8),
-          row.time + (index % 3 - 1) * DEDUPE_WINDOW_MILLIS);
+          payment.id.getBytes(StandardCharsets.UTF_8),
+          payment.time + (hasLaterRow ? index % 2 : index % 3 - 1) * DEDUPE_WINDOW_MILLIS);
     }
     Payment reused =
         rows.stream()
