@@ -1,7 +1,10 @@
 package labeljoin.aggregates;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Placement;
@@ -9,6 +12,7 @@ import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.record.IdHasher;
+import labeljoin.core.record.Schema;
 
 /**
  * Where requests go in one epoch.
@@ -34,12 +38,17 @@ record Routing(
     List<Layout> layouts = placement.listWrittenLayouts();
     List<Slot> slots =
         layouts.stream().flatMap(layout -> layout.slots().stream()).distinct().toList();
+    // A thread's merger must not reach the node, which reaches its ThreadLocal, or neither is
+    // freed.
+    WeakReference<ClusterState> weakState = new WeakReference<>(state);
+    Supplier<List<Schema.Feature>> features =
+        () -> Objects.requireNonNull(weakState.get()).getSchema().features();
     List<Target> targets = new ArrayList<>();
     for (Layout layout : layouts) {
       targets.add(
           new Target(
               layout,
-              Series.listSeries(layout.declarations(), hasher, () -> state.getSchema().features()),
+              Series.listSeries(layout.declarations(), hasher, features),
               layout.slots().stream().mapToInt(slots::indexOf).toArray()));
     }
     return new Routing(
