@@ -1,0 +1,104 @@
+# Independent checks for 0.4.1
+
+Every tester is a model that wrote none of the code. The machine's load average was 100 to 210 on 32 cores, so no run says anything about latency. Each find has a report in [`bugs/0.4.1`](../bugs/README.md).
+
+| Subject | Finds |
+|---|---|
+| 0.4.0: the log, coordinators and aggregates under faults | core2-1 to core2-7 |
+| 0.4.0: clients, connectors and imports | feeds-1 to feeds-9 |
+| 0.4.0: operators' procedures | ops-1 to ops-5 |
+| The fixes of commands, deletion and hedges | check1-1 to check1-3 |
+| The fixes of durability and full disks | check2-1 to check2-6 |
+| The fixes of aggregates and of `recover-copy` | check3-1, check3-2 |
+| The fixes of learning | check4-1 to check4-5 |
+| The fixes of imports and restores | check5-1 to check5-4 |
+
+The fixes of the check2 to check5 finds have had no independent check.
+
+## Tests that became weaker
+
+The testers read every changed test. The others were as strict or stricter.
+
+| Test | Change |
+|---|---|
+| `StaleStateTest`, `WatermarkScenarioTest`, `ModelServingTest` | Their reboots are followed by `nodes confirm`, which makes check2-1 the expected behaviour. Three cases of the last kill a process where they lost power |
+| `AggregateQueueTest` | One large call gets the values of 198 ms of work, not of 1 s. The bulk load is halved, so the other calls' wait is not checked while bulk rows expire |
+| `SeriesIndexPropertyTest` | No request sees the interval before the join's row of an attempt with a new time and value |
+| `PartitionStorePropertyTest` | It accepts a false 410 for any read from before the last overdue cut. Its oracle copies the product's handling of `declined` |
+| `RepeatedCommandTest` | Its races no longer use the messages that precede `upgrade finalize` |
+| `CalendarLoad` | It refuses seeds with three new effects, which therefore never run on a cluster |
+
+Not checked by a tester: `TransactionLogCheckTest.refusesAGapUnlessTheSnapshotCoversIt`, and the generator of `HistoryAggregatesPropertyTest`.
+
+## Leads
+
+These come from reading unless they say otherwise, and are not confirmed.
+
+### Log and coordinators
+
+- A row of a request that got 503 and was never logged stays in the copies. Only a rebuild removes it, so once record-7 is fixed, `erase` may leave it in a card's values.
+- A scorer whose clock is unconfirmed logs an attempt with the next cut's time. After a long outage of the coordinators, that attempt may count as late, as in core2-4.
+- With five coordinators and one of them dead, a power loss of all others should need `nodes confirm`, although every zone is up.
+- `computeReferenceSyncMillis` has no reference while any joiner or coordinator of another zone is down. In a large cluster, one dead node may then disable the takeover of slow disks.
+- A snapshot of a data directory from before its log was moved makes a node with `--log-dir` refuse to start, and the message advises moving that older log over the current one.
+- Not run: the record test's leads on a live version's 410 and on `SchemaRecovery` with several groups; `CONFIRM_DISK` without a deadline; `ArchiveLossTracker.lastKey`; splits of join partitions under faults; a full load under a held clock.
+
+### Clients and connectors
+
+- Seen once: `payments import` logs values for an aggregate that is already retired.
+- Not run: `--window newest` takes the scorer's single slot for quality reports, and `ParquetExport` retries three times without a delay. Many parallel shards may fail.
+- Not run: a connector without `--max-lateness` on a deposed leader; transactions with `--max-lateness`, several brokers or an unclean election.
+- Not run: `applyDiscovery` forgets the seed addresses, so a client never finds a cluster that was restored on other machines behind the same name.
+- By reading: `PaymentBatchWriter.addRow` turns a lone surrogate into `?`, which merges ids, where `ScoreRequest` refuses it.
+- By reading: a mapping reads a date as UTC and has no time zone option, so east of UTC today's date can be ahead of the clock, and is rejected.
+- By reading: `TopicWatcher` checks `cleanup.policy` only at the start.
+- By reading: `examples export --after-cut` has no option for deletions, so a Parquet consumer never learns of an erasure.
+
+### Erasure and cold storage
+
+- `DataLossHandler.isLost` empties a partition whose only holder is up but has not reported, as during a restart of its joiner role. `LossDeclaration` refuses in that case.
+- Aggregate scans ignore `ERASURE_CUT`. If the restore's job logs its tombstones more slowly than the copies' first flush, scores count erased payments.
+- A longer `retention set` postpones the purge of an earlier erasure to 3/64 of the new retention (`StoreState.expireTrainingData`); near config-2.
+- After a split, every purge downloads and rewrites all inherited cold files (`ErasurePurge.mayHaveErasedRows`), and each half then stores its own copy.
+- After `declare-data-lost`, an emptied partition serves an empty outbox. An intact one that replays earlier cuts then loses labels that came by alias.
+- `ColdCollector` keeps its timer, of up to 1 hour, after a shorter retention. On a fast clock, objects can outlast the deadline.
+- Each rehearsed restore copies all cold objects under a new cluster id, which no erasure reaches. The documents do not say to delete them.
+
+### Commands and expiry
+
+- Rule 14's "one lost zone makes no value missing" has less margin, since the backlog's wait and a hedge now share 200 ms. It needs a calm machine to compare.
+- After a longer retention, kept predictions are older than `getRetainedTime`. One's explanation got 410 ("version 3 has expired") under a retention of 30 days. By reading, `labels import` and retries refuse them too, until they expire.
+- A pin of the serving model, or any rollback, gets 409 once a feature that it reads is merely *retiring*. The journal mentions only retired ones.
+- `lastOverdueCut` is absent from a checkpoint that 0.4.0 wrote, so the 410 may be lost in a mixed cluster.
+- Expiry now waits for the log's barrier. With two scorers of a group down, it may stop without `expiry_postponed`.
+- A pause or pin and its version are separate writes in one task. A controller that dies between them may leave the pin alone.
+
+### Disks
+
+- A source that returns with any label gets 503 once other sources, the join or another program have used the labels' 64 MiB. It then cannot send an honest watermark. The journal names only its own backlog.
+- check2-6 without another program, by labels alone; and with one replica's outage as the source of the gap.
+- `DatabaseDirectory.truncateLog` writes two copies of a log of up to 20 MB, while the start requires only 4 MiB. A torn log on a nearly full disk may not recover.
+- Erased and expired rows stay in a shard of the aggregates that does not fit twice, beyond rule 13's deadline. Only the journal says so.
+- After a rollback, `checkpoint-reserve` keeps up to 128 MiB that 0.4.0 never releases.
+- A tmpfs value from 0.4.0 vouches for any disk with a state file, so an older disk at the upgrade's restart may repeat replica-4.
+- While a coordinator is down, a group with an absent member stays `SEALING`, so the loss of one more member stops watermarks.
+- `--certificate-name` is not checked with `checkTlsHost`.
+- A change of the bucket's location: a former endpoint that hangs, a change back to the first location, and a change under a controller of 0.4.0.
+
+### Aggregates and hedges
+
+- Finalize needs the copies' space twice. If that never fits, every later move, such as a dead scorer's substitution, includes the outdated slots and should wait too.
+- A lagging copy's scorer row of an erased payment counts once its peer is rebuilt.
+- Two calls share a `call_tag` once in 4,095 times, and check1-1 then hits a whole batch. Rule 3 has no such exception.
+- While finalize propagates, an untagged first send that is logged first beats the tagged hedge whose reply the client returns.
+- A copy whose log directory was taken moments after its data directory counts as newer, and loses its log.
+- The election call-back now resolves its host synchronously. A resolver that times out may delay elections.
+- Before finalize, the legacy pages' bound (count times maximum) may make a large key's ratio missing after one large refunded amount.
+
+### Learning
+
+- In both releases, after the correction of check4-4 the gate scales a right model to about 0.4 to 0.55 of the rate, with no warning about the level (no control).
+- With false declines and their frauds in imported history, this build's gate scaled a right model by 0.79 (check4-2 on a fast clock, two runs).
+- A fault in the first week with `--fault --since`: `support` is null, so nothing should hold the level.
+- An explored fraud that 0.4.0 counted as 1 is retracted as 20 in `merchant_fraud_rate` after the upgrade, and the reverse after a rollback.
+- Rule 15 promises the training export, but without a policy an overridden `declined` keeps weight 1.
