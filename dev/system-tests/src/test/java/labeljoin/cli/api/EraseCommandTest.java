@@ -117,7 +117,7 @@ class EraseCommandTest {
     api.score("twice", eventTime, Map.of("card", "e"));
 
     assertThatThrownBy(() -> runAdminCommand(cluster, "erase", "--feature=card=e"))
-        .hasMessageContaining("1 of the request ids also have a prediction without the value");
+        .hasMessageContaining("1 of the request ids also have a payment without the value");
     assertThat(api.get("/v1/predictions/twice").get("records")).hasSize(2);
 
     assertThat(runAdminCommand(cluster, "erase", "--feature=card=e", "--reused-ids=keep"))
