@@ -102,3 +102,12 @@ These come from reading unless they say otherwise, and are not confirmed.
 - A fault in the first week with `--fault --since`: `support` is null, so nothing should hold the level.
 - An explored fraud that 0.4.0 counted as 1 is retracted as 20 in `merchant_fraud_rate` after the upgrade, and the reverse after a rollback.
 - Rule 15 promises the training export, but without a policy an overridden `declined` keeps weight 1.
+
+### Imports and restores
+
+- Not run: streamed reads with a paused scorer; restores with the alias watermark or an added source; `declare-data-lost`; the cut's protocol version under a held clock; TLS.
+- `payments import` with labels now always scans the cluster's ids through a stream that is not retried, and `FindErasedIds` has a deadline. A failover may end a command that docs/history.md says waits.
+- Whether the status explains the postponed expiry of a restored cluster that is never resumed, and whether erased data leaves its disks by D12.
+- After check5-1's restore, `minRetainedTime` probably refuses step 9's import of lost payments that are older than the earlier retention.
+- `replay` labels name their row's shifted time. A second replay whose shift differs by one day makes attempts of the first (`dedupe_window` is inclusive), whose labels would stay held.
+- A compacted dead-letter topic logs "is unavailable" while records with and without a key share a batch. It recovered here; a steady stream of rejections might prevent that.
