@@ -136,9 +136,10 @@ final class OfflineJoin {
                         previousCut.frontiers());
                 @Nullable Outcome[] after =
                     LabelResolver.resolveOutcomes(config, eventTime, events, cut.frontiers());
-                if (!Arrays.equals(before, after)) {
-                  removeStoppedWeights(before, sequence, previousCut);
-                  removeStoppedWeights(after, sequence, cut);
+                boolean isRevised = !Arrays.equals(before, after);
+                removeStoppedWeights(before, sequence, previousCut);
+                removeStoppedWeights(after, sequence, cut);
+                if (isRevised || !Arrays.equals(before, after)) {
                   changes.add(
                       new TrainingChange(
                           idHash,

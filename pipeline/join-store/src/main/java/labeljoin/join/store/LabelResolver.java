@@ -86,17 +86,6 @@ public final class LabelResolver {
       return attribution != null && attribution.labelTime() <= eventTime + windowMillis;
     }
 
-    /** Returns the earliest event, if later ones have neither revised nor withdrawn it. */
-    @Nullable LabelEvent findStandingFirstEvent() {
-      LabelEvent first = all.event;
-      return first != null
-              && first.revision() == decidingEvent.revision()
-              && getValue() != LabelValue.WITHDRAWN
-              && first.labelTime() < Math.min(decidingEvent.labelTime(), getTime(all.fraudEvent))
-          ? first
-          : null;
-    }
-
     Stream<LabelEvent> streamEvents() {
       return Stream.of(all.fraudEvent, all.event, timed.fraudEvent, timed.event, decidingEvent)
           .filter(Objects::nonNull)
@@ -108,6 +97,36 @@ public final class LabelResolver {
   private static final class Source {
     @Nullable Label shared;
     final Map<String, Label> labelsById = new TreeMap<>();
+
+    /** The shared {@code declined} or {@code withdrawn} event of the highest precedence. */
+    @Nullable LabelEvent lastDeclineOrWithdrawal;
+
+    void addSharedEvent(LabelEvent event) {
+      Label label = Label.create(event);
+      shared = shared == null ? label : shared.merge(label);
+      if ((event.value() == LabelValue.DECLINED || event.value() == LabelValue.WITHDRAWN)
+          && (lastDeclineOrWithdrawal == null
+              || PRECEDENCE.compare(event, lastDeclineOrWithdrawal) > 0)) {
+        lastDeclineOrWithdrawal = event;
+      }
+    }
+
+    Stream<LabelEvent> streamSharedEvents() {
+      return shared == null
+          ? Stream.empty()
+          : Stream.concat(shared.streamEvents(), Stream.ofNullable(lastDeclineOrWithdrawal))
+              .distinct();
+    }
+
+    /** Returns the shared label as it was before reports of the same revision overrode it. */
+    @Nullable Label findOverriddenLabel() {
+      return shared != null
+              && lastDeclineOrWithdrawal != null
+              && lastDeclineOrWithdrawal.revision() == shared.decidingEvent.revision()
+              && lastDeclineOrWithdrawal.value() != shared.getValue()
+          ? new Label(lastDeclineOrWithdrawal, shared.all, shared.timed)
+          : null;
+    }
 
     List<Label> resolveLabels() {
       if (shared == null) {
@@ -183,11 +202,10 @@ public final class LabelResolver {
     }
     Source source = Objects.requireNonNullElseGet(sources[index], Source::new);
     sources[index] = source;
-    Label label = Label.create(event);
     if (event.labelId() != null) {
-      source.labelsById.merge(event.labelId(), label, Label::merge);
+      source.labelsById.merge(event.labelId(), Label.create(event), Label::merge);
     } else {
-      source.shared = source.shared == null ? label : source.shared.merge(label);
+      source.addSharedEvent(event);
     }
   }
 
@@ -223,8 +241,8 @@ public final class LabelResolver {
 
   /**
    * Returns whether any source says in the window that the payment was stopped (rule 15), whatever
-   * label applies. A source's first event without a label id says so until the source withdraws it
-   * or raises the revision, since a later event of the same revision may be a further report.
+   * label applies. A {@code declined} without a label id says so until the source withdraws it or
+   * raises the revision, since a later event of the same revision may be a further report.
    */
   public boolean hasDeclinedLabel(long eventTime, long windowMillis) {
     for (Source source : sources) {
@@ -232,9 +250,9 @@ public final class LabelResolver {
         continue;
       }
       List<Label> labels = new ArrayList<>(source.resolveLabels());
-      LabelEvent first = source.shared == null ? null : source.shared.findStandingFirstEvent();
-      if (first != null) {
-        labels.add(Label.create(first));
+      Label overridden = source.findOverriddenLabel();
+      if (overridden != null) {
+        labels.add(overridden);
       }
       for (Label label : labels) {
         if (label.getValue() == LabelValue.DECLINED
@@ -276,9 +294,12 @@ public final class LabelResolver {
     return event.labelTime() + (event.dateOnly() ? DAY_MILLIS : 0);
   }
 
-  /** Returns at most five events per source, which stand for all that have no label id. */
+  /** Returns at most six events per source, which stand for all that have no label id. */
   public List<LabelEvent> listSharedEvents() {
-    return listEvents(source -> Stream.ofNullable(source.shared));
+    return Arrays.stream(sources)
+        .filter(Objects::nonNull)
+        .flatMap(Source::streamSharedEvents)
+        .toList();
   }
 
   /** Returns at most five events per label id, which stand for all that have one. */

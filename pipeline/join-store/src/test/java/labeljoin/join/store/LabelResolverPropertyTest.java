@@ -40,6 +40,9 @@ class LabelResolverPropertyTest {
             .as("%s", events)
             .isEqualTo(
                 NaiveLabels.computeOutcome(events, 0, windowMillis, LabelResolver.INDEX_ORDER));
+        assertThat(actual.hasDeclinedLabel(0, windowMillis))
+            .as("%s", events)
+            .isEqualTo(NaiveLabels.hasDeclinedLabel(events, 0, windowMillis));
       }
       for (int source = 0; source < SOURCE_COUNT; source++) {
         assertThat(actual.getFraudAttribution(source))

@@ -320,8 +320,12 @@ final class NaiveJoin {
       byte[] previous = payment.getRecord(query.afterCut());
       boolean replaced =
           payment.records.getFirst().cut <= query.afterCut() && !Arrays.equals(record, previous);
+      boolean isRevised = !Arrays.equals(before, after);
+      removeStoppedWeights(payment, before, query.afterCut());
+      removeStoppedWeights(payment, after, query.cut());
       boolean changed =
-          !Arrays.equals(before, after)
+          isRevised
+              || !Arrays.equals(before, after)
               || (replaced && Arrays.stream(before).anyMatch(Objects::nonNull));
       if (changed
           && (flagged || idHash % (1L << query.sampleShift()) == 0)
@@ -336,8 +340,8 @@ final class NaiveJoin {
                     weight,
                     record,
                     replaced ? previous : null,
-                    removeStoppedWeights(payment, before, query.afterCut()),
-                    removeStoppedWeights(payment, after, query.cut()))));
+                    before,
+                    after)));
       }
     }
     return changes;
@@ -593,7 +597,7 @@ final class NaiveJoin {
         .toArray(Outcome[]::new);
   }
 
-  private Outcome[] removeStoppedWeights(Payment payment, Outcome[] outcomes, long cut) {
+  private void removeStoppedWeights(Payment payment, Outcome[] outcomes, long cut) {
     var events = payment.eventsByCut.floorEntry(cut);
     for (int window = 0; window < outcomes.length && events != null; window++) {
       long windowMillis = config.windows().get(window).lengthMillis();
@@ -603,7 +607,6 @@ final class NaiveJoin {
         outcomes[window] = outcomes[window].withoutWeight();
       }
     }
-    return outcomes;
   }
 
   private static boolean isSameEvent(LabelEvent first, LabelEvent second) {

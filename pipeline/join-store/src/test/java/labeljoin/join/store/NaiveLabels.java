@@ -43,22 +43,13 @@ final class NaiveLabels {
           events.stream()
               .filter(event -> event.sourceIndex() == source && event.labelId() == null)
               .toList();
-      if (!shared.isEmpty() && findValue(shared) != LabelValue.WITHDRAWN) {
-        LabelEvent first = Collections.min(shared, Comparator.comparingLong(LabelEvent::labelTime));
-        boolean isOverruled =
-            shared.stream()
-                .anyMatch(
-                    event ->
-                        event.revision() > first.revision()
-                            || (event.value() == LabelValue.FRAUD
-                                && event.labelTime() == first.labelTime()));
-        if (!isOverruled
+      for (LabelEvent declined : shared) {
+        if (declined.value() == LabelValue.DECLINED
+            && shared.stream().noneMatch(event -> retractsDecline(event, declined))
+            && findValue(shared) != LabelValue.DECLINED
             && shared.stream()
-                .anyMatch(
-                    event ->
-                        event.revision() == first.revision()
-                            && event.labelTime() > first.labelTime())) {
-          labels.add(List.of(first));
+                .anyMatch(event -> isInWindow(List.of(event), eventTime, windowMillis))) {
+          return true;
         }
       }
     }
@@ -67,6 +58,13 @@ final class NaiveLabels {
             label ->
                 findValue(label) == LabelValue.DECLINED
                     && isInWindow(label, eventTime, windowMillis));
+  }
+
+  private static boolean retractsDecline(LabelEvent event, LabelEvent declined) {
+    return event.revision() > declined.revision()
+        || (event.value() == LabelValue.WITHDRAWN
+            && event.revision() == declined.revision()
+            && event.labelTime() > declined.labelTime());
   }
 
   /** Of simultaneous events it returns that of the lowest label id, where none is the lowest. */

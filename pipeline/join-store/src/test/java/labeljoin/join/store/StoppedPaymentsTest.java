@@ -35,6 +35,22 @@ class StoppedPaymentsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "DECLINED WITHDRAWN FRAUD, false",
+    "DECLINED WITHDRAWN LEGIT, false",
+    "DECLINED FRAUD WITHDRAWN FRAUD, false",
+    "DECLINED WITHDRAWN DECLINED FRAUD, true"
+  })
+  void aWithdrawalHoldsUntilTheNextDeclinedLabel(String values, boolean expected) {
+    LabelResolver resolver = new LabelResolver();
+    long labelTime = 0;
+    for (String value : values.split(" ", -1)) {
+      resolver.addEvent(new LabelEvent("p", ++labelTime, 0, LabelValue.valueOf(value), 0, 0));
+    }
+    assertThat(resolver.hasDeclinedLabel(0, 10)).isEqualTo(expected);
+  }
+
   @Test
   void aDeclineByThePolicyNeedsNoLabel() {
     assertThat(StoppedPayments.isStopped(Decisions.pack(false, 0), false)).isTrue();

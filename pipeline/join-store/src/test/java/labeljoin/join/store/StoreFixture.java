@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.BucketLocation;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
@@ -213,7 +214,8 @@ final class StoreFixture {
             expiryLag,
             SourceProgress.NONE,
             makesLegacyCuts ? null : expiry,
-            current.version());
+            current.version(),
+            makesLegacyCuts ? 0 : ProtocolVersions.RELEASE_0_4_1);
     stores.forEach(store -> store.beginCut(summary, schema));
     return summary;
   }

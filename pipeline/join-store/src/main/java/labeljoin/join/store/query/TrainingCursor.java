@@ -1,6 +1,7 @@
 package labeljoin.join.store.query;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Outcome;
@@ -82,11 +83,12 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
         changed = true;
       }
     }
-    if (!changed) {
-      return 0;
-    }
     history.removeStoppedWeights(before, range.afterCut);
     history.removeStoppedWeights(after, range.cut);
+    // A declined label under an overriding one changes a weight, but no example.
+    if (!changed && Arrays.equals(before, after)) {
+      return 0;
+    }
     // The row may have been planned in this page, and its attempts may have expired before it.
     checkRowsAreKept();
     byte[] record = row.readTrainingRecord(history, range.cut);

@@ -92,7 +92,7 @@ public final class CutApplier {
         summary.expiry() == null
             ? DeadlineTable.TIME_LIMIT
             : Math.max(MIN_LABEL_LEAD_MILLIS, state.options.config().dedupeWindowMillis());
-    updater = new PredictionUpdater(state, cut, state.cuts.getFrontiers(state.getAppliedCut()));
+    updater = new PredictionUpdater(state, summary, state.cuts.getFrontiers(state.getAppliedCut()));
     aliasResolver = new AliasResolver(state, updater, cut);
     state.cuts.appendCut(summary);
     legacy = cut <= state.lastLegacyCut;

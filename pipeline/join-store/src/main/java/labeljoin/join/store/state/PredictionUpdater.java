@@ -2,12 +2,15 @@ package labeljoin.join.store.state;
 
 import java.util.Arrays;
 import java.util.function.Predicate;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.SendIds;
+import labeljoin.core.record.Window;
 import labeljoin.join.store.HashRange;
 import labeljoin.join.store.LabelResolver;
 import labeljoin.join.store.block.BlockInfo;
@@ -21,10 +24,14 @@ final class PredictionUpdater {
   private final long cut;
   private final long[] previousFrontiers;
 
-  PredictionUpdater(StoreState state, long cut, long[] previousFrontiers) {
+  /** Whether a label that only changes a training change's weight is a revision. */
+  private final boolean revisesStoppedPayments;
+
+  PredictionUpdater(StoreState state, CutSummary summary, long[] previousFrontiers) {
     this.state = state;
     this.config = state.options.config();
-    this.cut = cut;
+    this.cut = summary.number();
+    revisesStoppedPayments = summary.protocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
     this.previousFrontiers = previousFrontiers;
   }
 
@@ -118,13 +125,16 @@ final class PredictionUpdater {
       return;
     }
     boolean wasFlagged = prediction.flagged;
+    boolean wasStopped = hasDeclinedLabel(row, prediction);
     LabelEvent oldAttribution = prediction.getResolver().getFraudAttribution(event.sourceIndex());
     Outcome[] before = prediction.resolveOutcomes(config);
     state.deltas.addLabel(row, prediction, new RowDelta.Label(cut, arrivalCut, event));
     Outcome[] after = prediction.resolveOutcomes(config);
 
     int windowMask = 0;
-    boolean revised = prediction.flagged != wasFlagged;
+    boolean revised =
+        prediction.flagged != wasFlagged
+            || (revisesStoppedPayments && (wasStopped || hasDeclinedLabel(row, prediction)));
     for (int window = 0; window < after.length; window++) {
       revised |=
           row.eventTime() <= previousFrontiers[window] && !before[window].equals(after[window]);
@@ -259,6 +269,14 @@ final class PredictionUpdater {
       state.changelog.addEntry(
           new ChangelogEntry(slot, ChangelogEntry.UPDATED, 0, 0, 0, 0, row.id()));
     }
+  }
+
+  private boolean hasDeclinedLabel(Row row, Prediction prediction) {
+    return prediction
+        .getResolver()
+        .hasDeclinedLabel(
+            row.eventTime(),
+            config.windows().stream().mapToLong(Window::lengthMillis).max().orElse(0));
   }
 
   private void recordRevision(Row row, Prediction prediction) {
