@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
@@ -16,6 +17,7 @@ import labeljoin.connectors.parquet.ParquetTable;
 import labeljoin.connectors.table.RowReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrainingExportTest {
   private static final Instant ORIGIN = Instant.parse("2026-03-01T00:00:00Z");
@@ -65,6 +67,35 @@ class TrainingExportTest {
     try (ParquetTable table = new ParquetTable(output);
         RowReader rows = table.openRows(List.of())) {
       assertThat(rows.getColumnNames()).contains("feature_amount").doesNotContain("feature_risk");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "workflow-2b: without a policy, an overridden declined label is exported with weight 1",
+      withExceptions = AssertionError.class)
+  void aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZero(@TempDir Path directory)
+      throws Exception {
+    Path output = directory.resolve("examples.parquet");
+    Instant eventTime = ORIGIN.minus(Duration.ofDays(1));
+    String config = CONFIG.replace("{name: issuer}", "{name: decision}, {name: issuer}");
+    try (TestCluster cluster = TestCluster.start(config, 3)) {
+      ApiCaller api = new ApiCaller(cluster.get());
+      api.score("p", eventTime, Map.of("amount", 1, "risk", 1));
+      api.sendLabels("decision", List.of(ApiCaller.createLabel("p", eventTime, "declined", 0)));
+      api.sendLabels(
+          "issuer", List.of(ApiCaller.createLabel("p", eventTime.plusSeconds(60), "legit", 0)));
+      api.sendWatermark("decision", ORIGIN);
+      api.sendWatermark("issuer", ORIGIN);
+      api.flush();
+      runCommand(
+          cluster, "examples", "export", "--window=1h", "--for-training", "--output=" + output);
+    }
+
+    try (ParquetTable table = new ParquetTable(output);
+        RowReader rows = table.openRows(List.of())) {
+      assertThat(Objects.requireNonNull(rows.readRow()).getCell("weight").text()).isEqualTo("0");
     }
   }
 

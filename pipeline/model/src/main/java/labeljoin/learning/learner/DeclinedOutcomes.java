@@ -79,7 +79,7 @@ final class DeclinedOutcomes {
     }
     DeclinedOutcomes outcomes = new DeclinedOutcomes(schema, sample, rows, exposures);
     List<Integer> hiddenIndexes = new ArrayList<>(RetiredFeatures.listIndexes(schema));
-    int endRow = outcomes.findEndRow(hiddenIndexes);
+    int retiredEndRow = outcomes.findEndRow(hiddenIndexes);
     List<Integer> logOnlyIndexes =
         IntStream.range(0, schema.features().size())
             .filter(index -> schema.features().get(index).logOnly())
@@ -88,14 +88,14 @@ final class DeclinedOutcomes {
     int importedEndRow = logOnlyIndexes.isEmpty() ? 0 : outcomes.findImportedEndRow();
     if (importedEndRow > 0) {
       hiddenIndexes.addAll(logOnlyIndexes);
-      endRow = Math.max(endRow, importedEndRow);
     }
+    int endRow = Math.max(retiredEndRow, importedEndRow);
     if (!dependsOnFeature(schema, hiddenIndexes, rows.subList(0, endRow))) {
       return Times.NONE;
     }
     double[] mixFactors = outcomes.computeMixFactors(endRow);
     for (int row = endRow; row > 0; ) {
-      row = outcomes.imputePeriod(row, mixFactors);
+      row = outcomes.imputePeriod(row, retiredEndRow, mixFactors);
     }
     return rows.get(endRow - 1).eventTime();
   }
@@ -173,14 +173,16 @@ final class DeclinedOutcomes {
     return featureIndexes.stream().anyMatch(index -> RetiredFeatures.isRead(inputs, index));
   }
 
-  /**
-   * Returns the index after the last row that a policy declined by the score of an imported model.
-   * Such a model has no merchant tables.
-   */
+  /** Returns whether a policy declined it by an imported model, which has no merchant tables. */
+  private boolean isDeclinedByImportedModel(SampledRow row) {
+    return StoppedPayments.isStopped(row.getDecision(), false)
+        && DerivedFeatures.areMissing(record.decodeHeader(row.record()));
+  }
+
+  /** Returns the index after the last row that {@link #isDeclinedByImportedModel}. */
   private int findImportedEndRow() {
     for (int row = rows.size() - 1; row >= 0; row--) {
-      if (StoppedPayments.isStopped(rows.get(row).getDecision(), false)
-          && DerivedFeatures.areMissing(record.decodeHeader(rows.get(row).record()))) {
+      if (isDeclinedByImportedModel(rows.get(row))) {
         return row + 1;
       }
     }
@@ -231,8 +233,12 @@ final class DeclinedOutcomes {
     return factors;
   }
 
-  /** Imputes the period that ends before {@code endRow}, and returns its first row. */
-  private int imputePeriod(int endRow, double[] mixFactors) {
+  /**
+   * Imputes the period that ends before {@code endRow}, and returns its first row. From {@code
+   * retiredEndRow} on, only an imported model's scores have read a hidden feature, so other
+   * declined rows stay left out.
+   */
+  private int imputePeriod(int endRow, int retiredEndRow, double[] mixFactors) {
     int startRow = endRow;
     double exploredCount = 0;
     double observedSum = 0;
@@ -251,7 +257,9 @@ final class DeclinedOutcomes {
     double ratio = (observedCount + PRIOR_FRAUD_COUNT) / (exploredCount + PRIOR_FRAUD_COUNT);
     for (int index = startRow; index < endRow; index++) {
       SampledRow row = rows.get(index);
-      if (row.isDeclined() && sample.getWeight(row) > 0) {
+      if (row.isDeclined()
+          && sample.getWeight(row) > 0
+          && (index < retiredEndRow || isDeclinedByImportedModel(row))) {
         double probability = row.servedScore() * (row.isUnmeasured() ? 1 : ratio);
         drawLabel(index, Math.min(1, probability) * mixFactors[index]);
       }

@@ -151,6 +151,18 @@ class GateLimitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "check4-5: false retractions after an import are taken for those that it lacks",
+      withExceptions = AssertionError.class)
+  void falseRetractionsAfterAnImportKeepTheLevel() {
+    GateDriver driver = createWithOneSource(1);
+    driver.playDays(18, 1, 1);
+    driver.retractedShare = 0.45;
+    driver.playDays(28, 0.55, 1);
+    assertThat(driver.getServedLevel()).isCloseTo(1, within(0.1));
+  }
+
+  @Test
   void aRetractedFloodLeavesACalibratedModelUnchanged() {
     GateDriver flooded = new GateDriver(8, 7500);
     flooded.labelFactor =

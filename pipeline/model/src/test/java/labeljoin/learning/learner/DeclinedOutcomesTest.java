@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -129,6 +130,110 @@ class DeclinedOutcomesTest {
           .as("day %d", day)
           .isBetween(0.35, 0.65);
     }
+  }
+
+  @Test
+  void anImportedModelsDeclinesDoNotMakeEarlierDeclinesLegitimate() {
+    LearnerDriver driver = new LearnerDriver();
+    driver.schema =
+        new Schema(
+            List.of(
+                new Schema.Feature(
+                    "number", FeatureType.INT64, false, true, List.of(), null, false),
+                LearnerDriver.SCHEMA.features().getLast()));
+    List<TrainingChange> changes = new ArrayList<>();
+    for (TrainingChange change :
+        driver.createChanges(30_000, record -> drawRiskyText(driver, record) ? 0.2 : 0.01)) {
+      PredictionRecord record = new PredictionRecord(driver.schema).decode(change.record());
+      boolean isHistory = changes.size() < 29_000;
+      boolean declined =
+          record.getBits(0) >= 95
+              || (isHistory && record.getString(1).equals("risky") && driver.random.nextInt(5) > 0);
+      if (!isHistory) {
+        Arrays.fill(record.derivedFeatures, Float.NaN);
+        record.decision = Decisions.pack(!declined, declined ? 0 : 1);
+      }
+      changes.add(
+          new TrainingChange(
+              change.idHash(),
+              change.eventTime(),
+              1,
+              record.encode(),
+              null,
+              change.before(),
+              declined ? new Outcome[] {new Outcome(0, 0, 0)} : change.after()));
+    }
+
+    assertThat(driver.trainRound(changes).notes()).containsKey(RoundResult.IMPUTED_UNTIL_NOTE);
+    assertThat(driver.computeMeanScore(record -> record.setString(1, "risky")))
+        .isBetween(0.12, 0.3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check4-4: declined rows retain a score that rests on labels that were corrected",
+      withExceptions = AssertionError.class)
+  void correctedLabelsLeaveNoTraceInRetainedScores() {
+    LearnerDriver driver = new LearnerDriver();
+    PredictionRecord decoded = new PredictionRecord(driver.schema);
+    List<TrainingChange> changes = new ArrayList<>();
+    List<TrainingChange> corrections = new ArrayList<>();
+    for (int day = 0; day < 150; day++) {
+      driver.advanceTime(24 * LearnerDriver.HOUR);
+      for (TrainingChange change : driver.createChanges(200, _ -> FRAUD_RATE)) {
+        int percentile =
+            decoded.decode(change.record()).getString(1).equals("text0")
+                ? driver.random.nextInt(100)
+                : 100;
+        if (percentile < 60) {
+          changes.add(declinePayment(change, decoded.score));
+        } else if (percentile < 73) {
+          TrainingChange mislabeled =
+              new TrainingChange(
+                  change.idHash(),
+                  change.eventTime(),
+                  1,
+                  change.record(),
+                  null,
+                  change.before(),
+                  new Outcome[] {LearnerDriver.FRAUD});
+          changes.add(mislabeled);
+          corrections.add(LearnerDriver.reviseChange(mislabeled, change.after()[0]));
+        } else {
+          changes.add(change);
+        }
+      }
+    }
+    driver.trainRound(changes);
+    driver.trainRound(driver.learner, corrections, 0);
+
+    assertThat(driver.computeMeanScore(record -> record.setString(1, "text0")))
+        .isLessThan(2 * FRAUD_RATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "D9: a blocked merchant keeps its high scores for weeks after its attack has ended",
+      withExceptions = AssertionError.class)
+  void aBlockedMerchantIsApprovedAWeekAfterItsAttackHasEnded() {
+    LearnerDriver driver = new LearnerDriver();
+    Policy policy = new Policy(0.15f, 0, Policy.DEFAULT_EXPLORE_SHARE, null);
+    IdHasher drawHasher = Policy.createDrawHasher(1);
+    for (int day = 0; day < 21; day++) {
+      double merchantRate = day < 14 ? 0.5 : FRAUD_RATE;
+      driver.advanceTime(24 * LearnerDriver.HOUR);
+      List<TrainingChange> changes =
+          driver.createChanges(
+              400,
+              record -> record.getMerchantId().equals("merchant0") ? merchantRate : FRAUD_RATE);
+      if (day >= 7) {
+        changes.replaceAll(change -> applyPolicy(change, policy, drawHasher));
+      }
+      driver.trainRound(changes);
+    }
+
+    assertThat(driver.computeMeanScore(record -> record.setMerchantId("merchant0")))
+        .isLessThan(0.15);
   }
 
   @Test
@@ -324,6 +429,23 @@ class DeclinedOutcomesTest {
         .isTrue();
     driver.schema = LearnerDriver.SCHEMA;
     return driver.computeMeanScore(_ -> {});
+  }
+
+  private static TrainingChange applyPolicy(
+      TrainingChange change, Policy policy, IdHasher drawHasher) {
+    PredictionRecord record = new PredictionRecord(LearnerDriver.SCHEMA).decode(change.record());
+    record.setRequestId(Long.toString(change.idHash()));
+    record.decision = policy.decidePayment(record, drawHasher);
+    return new TrainingChange(
+        change.idHash(),
+        change.eventTime(),
+        1,
+        record.encode(),
+        null,
+        change.before(),
+        Decisions.isApproval(record.decision)
+            ? change.after()
+            : new Outcome[] {new Outcome(0, 0, 0)});
   }
 
   private static TrainingChange declinePayment(TrainingChange change, float score) {
