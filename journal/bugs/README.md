@@ -14,11 +14,29 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check1-1: a hedged redelivery replaced the served record](0.4.1/check1-1-hedged-redelivery-replaces-the-served-record.md)
 - [check1-2: `erase --feature` took another cardholder's payment for a retry](0.4.1/check1-2-erase-takes-another-payment-for-a-retry.md)
 - [check1-3: a backfilled payment can expire before its cut is joined (open)](0.4.1/check1-3-backfill-expires-before-it-is-joined.md)
+- [check2-1: a rebooted scorer with one live peer and no coordinator does not score (open)](0.4.1/check2-1-rebooted-scorer-with-one-peer-refuses.md)
+- [check2-2: on full disks, the members of a closed group refused watermarks](0.4.1/check2-2-closed-group-refuses-watermarks.md)
+- [check2-3: `restore` accepted a host that TLS cannot verify](0.4.1/check2-3-restore-accepts-host-with-underscore.md)
+- [check2-4: `erase` waited for copies of aggregates that were deleted](0.4.1/check2-4-erase-waits-for-deleted-copies.md)
+- [check2-5: a forming group stopped a rebooted machine from scoring in its intact group](0.4.1/check2-5-forming-group-blocks-rebooted-scorer.md)
+- [check2-6: restarts on full disks stopped every flush](0.4.1/check2-6-restart-on-full-disks-stops-flushes.md)
+- [check3-1: a large key's retry gets another `distinct_count` (open)](0.4.1/check3-1-retry-of-a-large-key-differs.md)
+- [check3-2: `recover-copy` set the copy's own logs aside](0.4.1/check3-2-recover-copy-sets-own-log-aside.md)
+- [check4-1: a later fraud label revived a withdrawn `declined`](0.4.1/check4-1-fraud-revives-a-withdrawn-decline.md)
+- [check4-2: withdrawing a false `declined` restored the legitimate payments, but not the frauds](0.4.1/check4-2-withdrawn-decline-leaves-frauds-stopped.md)
+- [check4-3: an imported model's declines made the history's declines train as legitimate](0.4.1/check4-3-imported-declines-train-as-legitimate.md)
+- [check4-4: retained scores keep the effect of corrected labels (open)](0.4.1/check4-4-retained-scores-keep-corrected-labels.md)
+- [check4-5: after an import, false retractions lower the level that the gate holds (open)](0.4.1/check4-5-false-retractions-lower-the-held-level.md)
+- [check5-1: a restore expires held labels by the backup's retention (open)](0.4.1/check5-1-restore-expires-held-labels.md)
+- [check5-2: `payments import` dropped a new prediction as a retry](0.4.1/check5-2-import-drops-a-row-as-a-retry.md)
+- [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
+- [core2-2: with TLS, a machine whose clock is far behind never rejoins (open)](0.4.1/core2-2-tls-with-a-wrong-clock.md)
 - [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)
 - [core2-4: `clock confirm` made the next attempt of a recent payment late](0.4.1/core2-4-attempt-after-clock-confirm.md)
 - [core2-5: an attempt overwrote another use of its id in the aggregates](0.4.1/core2-5-attempt-overwrites-other-use.md)
 - [core2-6: with `--log-dir`, a recovered copy never formed a quorum](0.4.1/core2-6-recovered-copy-with-newer-log-directory.md)
+- [core2-7: a congested link to the controller's node stops the join (open)](0.4.1/core2-7-congested-controller-stops-the-join.md)
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
@@ -71,6 +89,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [restore-3: a paused scorer ran `erase` after its deadline](0.4.1/restore-3-erase-after-its-deadline.md)
 - [restore-4: two `nodes replace` at once retired two coordinators](0.4.1/restore-4-two-replacements-at-once.md)
 - [restore-5: a backup under a held clock was pruned within `--keep`](0.4.1/restore-5-backup-under-a-held-clock.md)
+- [seals-1: a version that scorers had served was postponed (open)](0.4.1/seals-1-served-version-is-postponed.md)
 - [skew-1: one busy hour made an established merchant new, and halved its scores](0.4.1/skew-1-established-merchant-taken-for-new.md)
 - [skew-2: a segment without exploration was approved in full after `retention`](0.4.1/skew-2-unmeasured-segment-is-forgotten.md)
 - [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)
@@ -80,6 +99,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [skew-9: history with reversals caused a `feed_changed` that never ended](0.4.1/skew-9-imported-reversals-cause-feed-changed.md)
 - [skew-10: a promotion or a refused import left a pin](0.4.1/skew-10-failed-command-leaves-a-pin.md)
 - [skew-11: blocked merchants were approved again during their attack](0.4.1/skew-11-blocked-merchants-are-approved-again.md)
+- [tests-1: finished simulators filled the test JVM's heap](0.4.1/tests-1-simulators-fill-the-heap.md)
+- [tests-2: a longer retention returned predictions that had left the reads](0.4.1/tests-2-longer-retention-returns-hidden-predictions.md)
 - [velocity-1: with short windows, a late retry counted as a new payment](0.4.1/velocity-1-retry-of-expired-prediction-counts.md)
 - [velocity-2: refunds gave a ratio of 1e16](0.4.1/velocity-2-ratio-to-rounding-error.md)
 - [velocity-3: a large key's retry got another distinct count](0.4.1/velocity-3-retry-changes-distinct-count.md)

@@ -28,7 +28,7 @@ The testers read every changed test. The others were as strict or stricter.
 | `RepeatedCommandTest` | Its races no longer use the messages that precede `upgrade finalize` |
 | `CalendarLoad` | It refuses seeds with three new effects, which therefore never run on a cluster |
 
-Not checked by a tester: `TransactionLogCheckTest.refusesAGapUnlessTheSnapshotCoversIt`, and the generator of `HistoryAggregatesPropertyTest`.
+Not checked by a tester: the repeated `nodes replace` in `DeploymentTest`, which now needs `--generation`, `NaiveLabels` and `NaiveJoin` after check4-1, `TransactionLogCheckTest.refusesAGapUnlessTheSnapshotCoversIt`, and the generator of `HistoryAggregatesPropertyTest`.
 
 ## Leads
 

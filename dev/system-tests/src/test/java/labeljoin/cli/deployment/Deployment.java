@@ -69,25 +69,27 @@ final class Deployment implements AutoCloseable {
   }
 
   Launcher.Result runReplaceCommand(
-      String nodeId, String host, int newBasePort, Path outputDirectory) throws Exception {
-    return Launcher.runCommand(
-        root,
-        "nodes",
-        "replace",
-        nodeId,
-        "--host",
-        host,
-        "--base-port",
-        newBasePort,
-        "--output",
-        outputDirectory,
-        "--url",
-        String.join(",", NODE_IDS.stream().map(this::getUrl).toList()),
-        "--ca-file",
-        directory.getAuthorityCertificate(),
-        "--token-file",
-        directory.getTokenFile("admin"),
-        "--wait=120");
+      String nodeId, String host, int newBasePort, Path outputDirectory, String... options)
+      throws Exception {
+    Stream<Object> arguments =
+        Stream.of(
+            "nodes",
+            "replace",
+            nodeId,
+            "--host",
+            host,
+            "--base-port",
+            newBasePort,
+            "--output",
+            outputDirectory,
+            "--url",
+            String.join(",", NODE_IDS.stream().map(this::getUrl).toList()),
+            "--ca-file",
+            directory.getAuthorityCertificate(),
+            "--token-file",
+            directory.getTokenFile("admin"),
+            "--wait=120");
+    return Launcher.runCommand(root, Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
   String getUrl(String nodeId) {

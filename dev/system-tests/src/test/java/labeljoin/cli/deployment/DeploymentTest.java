@@ -372,7 +372,8 @@ class DeploymentTest {
     waitUntilReplicated();
     assertThat(listFiles(identity)).isEqualTo(identityFiles);
 
-    deployment.runReplaceCommand("n3", "127.0.0.1", port, output).assertSuccess();
+    deployment.runReplaceCommand("n3", "127.0.0.1", port, output).assertRefusal("--generation 1");
+    deployment.runReplaceCommand("n3", "127.0.0.1", port, output, "--generation=0").assertSuccess();
     for (String name : List.of("identity.json", "certificate.pem", "key.pem")) {
       assertThat(output.resolve(name)).hasSameBinaryContentAs(identity.resolve(name));
     }

@@ -41,6 +41,7 @@ final class ExpiryPlanner {
   private long minUncoveredTime = Times.NONE;
 
   private long lastCoveredTime = Times.NONE;
+  private long lastRetentionMillis;
   private long lastJoinedCut;
   private long lastAdvanceMillis;
 
@@ -72,6 +73,12 @@ final class ExpiryPlanner {
     while (!holds.isEmpty() && holds.getFirst().endTime < time) {
       holds.removeFirst();
     }
+    // Reads already hide what only a hold has kept, so a longer retention must not return it.
+    long hiddenTime =
+        lastCoveredTime != Times.NONE && config.retentionMillis() > lastRetentionMillis
+            ? previous.time() - lastRetentionMillis
+            : Times.NONE;
+    lastRetentionMillis = config.retentionMillis();
     lastCoveredTime = coveredTime;
     minUncoveredTime = config.getExpirableTime(coveredTime);
     long expirableTime =
@@ -79,7 +86,7 @@ final class ExpiryPlanner {
             ? minUncoveredTime
             : Math.min(minUncoveredTime, holds.getFirst().expirableTime);
     return Objects.requireNonNullElse(previous.expiry(), Expiry.NONE)
-        .advance(expirableTime, completeTime);
+        .advance(Math.max(expirableTime, hiddenTime), completeTime);
   }
 
   private static long computeGraceMillis(PipelineConfig config) {

@@ -80,6 +80,21 @@ class ExpiryPlannerTest {
     assertThat(cut.expiry().time()).isEqualTo(time - 5 * RETENTION);
   }
 
+  @Test
+  void aLongerRetentionReturnsNothingThatOnlyAHoldHasKept() {
+    frontier = time - DAY;
+    runSeconds(20, true);
+    time += 10_000;
+    cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, time, true));
+    long hiddenTime = time - RETENTION;
+    assertThat(cut.expiry().time()).isLessThan(hiddenTime);
+
+    config = CONFIG.applyChange(ConfigChange.setRetention(5 * RETENTION, time));
+    runSeconds(1, true);
+
+    assertThat(cut.expiry().time()).isEqualTo(hiddenTime);
+  }
+
   /** Rounds are late or uncovered, and controllers change, while records wait at the boundary. */
   @Test
   void anAcknowledgedRecordIsLiveInItsCutAndForAsLongAsItWaited() {
