@@ -74,7 +74,9 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ops-5: a restore deleted predictions before a longer retention could be repeated](0.4.1/ops-5-restore-expires-by-the-earlier-retention.md)
 - [outside-14: epoch seconds as a Parquet DOUBLE were refused](0.4.1/outside-14-epoch-seconds-as-double.md)
 - [peak-1: a late witness omitted a key that was small at the request's time](0.4.1/peak-1-late-witness-omits-small-key.md)
+- [public-2: a slice of an XGBoost 3.2 model was served with wrong scores](0.4.1/public-2-xgboost-slice-loses-categories.md)
 - [public-3: an import logged aggregates that contained erased payments](0.4.1/public-3-import-counts-erased-rows.md)
+- [public-5: explanations of deep trees were off by up to 1e10](0.4.1/public-5-deep-tree-explanations.md)
 - [public-7: a local time in a clock change was guessed](0.4.1/public-7-repeated-local-hour.md)
 - [record-1: the example carried another reply than the caller got](0.4.1/record-1-example-has-another-reply.md)
 - [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
@@ -112,6 +114,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [volume-3: slow copies of aggregates made scores wait for seconds, and fail](0.4.1/volume-3-slow-copies-fail-scores.md)
 - [volume-5: after a latency spike, most values stayed missing](0.4.1/volume-5-window-stays-at-its-minimum.md)
 - [workflow-2: a customer's confirmation of a declined payment collapsed its segment's scores](0.4.1/workflow-2-confirmed-declines-skew-training.md)
+- [workflow-5: no form of an int64 category of LightGBM could be imported](0.4.1/workflow-5-lightgbm-integer-category.md)
 
 ## Copies, snapshots and forks
 

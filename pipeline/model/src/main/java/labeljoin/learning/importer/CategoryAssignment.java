@@ -44,13 +44,16 @@ final class CategoryAssignment {
     maxCodes = ranges.stream().mapToInt(CategoryAssignment::parseMaxCode).toArray();
   }
 
-  /** Refuses the file if another assignment changes the values of one of {@code usedFeatures}. */
-  void checkUnique(NavigableSet<Integer> usedFeatures) {
+  /**
+   * Refuses the file if another assignment than that to {@code listOwners} changes the values of
+   * one of {@code usedFeatures}.
+   */
+  void checkUnique(NavigableSet<Integer> listOwners, NavigableSet<Integer> usedFeatures) {
     if (!usedFeatures.stream().map(names::get).allMatch(typesByName::containsKey)) {
       // The compiler refuses the file, and names the absent features.
       return;
     }
-    int[] owners = categoricalFeatures.stream().mapToInt(Integer::intValue).toArray();
+    int[] owners = listOwners.stream().mapToInt(Integer::intValue).toArray();
     for (int list = 0; list < owners.length; list++) {
       if (maxCodes[owners[list]] >= lists.get(list).size()) {
         throw ServiceException.invalid(
@@ -94,8 +97,8 @@ final class CategoryAssignment {
       }
       if (ambiguous && usedFeatures.contains(feature)) {
         throw ServiceException.invalid(
-            "another assignment of the lists in pandas_categorical also fits feature %s; train with strings as categories or with plain integer columns, and add the model's unused features to the cluster"
-                .formatted(names.get(feature)));
+            "another assignment of the lists in pandas_categorical also fits feature %s; %s"
+                .formatted(names.get(feature), LightgbmParser.CATEGORY_ADVICE));
       }
       prefixes = nextPrefixes;
     }

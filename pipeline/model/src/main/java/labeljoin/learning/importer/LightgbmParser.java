@@ -40,7 +40,9 @@ final class LightgbmParser {
       Pattern.compile("^\\[categorical_feature: ([0-9,]+)]$", Pattern.MULTILINE);
   private static final Pattern PANDAS_CATEGORIES = Pattern.compile("\npandas_categorical:([^\n]*)");
   static final String CATEGORY_ADVICE =
-      "train with the unordered category dtype for exactly the categorical features";
+      "use the category dtype only for strings, unordered, and pass an int64 category as a plain"
+          + " integer column; name both kinds in categorical_feature, and add the model's unused"
+          + " features to the cluster";
 
   private final Map<String, String> fields;
   private final Map<String, double[]> arrays = new HashMap<>();
@@ -147,21 +149,26 @@ final class LightgbmParser {
     IntStream.range(0, ranges.size())
         .filter(index -> !ranges.get(index).startsWith("[") && !ranges.get(index).equals("none"))
         .forEach(features::add);
-    if (features.size() != lists.size()) {
+    List<String> names = List.of(getField(header, "feature_names").split(" "));
+    NavigableSet<Integer> owners = new TreeSet<>(features);
+    if (lists.size() < owners.size()) {
+      // A plain integer column has no list, and a string cannot be one.
+      owners.removeIf(feature -> typesByName.get(names.get(feature)) != FeatureType.STRING);
+    }
+    if (owners.size() != lists.size()) {
       throw ServiceException.invalid(
           "pandas_categorical has %d lists for %d categorical features; %s"
               .formatted(lists.size(), features.size(), CATEGORY_ADVICE));
     }
-    List<String> names = List.of(getField(header, "feature_names").split(" "));
     List<List<JsonNode>> categoryLists =
         lists.valueStream().map(list -> list.valueStream().toList()).toList();
-    for (int feature : features) {
+    for (int feature : owners) {
       categoriesByFeature.put(feature, categoryLists.get(categoriesByFeature.size()));
     }
     NavigableSet<Integer> usedFeatures = new TreeSet<>();
     trees.forEach(tree -> ForestCompiler.collectFeatures(tree, usedFeatures));
     new CategoryAssignment(names, ranges, features, categoryLists, typesByName)
-        .checkUnique(usedFeatures);
+        .checkUnique(owners, usedFeatures);
     return categoriesByFeature;
   }
 

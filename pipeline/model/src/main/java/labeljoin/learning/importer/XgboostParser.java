@@ -50,6 +50,21 @@ final class XgboostParser {
       trees.add(new XgboostParser(tree, trees.size()).parseNode(0, 0));
     }
     int[] version = root.path("version").valueStream().mapToInt(JsonNode::asInt).toArray();
+    boolean hasCategoryFixes = Arrays.compare(version, new int[] {3, 4, 2}) >= 0;
+    Map<Integer, List<JsonNode>> categoriesByFeature =
+        parseCategories(model.path("cats").path("enc"), hasCategoryFixes);
+    if (Arrays.compare(version, new int[] {3, 1}) >= 0
+        && !hasCategoryFixes
+        && categoriesByFeature.isEmpty()
+        && learner
+            .path("feature_types")
+            .valueStream()
+            .anyMatch(type -> type.asText().equals("c"))) {
+      throw ServiceException.invalid(
+          "feature_types has a categorical feature, but cats has no category values, which"
+              + " booster[:N] and save_best drop before XGBoost 3.4.2; train on pandas category"
+              + " columns for exactly N rounds, or train with a later release");
+    }
     // From release 3.1 on, it is a list of one number.
     double baseScore =
         Float.parseFloat(
@@ -60,8 +75,7 @@ final class XgboostParser {
     return new SourceModel(
         "xgboost",
         learner.path("feature_names").valueStream().map(JsonNode::asText).toList(),
-        parseCategories(
-            model.path("cats").path("enc"), Arrays.compare(version, new int[] {3, 4, 2}) >= 0),
+        categoriesByFeature,
         /* roundsToFloat32= */ true,
         StrictMath.log(baseScore / (1 - baseScore)),
         trees);
@@ -94,7 +108,8 @@ final class XgboostParser {
     if (bestRoundCount < roundCount) {
       throw ServiceException.invalid(
           ("best_iteration selects %d of %d rounds, which XGBClassifier obeys and Booster.predict"
-                  + " ignores; save booster[:%d] or booster[:%d] to choose")
+                  + " ignores; save booster[:%d] or booster[:%d] to choose. With category columns and"
+                  + " XGBoost before 3.4.2, train for that many rounds without early stopping instead")
               .formatted(bestRoundCount, roundCount, bestRoundCount, roundCount));
     }
   }

@@ -3,7 +3,9 @@ package labeljoin.learning.model;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -37,6 +39,7 @@ final class TreeShap {
   private final long[] keys;
   private final int[] featuresByInput;
   private final double[] contributions;
+  private final Map<Integer, List<GaussLegendre.Point>> pointsByCount = new HashMap<>();
 
   /** The distinct features on the path to the visited node. */
   private final IntArrayList path = new IntArrayList();
@@ -169,44 +172,35 @@ final class TreeShap {
 
   private void addLeaf(int node) {
     double term = computeTerm(node, margin);
-    int depth = path.size();
-    // By size: the Shapley-weighted probability that a coalition of the path's features gets here.
-    double[] weights = new double[depth + 1];
-    weights[0] = 1;
     double leafShare = 1;
-    for (int count = 1; count <= depth; count++) {
-      int feature = path.getInt(count - 1);
-      leafShare *= shares[feature];
-      for (int size = count - 1; size >= 0; size--) {
-        weights[size + 1] += taken[feature] ? weights[size] * (size + 1) / (count + 1) : 0;
-        weights[size] *= shares[feature] * (count - size) / (count + 1);
-      }
+    for (int index = 0; index < path.size(); index++) {
+      leafShare *= shares[path.getInt(index)];
     }
     meanAtMargin += leafShare * term;
     meanAtBase += leafShare * computeTerm(node, base);
-    for (int index = 0; index < depth; index++) {
-      int feature = path.getInt(index);
-      contributions[feature] +=
-          sumWeightsWithout(feature, weights) * ((taken[feature] ? 1 : 0) - shares[feature]) * term;
+    // A Shapley value is the mean effect on random coalitions that have each other feature with
+    // probability p, integrated over p. The integrand is a polynomial of a degree below the path's
+    // length, so the quadrature is exact. Its terms have one sign, so no digits cancel.
+    for (GaussLegendre.Point point :
+        pointsByCount.computeIfAbsent(Math.ceilDiv(path.size(), 2), GaussLegendre::computePoints)) {
+      double product = point.weight() * term;
+      for (int index = 0; index < path.size(); index++) {
+        product *= computePassProbability(path.getInt(index), point.position());
+      }
+      for (int index = 0; index < path.size(); index++) {
+        int feature = path.getInt(index);
+        contributions[feature] +=
+            product
+                / computePassProbability(feature, point.position())
+                * ((taken[feature] ? 1 : 0) - shares[feature]);
+      }
     }
   }
 
-  /** Returns the sum that {@code weights} would have if {@code feature} were not on the path. */
-  private double sumWeightsWithout(int feature, double[] weights) {
-    int depth = weights.length - 1;
-    double sum = 0;
-    double remainder = weights[depth];
-    for (int size = depth - 1; size >= 0; size--) {
-      double absentFactor = shares[feature] * (depth - size) / (depth + 1);
-      if (taken[feature]) {
-        double weight = remainder * (depth + 1) / (size + 1);
-        sum += weight;
-        remainder = weights[size] - weight * absentFactor;
-      } else {
-        sum += weights[size] / absentFactor;
-      }
-    }
-    return sum;
+  /** Returns the probability of taking all branches of {@code feature} on the path; above 0. */
+  private double computePassProbability(int feature, double coalitionProbability) {
+    return (taken[feature] ? coalitionProbability : 0)
+        + (1 - coalitionProbability) * shares[feature];
   }
 
   /** Returns what {@code leaf} adds to {@code logOdds}. */

@@ -1,7 +1,6 @@
 package labeljoin.learning.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportedCategoriesTest {
   @ParameterizedTest
@@ -84,11 +82,9 @@ class ImportedCategoriesTest {
     assertThat(model.score(record)).isLessThan(0.3f);
   }
 
+  /** The first file is also that of a plain {@code category} and an ordered {@code tier}. */
   @Test
-  @ExpectedToFail(
-      value = "workflow-5: a later count may own the list of an int64 category",
-      withExceptions = AssertionError.class)
-  void acceptsAnIntegerCategoryBetweenAStringCategoryAndACount() {
+  void acceptsTheAdvisedFormOfAnIntegerCategoryBetweenAStringCategoryAndACount() {
     Schema schema =
         new Schema(
             List.of(
@@ -97,9 +93,18 @@ class ImportedCategoriesTest {
                 new Feature("tier", FeatureType.INT64, false)));
     String lists = "[\"app\", \"web\"], [4111, 5411, 5812]";
 
-    assertThatCode(
+    assertThatThrownBy(
             () -> compileFile(schema, "channel category tier", "-1:0:1 -1:0:1:2 [0:2]", lists))
-        .doesNotThrowAnyException();
+        .hasMessageContaining("pass an int64 category as a plain integer column");
+
+    Model model =
+        compileFile(
+            schema, "channel category tier", "-1:0:1 -1:0:4111:5411 [0:2]", "[\"app\", \"web\"]");
+    PredictionRecord record = new PredictionRecord(schema);
+    record.setBits(1, 0);
+    assertThat(model.score(record)).isGreaterThan(0.7f);
+    record.setBits(1, 4111);
+    assertThat(model.score(record)).isLessThan(0.3f);
   }
 
   private static Schema createSchema(FeatureType categoryType) {

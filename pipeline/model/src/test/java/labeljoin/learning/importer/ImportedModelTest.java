@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixtures come from {@code make_imported_models.py}. The property selects larger ones. */
 class ImportedModelTest {
@@ -293,9 +292,6 @@ class ImportedModelTest {
 
   /** Release 3.2 omits the category names from {@code booster[:N]}. */
   @Test
-  @ExpectedToFail(
-      value = "public-2: without category names, raw integer values are taken for codes",
-      withExceptions = AssertionError.class)
   void refusesAnXgboostSliceThatHasLostItsCategories() {
     String text =
         """
@@ -316,17 +312,10 @@ class ImportedModelTest {
     assertThatThrownBy(() -> compileText(text, SCHEMA)).isInstanceOf(ServiceException.class);
   }
 
-  @Test
-  void theContributionsOfAShallowTreeAddUpToTheLogit() {
-    assertThat(computeExplanationError(20)).isLessThan(1e-3);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "public-5: TreeSHAP's subtraction is unstable on paths of over 60 features",
-      withExceptions = AssertionError.class)
-  void theContributionsOfADeepTreeAddUpToTheLogit() {
-    assertThat(computeExplanationError(126)).isLessThan(1e-3);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 20, 63, 126, SourceModel.MAX_DEPTH})
+  void theContributionsOfATreeOfAnyDepthAddUpToTheLogit(int depth) {
+    assertThat(computeExplanationError(depth)).isLessThan(1e-5);
   }
 
   /** Explains a tree that splits one value of a one-hot encoding off at each level. */
