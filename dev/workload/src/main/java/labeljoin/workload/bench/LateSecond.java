@@ -35,7 +35,7 @@ record LateSecond(int second, List<CauseCount> causes) {
           Set.of("busy_thread"),
           Set.of("steal", "cpu_pressure"),
           Set.of(Stall.FAULT),
-          Set.of("append"));
+          Set.of("aggregates", "append"));
 
   /** The probe's tick, which bounds the error of a stall's times. */
   private static final long TOLERANCE_MICROS = 4000;
@@ -138,7 +138,7 @@ record LateSecond(int second, List<CauseCount> causes) {
           case "collector", "safepoint" -> isClient ? "client" : "pause";
           case "busy_thread" -> isClient ? "client" : "node";
           case "sync" -> "sync";
-          case "append", Stall.FAULT -> "peer";
+          case "aggregates", "append", Stall.FAULT -> "peer";
           default -> "host";
         };
     return new Cause(stage, (stall.source() + " " + stall.kind() + " " + stall.thread()).strip());

@@ -34,6 +34,8 @@ class LateSecondTest {
     Stall sync = createStall("n2", "sync", 2102, 2135);
     Stall collector = createStall("n2", "collector", 2110, 2130);
     assertThat(findCause(REQUESTS, append)).isEqualTo(new Cause("peer", "n1 append"));
+    assertThat(findCause(REQUESTS, createStall("n1", "aggregates", 2100, 2139)))
+        .isEqualTo(new Cause("peer", "n1 aggregates"));
     assertThat(findCause(REQUESTS, append, pressure).stage()).isEqualTo("host");
     assertThat(findCause(REQUESTS, append, pressure, sync)).isEqualTo(new Cause("sync", "n2 sync"));
     assertThat(findCause(REQUESTS, append, pressure, sync, collector))

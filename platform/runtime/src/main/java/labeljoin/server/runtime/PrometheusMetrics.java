@@ -30,6 +30,7 @@ public final class PrometheusMetrics implements Metrics {
   private static final Map<String, StallLog.Kind> STALL_KINDS =
       Map.of(
           PREFIX + "log_commit_seconds", StallLog.Kind.SYNC,
+          PREFIX + "aggregate_call_seconds", StallLog.Kind.AGGREGATES,
           PREFIX + "score_duration_seconds", StallLog.Kind.APPEND);
 
   private final PrometheusRegistry registry;

@@ -21,6 +21,7 @@ public final class StallLog {
     BUSY_THREAD(0),
     STEAL(0),
     CPU_PRESSURE(0),
+    AGGREGATES(10),
     APPEND(15);
 
     private final long minMicros;

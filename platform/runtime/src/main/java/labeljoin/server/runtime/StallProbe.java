@@ -31,7 +31,8 @@ public final class StallProbe {
   /** The threads through which a payment passes, in a node and in {@code bench}. */
   private static final Pattern REQUEST_THREAD =
       Pattern.compile(
-          "(client|peer-scoring|log-commit|payments|score-client|labeljoin-client-score)[-\\d]*");
+          "(client|aggregates|peer-scoring|log-commit|payments|score-client|labeljoin-client-score)"
+              + "[-\\d]*");
 
   private static final Pattern RUN_DELAY = Pattern.compile("\\d+ (\\d+)");
   private static final Pattern STEAL = Pattern.compile("cpu +(?:\\d+ ){7}(\\d+)");
