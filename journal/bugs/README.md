@@ -79,6 +79,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [public-5: explanations of deep trees were off by up to 1e10](0.4.1/public-5-deep-tree-explanations.md)
 - [public-7: a local time in a clock change was guessed](0.4.1/public-7-repeated-local-hour.md)
 - [record-1: the example carried another reply than the caller got](0.4.1/record-1-example-has-another-reply.md)
+- [record-2: a policy took effect without the scorers](0.4.1/record-2-policy-takes-effect-without-scorers.md)
+- [record-3: an old request got the previous version](0.4.1/record-3-old-request-gets-previous-version.md)
 - [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
 - [replica-1: a destroyed block of ZooKeeper's log stopped the cluster](0.4.1/replica-1-destroyed-block-of-zookeeper-log.md)
 - [replica-2: a torn group commit of ZooKeeper counted as damage](0.4.1/replica-2-torn-group-commit-counts-as-damage.md)
@@ -91,7 +93,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [restore-3: a paused scorer ran `erase` after its deadline](0.4.1/restore-3-erase-after-its-deadline.md)
 - [restore-4: two `nodes replace` at once retired two coordinators](0.4.1/restore-4-two-replacements-at-once.md)
 - [restore-5: a backup under a held clock was pruned within `--keep`](0.4.1/restore-5-backup-under-a-held-clock.md)
-- [seals-1: a version that scorers had served was postponed (open)](0.4.1/seals-1-served-version-is-postponed.md)
+- [seals-1: a version that scorers had served was postponed](0.4.1/seals-1-served-version-is-postponed.md)
 - [skew-1: one busy hour made an established merchant new, and halved its scores](0.4.1/skew-1-established-merchant-taken-for-new.md)
 - [skew-2: a segment without exploration was approved in full after `retention`](0.4.1/skew-2-unmeasured-segment-is-forgotten.md)
 - [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)

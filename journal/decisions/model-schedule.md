@@ -40,12 +40,10 @@ effective. A slow commit would eat that margin, so the controller then commits a
 - One failed download first counted as "cannot be had". A single timeout on a wiped scorer would then
   have served the prior. It now takes three attempts, and the prior never replaces a published version: the scorer answers 503.
 
-## Left open
+## Delivery
 
-A controller that dies between a version's commit and its announcement leaves a version that its
-successor announces too late. The successor could move `effective_from` if no reachable scorer knew
-the version, but an unreachable one might have shown the manifest, and manifests must never change.
-A late announcement is the lesser fault: records name the version that scored them.
+Versions, policies and retirements follow one rule, in `DeliveryPoll`. A change is announced only just after scorers of two zones have answered, and is withdrawn only if no request can have been scored by it.
+[seals-1](../bugs/0.4.1/seals-1-served-version-is-postponed.md), [record-2](../bugs/0.4.1/record-2-policy-takes-effect-without-scorers.md) and [record-3](../bugs/0.4.1/record-3-old-request-gets-previous-version.md) have the options.
 
 ## Loading a large table
 
@@ -62,7 +60,7 @@ most 13.3 ms, against about 9. The two runs were on different VMs, each with thr
 | No peer that answers is current | After 200 ms the scorer uses the newest list that it has heard |
 | No peer answers for 2 s | Requests get 503, since they could not be logged either |
 | A version's files cannot be fetched | The last loaded version serves while the load is retried. If there is none, requests and `/readyz` get 503 |
-| The controller fails, or loses every scorer, between committing a version and announcing it | Unless a scorer has the version, a controller gives it a later `effective_from`. Its manifest was not readable before |
+| The controller fails, or loses every scorer, between committing a version and announcing it | Unless a scorer has the version, or a silent replica group may, a controller gives it a later `effective_from`. Its manifest was not readable before |
 
 Each scorer also keeps every retained version in `models/history/`, so an old request needs no other role. A background thread loads a version on its first
 use, into a cache of 1/64 of the heap and at most 32 versions. Requests for one version share its load. Send a large backfill in roughly ascending time, or it loads each version many times.

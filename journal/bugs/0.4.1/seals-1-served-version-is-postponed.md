@@ -1,8 +1,19 @@
-# seals-1: a version that scorers had served was postponed (open)
+# seals-1: a version that scorers had served was postponed
 
-- **Found by** a model developer, with `bin/simulate 7000039 1` at the commit "Record the matrix's results on the final gate". It is the only failure among seeds 7,000,000 to 7,000,599 at 5259d5a8. Any change of the scheduling may hide it.
-- **Symptom.** The audit's version rule fails for 99 replies. Version 1 scored event times from 00:47, and its final manifest is effective from 02:44. One request got version 1, and its retry version 0.
-- **Trigger.** n2 is cut off. n1 returns on an older disk and reaches only n2, and becomes the controller. n3 and two added scorers are on the other side.
-- **Cause, by reading and not confirmed.** `VersionPublisher.keepOrPostpone` postpones a version once one scorer in each of two zones lacks it. With several scorers in a zone, two others may be serving it.
-- **Option, not built.** Count a zone only if all of its scorers have answered.
-- **Test.** None yet.
+- **Found by** a model developer, with `bin/simulate 7000039 1` at 5259d5a8. It was the only failure among seeds 7,000,000 to 7,000,599.
+- **Symptom.** Version 1 scored event times from 00:47, and its final manifest was effective from 02:44. One request got version 1, and its retry version 0.
+- **Trigger.** The controller changes just after an announcement, and its successor reaches one scorer in each of two zones, but not the replica group that has the version.
+- **Cause.** `VersionPublisher.keepOrPostpone` let one scorer's answer speak for its zone. `SchemaRecovery` undid a policy or a retirement by the same mistake.
+
+## Fix
+
+Both now use `DeliveryPoll`. A change is withdrawn only if no scorer that answers has it, and no replica group has two silent members, who could have logged a record with it.
+Otherwise a version waits, with the reason `publishing_quorum_missing`. A policy or retirement is kept, since the term cannot start until that is decided, and only a term can remove a dead scorer.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Count a zone only if all of its scorers have answered | One dead scorer in each of two zones, which is normal on 300 machines, would stop publishing |
+| Keep the version's time whenever it is uncertain | After a staggered restart, every scorer would have served the parent past that time, as in [K14](../0.3.1/K14-version-announced-late.md) |
+
+- **Tests.** `DeliveryScenarioTest.aChangeThatASeparatedGroupServesKeepsItsTime`, for a version and a policy, and `DeliveryPollTest` on 2,000 generated layouts. Both fail without the rule.
+- **Cost.** If the controller fails during an announcement while two members of one group are away, no version is published until one returns. Flushes wait then too.

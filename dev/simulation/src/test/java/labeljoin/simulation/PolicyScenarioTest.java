@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Policies and retirements take effect by event time, so that no retry gets another answer. */
 class PolicyScenarioTest {
@@ -187,16 +186,15 @@ class PolicyScenarioTest {
         .isEqualTo(simulator.getCluster().config().initialSchema().features().getFirst());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "record-2: a policy's effective time is fixed without any scorer's confirmation",
-      withExceptions = AssertionError.class)
-  void retriesKeepTheirDecisionsIfTwoScorersMissAChange() {
+  /** After 0 ms, the controller does not show the two scorers as down yet. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5000})
+  void retriesKeepTheirDecisionsIfTwoScorersMissAChange(long delayMillis) {
     cluster.callUntilAvailable(scorer -> createModelAdmin(scorer).pause());
     simulator.runForMillis(3000);
     List<String> separatedIds = cluster.getScorerIds().subList(1, 3);
     scenario.partitionNodes(separatedIds);
-    simulator.runForMillis(5000);
+    simulator.runForMillis(delayMillis);
     cluster.call(
         cluster.getScorerIds().getFirst(),
         20_000,

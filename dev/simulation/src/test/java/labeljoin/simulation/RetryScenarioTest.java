@@ -623,12 +623,15 @@ class RetryScenarioTest {
     "kill, 0",
     "kill, 1",
     "kill, 2",
+    "kill, 3",
     "kill, 5",
     "pause, 0",
     "pause, 1",
     "pause, 2",
+    "pause, 3",
     "isolate, 0",
-    "isolate, 1"
+    "isolate, 1",
+    "isolate, 2"
   })
   void afterTheControllerFailsDuringAPublication(String fault, long delayMillis) {
     SimulatedMachine controller = scenario.findMachine("controller");
@@ -675,17 +678,14 @@ class RetryScenarioTest {
     if (retiresFeature) {
       cluster.call(
           informedId, 1000, scorer -> scorer.admin().retireFeature("amount").thenApply(_ -> true));
+      simulator.waitUntil(
+          "the retirement is committed",
+          () -> simulator.getMetadata().getEntries().containsKey("control.schema"),
+          Scenario.TIMEOUT_MILLIS);
     } else {
       simulator.runForMillis(100);
+      scenario.waitForAnnouncement();
     }
-    String lastKey = getLastVersionKey();
-    simulator.waitUntil(
-        "the change is committed",
-        () ->
-            retiresFeature
-                ? simulator.getMetadata().getEntries().containsKey("control.schema")
-                : !getLastVersionKey().equals(lastKey),
-        Scenario.TIMEOUT_MILLIS);
     simulator.getNetwork().blockAllCalls(informedId, /* isOutbound= */ false);
     for (SimulatedMachine other :
         scenario.listMachines(

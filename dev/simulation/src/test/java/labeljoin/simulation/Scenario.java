@@ -2,13 +2,17 @@ package labeljoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
@@ -115,6 +119,30 @@ final class Scenario {
         "a model is trained past cut " + cut,
         status -> status.training().trainedCut() >= cut && status.modelVersion() > version,
         TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns when the controller announces a version, before any message with it is sent. It then
+   * repeats the poll that told the scorers of the commit.
+   */
+  void waitForAnnouncement() {
+    Set<List<Object>> sentPolls = new HashSet<>();
+    AtomicBoolean isAnnounced = new AtomicBoolean();
+    SimulatedMachine controller = findMachine("controller");
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, receiverId, _, request) -> {
+              if (senderId.equals(controller.getId())
+                  && request instanceof ServingProtocol.Poll poll
+                  && poll.committed()
+                  && !sentPolls.add(List.of(receiverId, poll))) {
+                isAnnounced.set(true);
+              }
+              return false;
+            });
+    simulator.waitUntil("a version is announced", isAnnounced::get, TIMEOUT_MILLIS);
+    simulator.getNetwork().setFilter((_, _, _, _) -> false);
   }
 
   void waitUntilReplicated() {

@@ -17,8 +17,8 @@ import labeljoin.workload.api.ScoreReply;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a scorer answers about versions while it reaches no controller. */
 class StaleScheduleTest {
@@ -70,16 +70,10 @@ class StaleScheduleTest {
         .isCompletedWithValue(awaitReply(cluster.score(otherId, payment, 5000)).resultNow());
   }
 
-  @Test
-  void anOldRequestGetsNoStaleVersionIfEveryScorerMissesAnAnnouncement() {
-    Supplier<String> getLastVersionKey =
-        () -> simulator.getMetadata().getEntries().lowerKey("training.versions/");
-    simulator.runForMillis(100);
-    String lastKey = getLastVersionKey.get();
-    simulator.waitUntil(
-        "a version is committed",
-        () -> !getLastVersionKey.get().equals(lastKey),
-        Scenario.TIMEOUT_MILLIS);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldRequestGetsNoStaleVersionIfEveryScorerMissesAnAnnouncement(boolean isAnnounced) {
+    waitForPublication(isAnnounced);
     for (SimulatedMachine other : scenario.listMachines(node -> !node.hasRole(Role.SCORER))) {
       cluster.getScorerIds().forEach(id -> simulator.getNetwork().block(other.getId(), id));
     }
@@ -162,24 +156,19 @@ class StaleScheduleTest {
     assertFails(readArtifact(number), ErrorCode.NOT_FOUND);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "record-3: an overdue version is published although only one zone has it",
-      withExceptions = AssertionError.class)
-  void anOldRequestGetsNoStaleVersionIfTwoZonesMissAnAnnouncement() {
-    Supplier<String> getLastVersionKey =
-        () -> simulator.getMetadata().getEntries().lowerKey("training.versions/");
-    simulator.runForMillis(100);
-    String lastKey = getLastVersionKey.get();
-    simulator.waitUntil(
-        "a version is committed",
-        () -> !getLastVersionKey.get().equals(lastKey),
-        Scenario.TIMEOUT_MILLIS);
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void anOldRequestGetsNoStaleVersionIfTwoZonesMissAnAnnouncement(
+      boolean isAnnounced, boolean restarts) {
+    waitForPublication(isAnnounced);
     List<String> separatedIds =
         Stream.concat(listScorers("b").stream(), listScorers("c").stream())
             .map(SimulatedMachine::getId)
             .toList();
     scenario.partitionNodes(separatedIds);
+    if (restarts) {
+      separatedIds.forEach(cluster::start);
+    }
     simulator.runForMillis(5000);
     ScoreRequest payment = createPayment();
     simulator.runForMillis(HORIZON_MILLIS + 10);
@@ -191,6 +180,22 @@ class StaleScheduleTest {
     ScoreReply retry = awaitReply(cluster.score(scorerId, payment, 5000)).resultNow();
     // A 503 is correct too.
     assertThat(first.exceptionally(_ -> retry)).isCompletedWithValue(retry);
+  }
+
+  /** Returns at the next version's announcement, or else at its commit. */
+  private void waitForPublication(boolean isAnnounced) {
+    simulator.runForMillis(100);
+    if (isAnnounced) {
+      scenario.waitForAnnouncement();
+      return;
+    }
+    Supplier<String> getLastVersionKey =
+        () -> simulator.getMetadata().getEntries().lowerKey("training.versions/");
+    String lastKey = getLastVersionKey.get();
+    simulator.waitUntil(
+        "a version is committed",
+        () -> !getLastVersionKey.get().equals(lastKey),
+        Scenario.TIMEOUT_MILLIS);
   }
 
   private List<SimulatedMachine> listScorers(String zone) {

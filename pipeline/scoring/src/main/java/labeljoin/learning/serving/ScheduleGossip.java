@@ -49,7 +49,11 @@ final class ScheduleGossip {
   /** The newest version of a recovered schedule. A restart whose disk has it has lost none. */
   record RecoveredPosition(int newestVersion, long effectiveFrom) {}
 
+  /** A version that the controller has committed, and that is effective after {@code time}. */
+  record CommittedVersion(int number, long time) {}
+
   private static final String POSITION_NAME = "schedule-position";
+  private static final String COMMITTED_NAME = "committed-version";
   private static final long POLL_PERIOD_MILLIS = 300;
   private static final long MIN_POLL_GAP_MILLIS = 20;
   private static final long GRACE_MILLIS = 200;
@@ -73,6 +77,7 @@ final class ScheduleGossip {
 
   private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(true);
   private @Nullable RecoveredPosition recoveredPosition;
+  private @Nullable CommittedVersion committedVersion;
   private long nextPollMillis = Long.MIN_VALUE;
   private long roundCount;
 
@@ -101,6 +106,7 @@ final class ScheduleGossip {
     completeUntil =
         context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis()) - 1;
     recoveredPosition = context.getRuntimeStore().readValue(POSITION_NAME, RecoveredPosition.class);
+    committedVersion = context.getRuntimeStore().readValue(COMMITTED_NAME, CommittedVersion.class);
   }
 
   /** Starts to poll and to answer. Call it on the loop, after the stored schedule was merged. */
@@ -166,9 +172,9 @@ final class ScheduleGossip {
   }
 
   /**
-   * Returns a schedule that no version that has served is newer than. Scorers of two zones have
-   * each such version, so this polls every scorer, and fails with {@code UNAVAILABLE} if two zones
-   * have one that does not answer, or has not recovered its schedule.
+   * Returns a schedule that has every version that any scorer has. Scorers of two zones have each
+   * such version or know that it is committed. So this polls every scorer, and fails with {@code
+   * UNAVAILABLE} if one is silent, and two zones have one that is silent or may lack a version.
    */
   CompletableFuture<ModelSchedule> collectSchedule() {
     long startTime = context.getClusterClock().getEventTime();
@@ -225,10 +231,33 @@ final class ScheduleGossip {
         .thenCompose(pending -> pending);
   }
 
-  /** The controller announces a version before any cut that is as late as its effective_from. */
+  /**
+   * The controller announces a version, or polls the scorers about it, before any cut that is as
+   * late as its effective_from.
+   */
   private void recordCut(CutSummary cut) {
     Optional.ofNullable(state.get(ServingProtocol.SCHEDULE)).ifPresent(this::merge);
-    completeUntil = cut.time();
+    completeUntil = Math.min(cut.time(), getMissingVersionTime());
+  }
+
+  /** Returns the time after which a committed version that the schedule lacks may be effective. */
+  private long getMissingVersionTime() {
+    return committedVersion == null
+            || schedule.supersedes(committedVersion.number(), committedVersion.time())
+        ? Long.MAX_VALUE
+        : committedVersion.time();
+  }
+
+  /** A deposed controller's poll may arrive after that of its successor. */
+  private void recordCommittedVersion(CommittedVersion version) {
+    if (committedVersion == null
+        || version.number() > committedVersion.number()
+        || (version.number() == committedVersion.number()
+            && version.time() > committedVersion.time())) {
+      committedVersion = version;
+      context.getRuntimeStore().writeValue(COMMITTED_NAME, version);
+      completeUntil = Math.min(completeUntil, getMissingVersionTime());
+    }
   }
 
   /** Thread-safe. */
@@ -305,6 +334,9 @@ final class ScheduleGossip {
 
   private PollReply answerPoll(Poll poll) {
     Optional.ofNullable(poll.schedule()).ifPresent(this::merge);
+    if (poll.committed()) {
+      recordCommittedVersion(new CommittedVersion(poll.newestVersion(), poll.effectiveFrom()));
+    }
     return new PollReply(
         isFresh(),
         schedule.supersedes(poll.newestVersion(), poll.effectiveFrom()) ? schedule : null,
@@ -312,7 +344,8 @@ final class ScheduleGossip {
         directory.getStoredSchedule().supersedes(poll.newestVersion(), poll.effectiveFrom()),
         poll.newestVersion() > 0
             && !schedule.supersedes(poll.newestVersion(), poll.effectiveFrom() - 1),
-        isScheduleRecovered());
+        isScheduleRecovered()
+            && context.getClusterClock().getLatestPossibleTime() <= getMissingVersionTime());
   }
 
   private final class PollRound {

@@ -28,8 +28,15 @@ public final class ServingProtocol {
    * The newest version that the caller has.
    *
    * @param schedule the caller's, if the peer has answered that it lacks that version
+   * @param committed set by the controller, which will announce {@code newestVersion} with a time
+   *     after {@code effectiveFrom}; release 0.4.0 ignores it
    */
-  public record Poll(int newestVersion, long effectiveFrom, @Nullable ModelSchedule schedule) {}
+  public record Poll(
+      int newestVersion, long effectiveFrom, @Nullable ModelSchedule schedule, boolean committed) {
+    Poll(int newestVersion, long effectiveFrom, @Nullable ModelSchedule schedule) {
+      this(newestVersion, effectiveFrom, schedule, false);
+    }
+  }
 
   /**
    * A peer's schedule update.
@@ -39,7 +46,8 @@ public final class ServingProtocol {
    * @param timedChangeCount that of the peer's schema, which also decides a request's answer
    * @param stored whether a schedule that is newer than the caller's is on the peer's disk
    * @param outdated whether the peer lacks the caller's newest version
-   * @param recovered whether the peer has, since its start, got any versions that its disk had lost
+   * @param recovered whether the peer has, since its start, got any versions that its disk had
+   *     lost, and lacks none that it knows to be committed and due
    */
   public record PollReply(
       boolean fresh,

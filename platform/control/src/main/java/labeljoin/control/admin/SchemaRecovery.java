@@ -2,29 +2,31 @@ package labeljoin.control.admin;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Codec;
+import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.NodeContext;
 
 /**
- * Decides whether a timed change of the schema that an earlier term left unfinished stays. It does
- * if a scorer has learned of it, and is undone otherwise.
+ * Decides whether a timed change of the schema that an earlier term left unfinished stays. It is
+ * undone only if no scorer can have served it; see {@link DeliveryPoll}.
  */
 final class SchemaRecovery {
-  private static final long FETCH_TIMEOUT_MILLIS = 500;
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private SchemaRecovery() {}
@@ -32,8 +34,8 @@ final class SchemaRecovery {
   /** Returns the schema to continue with, given those before and after the change. */
   static CompletableFuture<Schema> recoverSchema(
       ControllerTerm term, Schema previous, Schema changed) {
-    return isUnannounced(term, changed)
-        .thenApply(unannounced -> unannounced ? undoChange(previous, changed) : changed);
+    return isUnserved(term, changed)
+        .thenApply(isUnserved -> isUnserved ? undoChange(previous, changed) : changed);
   }
 
   /**
@@ -56,49 +58,51 @@ final class SchemaRecovery {
   }
 
   /**
-   * Returns whether no scorer has the last change of {@code schema}. It waits until one has it, or
-   * scorers of two zones answer.
+   * Returns whether no scorer has served the last change of {@code schema}. It waits until one has
+   * it, or scorers of two zones answer. It waits for no further scorer, since the term that removes
+   * a dead one starts afterwards.
    */
-  private static CompletableFuture<Boolean> isUnannounced(ControllerTerm term, Schema schema) {
+  private static CompletableFuture<Boolean> isUnserved(ControllerTerm term, Schema schema) {
     NodeContext context = term.getContext();
     Membership membership = term.get(StateKeys.MEMBERSHIP);
     List<NodeSpec> scorers =
         membership == null
             ? context.getCluster().getInitialNodes(Role.SCORER)
             : membership.getMembers(Role.SCORER).stream().map(Membership.Member::spec).toList();
-    long requiredZoneCount = Math.min(2, scorers.stream().map(NodeSpec::zone).distinct().count());
-    Set<String> answeringZones = new HashSet<>();
-    Set<String> holderIds = new HashSet<>();
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (NodeSpec scorer : scorers) {
-      calls.add(
-          context
-              .getNetwork()
-              .call(
-                  scorer.id(),
-                  AgentProtocol.FETCH_STATE_ENTRIES,
-                  new AgentProtocol.KnownVersions(Map.of()),
-                  FETCH_TIMEOUT_MILLIS,
-                  term.getLoop())
-              .thenAccept(
-                  update -> {
-                    answeringZones.add(scorer.zone());
-                    if (update.stateEntries().stream()
-                        .filter(entry -> entry.name().equals(StateKeys.SCHEMA.name()))
-                        .map(entry -> Codec.decode(entry.content(), Schema.class))
-                        .anyMatch(schema::equals)) {
-                      holderIds.add(scorer.id());
-                    }
-                  }));
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> !holderIds.isEmpty() || answeringZones.size() >= requiredZoneCount)
+    // This term has not read the groups yet.
+    List<ReplicaGroups> groups =
+        new ArrayList<>(List.of(ReplicaGroups.createInitial(context.getCluster())));
+    return DeliveryPoll.pollScorers(
+            scorers,
+            nodeId ->
+                context
+                    .getNetwork()
+                    .call(
+                        nodeId,
+                        AgentProtocol.FETCH_STATE_ENTRIES,
+                        new AgentProtocol.KnownVersions(Map.of()),
+                        DeliveryPoll.TIMEOUT_MILLIS,
+                        term.getLoop())
+                    .thenApply(
+                        update -> {
+                          decodeValues(update, StateKeys.REPLICA_GROUPS).forEach(groups::add);
+                          return decodeValues(update, StateKeys.SCHEMA).anyMatch(schema::equals);
+                        }))
         .thenCompose(
-            conclusive ->
-                conclusive
-                    ? CompletableFuture.completedFuture(holderIds.isEmpty())
+            poll ->
+                poll.hasHolder() || poll.isAnsweredInTwoZones()
+                    ? CompletableFuture.completedFuture(
+                        poll.isUnserved(
+                            Collections.max(
+                                groups, Comparator.comparingLong(ReplicaGroups::version))))
                     : term.getLoop()
                         .createDelay(RETRY_DELAY_MILLIS)
-                        .thenCompose(_ -> isUnannounced(term, schema)));
+                        .thenCompose(_ -> isUnserved(term, schema)));
+  }
+
+  private static <T> Stream<T> decodeValues(AgentProtocol.Update update, StateKey<T> stateKey) {
+    return update.stateEntries().stream()
+        .filter(entry -> entry.name().equals(stateKey.name()))
+        .map(entry -> Codec.decode(entry.content(), stateKey.type()));
   }
 }

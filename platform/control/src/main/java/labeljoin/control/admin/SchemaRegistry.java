@@ -10,11 +10,13 @@ import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.cut.CutStore;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.AggregateParser;
 import labeljoin.core.config.PipelineConfig;
@@ -31,6 +33,7 @@ import labeljoin.core.record.Schema;
 import labeljoin.core.record.Threshold;
 import labeljoin.core.record.Window;
 import labeljoin.core.runtime.ClusterClock;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +41,9 @@ import org.jspecify.annotations.Nullable;
  * Commits and publishes {@link StateKeys#SCHEMA}. Every change is idempotent.
  *
  * <p>A retirement, a restoration or a policy takes effect at an event time of which the scorers
- * learn beforehand, as a model version does, so that it does not change the answer to a retry. If
- * the term ends before any scorer has learned of it, the next term undoes it.
+ * learn beforehand, as a model version does, so that it does not change the answer to a retry. It
+ * follows the rule of {@link DeliveryPoll}: it is refused unless scorers of two zones answer, and
+ * if the term ends before any scorer has learned of it, the next term undoes it.
  *
  * <p>A {@link ConfigChange} takes effect with the next cut that is planned. Writes are committed in
  * order, so that cut is committed and published after the change.
@@ -68,6 +72,9 @@ public final class SchemaRegistry {
   private List<ConfigChange> configChanges = List.of();
   private PipelineConfig config;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
+
+  /** Whether scorers of two zones answered just before the present change started. */
+  private boolean reachesScorers;
 
   public SchemaRegistry(ControllerTerm term) {
     this.term = term;
@@ -229,12 +236,29 @@ public final class SchemaRegistry {
     lastChange =
         lastChange
             .handle((_, _) -> true)
+            .thenCompose(_ -> probeScorers())
             .thenCompose(
-                _ -> {
+                poll -> {
+                  reachesScorers = poll.isAnsweredInTwoZones();
                   guard.checkConditions(term);
                   return change.get();
                 });
     return lastChange;
+  }
+
+  private CompletableFuture<DeliveryPoll> probeScorers() {
+    return DeliveryPoll.pollScorers(
+        DeliveryPoll.sampleLiveScorers(term),
+        nodeId ->
+            term.getContext()
+                .getNetwork()
+                .call(
+                    nodeId,
+                    AgentProtocol.PROBE,
+                    Endpoint.Empty.INSTANCE,
+                    DeliveryPoll.TIMEOUT_MILLIS,
+                    term.getLoop())
+                .thenApply(_ -> true));
   }
 
   private CompletableFuture<?> startAddition(String name, FeatureType type, boolean logOnly) {
@@ -352,7 +376,7 @@ public final class SchemaRegistry {
         && (policy == null || !policy.hasDeclineRate())) {
       return commitSchema();
     }
-    requireKnownTime("the policy");
+    requireDeliverable("the policy");
     CutSummary cut = Objects.requireNonNull(term.get(StateKeys.NEWEST_CUT));
     if (cut.number() > 0) {
       policies = policies.dropSupersededAt(config.getRetainedTime(cut.time()));
@@ -371,7 +395,7 @@ public final class SchemaRegistry {
     if (features.get(index).retired() == retired) {
       return commitSchema();
     }
-    requireKnownTime("feature " + features.get(index).name());
+    requireDeliverable("feature " + features.get(index).name());
     Schema.Feature previous = features.get(index);
     return commitTimedChange(
         changeTime -> {
@@ -382,6 +406,14 @@ public final class SchemaRegistry {
                   .toList();
           features.set(index, previous.withRetirement(retired, changeTimes));
         });
+  }
+
+  private void requireDeliverable(String subject) {
+    requireKnownTime(subject);
+    if (!reachesScorers) {
+      throw ServiceException.unavailable(
+          "the change of " + subject + " waits for the controller to reach scorers in two zones");
+    }
   }
 
   private void requireKnownTime(String subject) {

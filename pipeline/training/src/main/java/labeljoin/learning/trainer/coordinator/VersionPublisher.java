@@ -1,7 +1,5 @@
 package labeljoin.learning.trainer.coordinator;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -20,6 +18,7 @@ import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
@@ -51,14 +50,16 @@ import org.jspecify.annotations.Nullable;
  * of the version in time, it is written again with a later time; nobody has seen the first, and a
  * controller that lost its term meanwhile cannot write.
  *
+ * <p>The announcement follows the rule of {@link DeliveryPoll}. Each poll tells the scorers that
+ * the version is committed, so two zones know that they may lack it before any scorer has it.
+ *
  * <p>Readers see the manifest once scorers of two zones have stored the version, and that is
  * committed. If the term ends before, or no scorer confirms the version, the controller asks all
- * scorers, and chooses a later time unless one has it.
+ * scorers. It keeps the time if one has the version, and chooses a later one if none has served it.
  */
 final class VersionPublisher {
   private static final long MIN_NOTICE_MILLIS = ModelSchedule.FRESHNESS_MILLIS + 100;
   private static final long SLOW_STAGING_MILLIS = 3000;
-  private static final long POLL_TIMEOUT_MILLIS = 500;
   private static final long DELIVERY_POLL_MILLIS = 10;
   private static final long RETRY_DELAY_MILLIS = 100;
 
@@ -96,6 +97,9 @@ final class VersionPublisher {
 
     /** Whether its commit waits for the time to be known. No scorer has it then. */
     boolean waitsForTime;
+
+    /** Whether the last poll was answered by too few scorers to proceed. */
+    boolean waitsForScorers;
 
     Publication(Candidate candidate, boolean chosen, StagedModel staged, long startMillis) {
       this.candidate = candidate;
@@ -199,13 +203,18 @@ final class VersionPublisher {
         term.getEventTime() >= version.getEffectiveFrom()
             || getMonotonicMillis() - publication.startMillis >= ModelSchedule.LEAD_MILLIS;
     pollScorers(
-        listScorers().stream().map(Member::spec).toList(),
+        Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)).getMembers(Role.SCORER).stream()
+            .map(Member::spec)
+            .toList(),
         version,
         reply -> reply.schedule() != null,
-        (holdingZones, answeringZones) -> {
-          if (!holdingZones.isEmpty()) {
+        poll -> {
+          ReplicaGroups groups = term.get(StateKeys.REPLICA_GROUPS);
+          boolean isUnserved = groups != null && poll.isUnserved(groups);
+          publication.waitsForScorers = !poll.hasHolder() && !isUnserved;
+          if (poll.hasHolder()) {
             announce(publication, version);
-          } else if (conclusive && answeringZones.size() >= 2) {
+          } else if (conclusive && isUnserved) {
             commit(
                 publication,
                 time -> version.withEffectiveFrom(Math.max(time, version.getEffectiveFrom() + 1)),
@@ -217,42 +226,48 @@ final class VersionPublisher {
         });
   }
 
-  /**
-   * Gives {@code listener} the zones in which a scorer has {@code version}, and those in which one
-   * has answered. It waits for every scorer, or until two zones have the version.
-   */
+  /** Tells {@code scorers} that {@code version} is committed, and asks whether they have it. */
   private void pollScorers(
       List<NodeSpec> scorers,
       PublishedVersion version,
       Predicate<PollReply> hasVersion,
-      BiConsumer<Set<String>, Set<String>> listener) {
-    Set<String> holdingZones = new HashSet<>();
-    Set<String> answeringZones = new HashSet<>();
-    CompletableFuture<Boolean> decided = new CompletableFuture<>();
-    Poll poll = new Poll(version.getNumber(), version.getEffectiveFrom() - 1, null);
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (NodeSpec scorer : scorers) {
-      calls.add(
-          context
-              .getNetwork()
-              .call(scorer.id(), ServingProtocol.POLL, poll, POLL_TIMEOUT_MILLIS, term.getLoop())
-              .thenAccept(
-                  reply -> {
-                    answeringZones.add(scorer.zone());
-                    if (hasVersion.test(reply)
-                        && holdingZones.add(scorer.zone())
-                        && holdingZones.size() >= 2) {
-                      decided.complete(true);
-                    }
-                  }));
-    }
-    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> decided.complete(true));
-    term.getLoop().onComplete(decided, _ -> listener.accept(holdingZones, answeringZones), _ -> {});
+      Consumer<DeliveryPoll> listener) {
+    Poll poll =
+        new Poll(version.getNumber(), version.getEffectiveFrom() - 1, null, /* committed= */ true);
+    term.getLoop()
+        .onComplete(
+            DeliveryPoll.pollScorers(
+                scorers,
+                nodeId ->
+                    context
+                        .getNetwork()
+                        .call(
+                            nodeId,
+                            ServingProtocol.POLL,
+                            poll,
+                            DeliveryPoll.TIMEOUT_MILLIS,
+                            term.getLoop())
+                        .thenApply(hasVersion::test)),
+            listener,
+            _ -> {});
   }
 
-  private List<Member> listScorers() {
-    return Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)).getMembers(Role.SCORER);
+  /** Runs {@code action} once scorers of two zones know that {@code version} is committed. */
+  private void notifyScorers(Publication publication, PublishedVersion version, Runnable action) {
+    pollScorers(
+        DeliveryPoll.sampleLiveScorers(term),
+        version,
+        _ -> true,
+        poll -> {
+          publication.waitsForScorers = !poll.isAnsweredInTwoZones();
+          if (publication.waitsForScorers) {
+            term.getLoop()
+                .scheduleMillis(
+                    RETRY_DELAY_MILLIS, () -> notifyScorers(publication, version, action));
+          } else {
+            action.run();
+          }
+        });
   }
 
   /** Drops a staged candidate, and completes when no version is being committed. */
@@ -376,8 +391,11 @@ final class VersionPublisher {
         Objects.requireNonNull(term.get(StateKeys.SCHEMA)), conditions.mayRead());
   }
 
-  /** Returns what a slow staging waits for, or null. */
+  /** Returns what a slow publication waits for, or null. */
   @Nullable WaitReason getWaitReason() {
+    if (pending != null && pending.waitsForScorers) {
+      return WaitReason.Code.PUBLISHING_QUORUM_MISSING.createReason();
+    }
     return pending == null
             || pending.committing
             || getMonotonicMillis() - pending.startMillis < SLOW_STAGING_MILLIS
@@ -457,21 +475,23 @@ final class VersionPublisher {
     PublishedVersion version =
         versionFactory.apply(
             term.getEventTime() + context.getClusterClock().toEventDuration(leadMillis));
+    Runnable announceIfInTime =
+        () -> {
+          long elapsedMillis = getMonotonicMillis() - startMillis;
+          if (leadMillis - elapsedMillis < MIN_NOTICE_MILLIS || !hasUsableTime(publication)) {
+            commit(
+                publication,
+                versionFactory,
+                ModelSchedule.LEAD_MILLIS
+                    + Math.min(elapsedMillis, ModelSchedule.MAX_EXTRA_LEAD_MILLIS));
+            return;
+          }
+          announce(publication, version);
+        };
     term.getLoop()
         .onComplete(
             ledger.write(version),
-            _ -> {
-              long elapsedMillis = getMonotonicMillis() - startMillis;
-              if (leadMillis - elapsedMillis < MIN_NOTICE_MILLIS || !hasUsableTime(publication)) {
-                commit(
-                    publication,
-                    versionFactory,
-                    ModelSchedule.LEAD_MILLIS
-                        + Math.min(elapsedMillis, ModelSchedule.MAX_EXTRA_LEAD_MILLIS));
-                return;
-              }
-              announce(publication, version);
-            },
+            _ -> notifyScorers(publication, version, announceIfInTime),
             publication.result::completeExceptionally);
   }
 
@@ -486,25 +506,18 @@ final class VersionPublisher {
    */
   private void exposeWhenDelivered(
       Publication publication, PublishedVersion version, long deadlineMillis) {
-    Map<String, Integer> countsByZone = new HashMap<>();
-    List<NodeSpec> scorers = new ArrayList<>();
-    for (Member member : listScorers()) {
-      if (member.up() && countsByZone.merge(member.spec().zone(), 1, Integer::sum) <= 2) {
-        scorers.add(member.spec());
-      }
-    }
     boolean overdue = getMonotonicMillis() >= deadlineMillis;
     pollScorers(
-        scorers,
+        DeliveryPoll.sampleLiveScorers(term),
         version,
         reply -> overdue ? reply.schedule() != null : reply.stored(),
-        (holdingZones, _) -> {
-          if (holdingZones.isEmpty() && overdue) {
+        poll -> {
+          if (!poll.hasHolder() && overdue) {
             ledger.retractAnnouncement();
             keepOrPostpone(publication, version);
             return;
           }
-          if (holdingZones.size() < 2 && !overdue) {
+          if (!poll.isHeldInTwoZones() && !overdue) {
             term.getLoop()
                 .scheduleMillis(
                     DELIVERY_POLL_MILLIS,
