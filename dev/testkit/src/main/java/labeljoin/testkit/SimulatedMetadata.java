@@ -49,6 +49,11 @@ public final class SimulatedMetadata {
     return Collections.unmodifiableNavigableMap(entries);
   }
 
+  /** Sets a value behind the controller's back, so call it only while none runs. */
+  public void putEntry(String key, byte[] value) {
+    entries.put(key, new MetadataStore.Entry(value, getVersion(key) + 1));
+  }
+
   MetadataStore connect(SimulatedMachine machine, EventLoop loop) {
     return new Session(machine, loop);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.CommandGuard;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
 import labeljoin.learning.trainer.ModelAdmin;
@@ -121,15 +122,20 @@ class RepeatedCommandTest {
   /** The endpoint delays the pin before its candidate is staged, or before it is committed. */
   @ParameterizedTest
   @CsvSource({
-    "commit-choice, pause",
-    "confirm-staged, pause",
-    "confirm-staged, resume",
-    "commit-choice, rollback",
-    "confirm-staged, rollback"
+    "true, commit-choice, pause",
+    "true, confirm-staged, pause",
+    "true, confirm-staged, resume",
+    "true, commit-choice, rollback",
+    "true, confirm-staged, rollback",
+    "false, publish-chosen, pause",
+    "false, confirm-staged, pause",
+    "false, confirm-staged, resume",
+    "false, publish-chosen, rollback",
+    "false, confirm-staged, rollback"
   })
-  void aPinIsCancelledOnlyByACommandThatChoosesAModel(String delayedEndpoint, String command) {
-    TrainingFixture fixture = new TrainingFixture(1, 9);
-    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+  void aPinIsCancelledOnlyByACommandThatChoosesAModel(
+      boolean isFinalized, String delayedEndpoint, String command) {
+    TrainingFixture fixture = startWithVersions(isFinalized);
     CompletableFuture<Manifest> pin =
         startDelayedPin(fixture, delayedEndpoint, CommandGuard.NO_DEADLINE);
 
@@ -143,17 +149,18 @@ class RepeatedCommandTest {
     boolean cancelled = command.equals("rollback");
     assertThat(pin).isDone();
     assertThat(pin.isCompletedExceptionally()).as("%s", pin).isEqualTo(cancelled);
-    assertThat(fixture.getProgress().pinned()).isEqualTo(!cancelled);
+    // Before `upgrade finalize`, a cancelled command keeps the pin that its first step has set.
+    assertThat(fixture.getProgress().pinned()).isEqualTo(!cancelled || !isFinalized);
     var manifests = fixture.reader.getManifests(0);
     assertThat(manifests.getLast().sha256()).isEqualTo(manifests.get(cancelled ? 1 : 0).sha256());
   }
 
-  @Test
-  void aPinPastItsDeadlinePublishesNothingAfterAPause() {
-    TrainingFixture fixture = new TrainingFixture(1, 9);
-    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+  @ParameterizedTest
+  @CsvSource({"true, commit-choice", "false, publish-chosen"})
+  void aPinPastItsDeadlinePublishesNothingAfterAPause(boolean isFinalized, String delayedEndpoint) {
+    TrainingFixture fixture = startWithVersions(isFinalized);
     CompletableFuture<Manifest> pin =
-        startDelayedPin(fixture, "commit-choice", fixture.simulator.getEventTime() + 3_600_000);
+        startDelayedPin(fixture, delayedEndpoint, fixture.simulator.getEventTime() + 3_600_000);
     fixture.runAdminCommand(ModelAdmin::pause);
     var manifests = fixture.reader.getManifests(0);
 
@@ -163,12 +170,12 @@ class RepeatedCommandTest {
     assertThat(fixture.reader.getManifests(0)).isEqualTo(manifests);
   }
 
-  @Test
-  void aPinPublishesAfterAPauseAndAControllerFailover() {
-    TrainingFixture fixture = new TrainingFixture(1, 9);
-    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+  @ParameterizedTest
+  @CsvSource({"true, commit-choice", "false, publish-chosen"})
+  void aPinPublishesAfterAPauseAndAControllerFailover(boolean isFinalized, String delayedEndpoint) {
+    TrainingFixture fixture = startWithVersions(isFinalized);
     CompletableFuture<Manifest> pin =
-        startDelayedPin(fixture, "commit-choice", CommandGuard.NO_DEADLINE);
+        startDelayedPin(fixture, delayedEndpoint, CommandGuard.NO_DEADLINE);
     fixture.runAdminCommand(ModelAdmin::pause);
 
     fixture.simulator.getMachines().stream()
@@ -219,6 +226,15 @@ class RepeatedCommandTest {
     assertThat(fixture.getProgress().pinned()).isFalse();
   }
 
+  private static TrainingFixture startWithVersions(boolean isFinalized) {
+    TrainingFixture fixture =
+        isFinalized
+            ? new TrainingFixture(1, 9)
+            : TrainingFixture.createUnfinalized(1, 9, SteadyTraffic.CONFIG_YAML);
+    fixture.waitForVersions(4, TIMEOUT_MILLIS);
+    return fixture;
+  }
+
   /** Starts to pin version 1, and drops the calls of {@code endpointName} for a second. */
   private static CompletableFuture<Manifest> startDelayedPin(
       TrainingFixture fixture, String endpointName, long deadline) {
@@ -234,7 +250,11 @@ class RepeatedCommandTest {
         fixture.startAdminCommand(
             admin -> admin.withGuard(CommandGuard.ofDeadline(deadline)).pin(1));
     fixture.simulator.runForMillis(500);
-    assertThat(fixture.getProgress().pinned()).isFalse();
+    // Before `upgrade finalize`, the pin is committed ahead of its version.
+    assertThat(fixture.getProgress().pinned())
+        .isEqualTo(
+            fixture.cluster.getNode("n1").state().getProtocolVersion()
+                < ProtocolVersions.RELEASE_0_4_1);
     assertThat(pin).isNotDone();
     return pin;
   }

@@ -14,12 +14,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.config.Times;
+import labeljoin.core.format.Envelope;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.learning.trainer.Reproduction;
@@ -50,10 +52,26 @@ final class TrainingFixture {
   }
 
   TrainingFixture(long seed, ClusterSpec spec) {
-    simulator = new Simulator(seed, spec);
+    this(new Simulator(seed, spec));
+  }
+
+  private TrainingFixture(Simulator simulator) {
+    this.simulator = simulator;
     cluster = new SimulatedCluster(simulator);
     reader = new SimulatedReader(cluster);
     traffic = new SteadyTraffic(cluster);
+  }
+
+  /** Returns a cluster that has the protocol version of release 0.4.0. */
+  static TrainingFixture createUnfinalized(long seed, int nodeCount, String configYaml) {
+    Simulator simulator =
+        new Simulator(seed, TestClusters.createSpec(nodeCount, ConfigParser.parse(configYaml)));
+    simulator
+        .getMetadata()
+        .putEntry(
+            "control.protocol-version",
+            new Envelope("LJPV", 1).encode(ProtocolVersions.RELEASE_0_4));
+    return new TrainingFixture(simulator);
   }
 
   /** Returns the most advanced progress that a responsive node knows. */
