@@ -27,7 +27,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check4-3: an imported model's declines made the history's declines train as legitimate](0.4.1/check4-3-imported-declines-train-as-legitimate.md)
 - [check4-4: retained scores keep the effect of corrected labels (open)](0.4.1/check4-4-retained-scores-keep-corrected-labels.md)
 - [check4-5: after an import, false retractions lower the level that the gate holds (open)](0.4.1/check4-5-false-retractions-lower-the-held-level.md)
-- [check5-1: a restore expires held labels by the backup's retention (open)](0.4.1/check5-1-restore-expires-held-labels.md)
+- [check5-1: a restore expired held labels by the backup's retention](0.4.1/check5-1-restore-expires-held-labels.md)
 - [check5-2: `payments import` dropped a new prediction as a retry](0.4.1/check5-2-import-drops-a-row-as-a-retry.md)
 - [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)

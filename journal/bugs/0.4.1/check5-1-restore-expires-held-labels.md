@@ -1,6 +1,16 @@
-# check5-1: a restore expires held labels by the backup's retention (open)
+# check5-1: a restore expired held labels by the backup's retention
 
 - **Found by** a model that tested the fix of [ops-5](ops-5-restore-expires-by-the-earlier-retention.md). The retention went from 12 hours to 30 days after the backup. 20 frauds that waited for their aliases became unmatched, and an early cut got 410.
-- **Cause.** That fix holds only `Expiry.time`. Held labels, cuts, versions and policies follow the cut's time. So the predictions now survive without those labels, where 0.4.0 deleted both.
-- **Not tried.** `CutSummary.expiryLag` would hold the join's deletion time without a new format. But a constant deletion time changes the lag in every cut, and `CutTable` keeps each change in its manifest. The controller's own expiry reads `time`.
-- **Test.** None.
+- **Cause.** That fix holds only `Expiry.time`. Held labels, cuts, versions and policies follow the cut's time, so the predictions survived without those labels.
+- **Fix.** All of them ask `PipelineConfig.getRetainedTime`. Before its first cut, a restored cluster commits a version of the configuration in which that time stands still, and the first `sources resume` commits one that ends it.
+  `retention set` in between keeps the suspension. Requests are still checked against the present time.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Hold the deletion time with `CutSummary.expiryLag` | No new format, but the lag would change in every cut, and `CutTable` keeps each change in its manifest. Purges of erasures would stop too |
+| Restore with a very long retention, and shorten it at the resume | No new format, but every period that derives from the retention grows, the erasure deadline too, and the API shows it |
+| A time in each cut | Each reader of the retention would have to apply it, and the join would need another table |
+
+- **Tests.** `RestoredRetentionTest`, and `PartitionStorePropertyTest.everyQueryMatchesTheNaiveJoinWhileExpiryIsSuspended`.
+- **Cost.** A restore raises `config_version` by two. `ConfigChange.Retention` has one more component, which is written only after `upgrade finalize`.
+- **Limit.** A backup from before `upgrade finalize` keeps its protocol version, so only its predictions are kept, as after ops-5.

@@ -174,6 +174,7 @@ public final class Controller {
           .getAgreedClock()
           .confirmStepBefore(cuts.getNewestSummary().time() + schema.getConfig().retentionMillis());
     }
+    schema.suspendExpiryUntilResume(sources, cuts);
     LogCollector collector = collectorFactory.get();
     List<ControllerModule> modules = new ArrayList<>(List.of(collector));
     moduleFactories.forEach(factory -> modules.add(factory.get()));

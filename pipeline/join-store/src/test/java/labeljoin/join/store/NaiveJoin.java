@@ -104,6 +104,8 @@ final class NaiveJoin {
   private final List<long[]> frontiersByCut = new ArrayList<>(List.of(new long[0]));
   private long lastOverdueCut;
   private CutSummary summary;
+  private boolean isExpirySuspended;
+  private long deletionTime;
 
   NaiveJoin(PipelineConfig config, IdHasher hasher) {
     this.config = config;
@@ -114,6 +116,9 @@ final class NaiveJoin {
 
   void applyChange(ConfigChange change) {
     config = config.applyChange(change);
+    if (change.retention() != null) {
+      isExpirySuspended = change.retention().suspended();
+    }
   }
 
   long getRetainedTime() {
@@ -123,7 +128,8 @@ final class NaiveJoin {
   void applyCut(CutSummary cut, List<Object> entries) {
 
     summary = cut;
-    expirableTimes.add(cut.time() - config.retentionMillis());
+    deletionTime = isExpirySuspended ? deletionTime : cut.time();
+    expirableTimes.add(deletionTime - config.retentionMillis());
     frontiersByCut.add(cut.frontiers());
     for (int window = 0; window < cut.frontiers().length; window++) {
       long previous = getFrontier(cut.number() - 1, window);
@@ -131,7 +137,7 @@ final class NaiveJoin {
         lastOverdueCut = cut.number();
       }
     }
-    retainedTimes.add(Math.max(retainedTimes.getLast(), cut.time() - config.retentionMillis()));
+    retainedTimes.add(Math.max(retainedTimes.getLast(), deletionTime - config.retentionMillis()));
     listedTimes.add(
         Math.max(listedTimes.getLast(), retainedTimes.getLast() - config.retentionMillis()));
     windowCounts.add(config.windows().size());
@@ -309,7 +315,8 @@ final class NaiveJoin {
     return lines;
   }
 
-  List<String> listTrainingChanges(TrainingQuery query) {
+  /** {@code includesReweighted} adds the payments of which only a training weight has changed. */
+  List<String> listTrainingChanges(TrainingQuery query, boolean includesReweighted) {
     List<String> changes = new ArrayList<>();
     for (Payment payment : payments) {
       long idHash = hasher.hash(payment.requestId);
@@ -325,7 +332,7 @@ final class NaiveJoin {
       removeStoppedWeights(payment, after, query.cut());
       boolean changed =
           isRevised
-              || !Arrays.equals(before, after)
+              || (includesReweighted && !Arrays.equals(before, after))
               || (replaced && Arrays.stream(before).anyMatch(Objects::nonNull));
       if (changed
           && (flagged || idHash % (1L << query.sampleShift()) == 0)

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -124,6 +126,38 @@ class PartitionStorePropertyTest {
         });
   }
 
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWhileExpiryIsSuspended() {
+    return createSeededTests(
+        6,
+        15,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.changesConfig = true;
+          run.suspendsExpiry = true;
+          run.traffic.hasAliases = run.random.nextInt(4) == 0;
+          run.runCuts();
+        });
+  }
+
+  /** About half of the runs end before the upgrade is finalized. */
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinBeforeAndAfterTheUpgradeIsFinalized() {
+    return createSeededTests(
+        7,
+        30,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.fixture.firstFinalizedCut = run.random.nextInt(400);
+          run.changesConfig = run.random.nextInt(4) == 0;
+          run.traffic.hasAliases = run.random.nextInt(4) == 0;
+          if (!run.changesConfig && run.random.nextInt(4) == 0) {
+            run.fixture.enableColdStorage(TICK);
+          }
+          run.runCuts();
+        });
+  }
+
   /**
    * Returns a test for each seed. JUnit runs them concurrently, which jqwik does not do for tries.
    */
@@ -147,6 +181,7 @@ class PartitionStorePropertyTest {
     private OpenQuery openQuery;
     private long retainedCut;
     private boolean changesConfig;
+    private boolean suspendsExpiry;
 
     RandomRun(long seed) {
       this(seed, CONFIG);
@@ -184,7 +219,7 @@ class PartitionStorePropertyTest {
     private ConfigChange pickConfigChange() {
       PipelineConfig config = fixture.getCurrentConfig();
       String name = "added" + config.version();
-      int kind = random.nextInt(3);
+      int kind = suspendsExpiry ? 2 : random.nextInt(3);
       if (kind == 0) {
         int beforeIndex = random.nextInt(-1, config.labelSources().size());
         return ConfigChange.addSource(
@@ -195,7 +230,9 @@ class PartitionStorePropertyTest {
             new Window(name, random.nextInt(1, 40) * TICK / 2, fixture.time));
       }
       return ConfigChange.setRetention(
-          random.nextInt(20, 80) * TICK, fixture.cut == 0 ? Times.NONE : fixture.time);
+          random.nextInt(20, 80) * TICK,
+          fixture.cut == 0 ? Times.NONE : fixture.time,
+          suspendsExpiry && fixture.cut > 0 && random.nextBoolean());
     }
 
     private void advanceClock(int stallPercent) {
@@ -261,12 +298,22 @@ class PartitionStorePropertyTest {
       if (openQuery != null) {
         openQuery.cursors.removeIf(cursor -> !cursor.readPage(openQuery.results));
         if (openQuery.cursors.isEmpty()) {
-          assertSameItems(
-              openQuery.results.stream().map(Descriptions::describe),
-              naive.listTrainingChanges(openQuery.query));
+          checkTrainingChanges(openQuery.query, openQuery.results);
           openQuery = null;
         }
       }
+    }
+
+    /** The changelog of a cut of release 0.4.0 may omit a change of only the training weight. */
+    private void checkTrainingChanges(TrainingQuery query, List<TrainingChange> changes) {
+      List<String> actual = changes.stream().map(Descriptions::describe).toList();
+      List<String> expected = naive.listTrainingChanges(query, /* includesReweighted= */ true);
+      if (query.afterCut() + 1 < fixture.firstFinalizedCut) {
+        Set<String> kept = new HashSet<>(actual);
+        kept.addAll(naive.listTrainingChanges(query, /* includesReweighted= */ false));
+        expected = expected.stream().filter(kept::contains).toList();
+      }
+      assertSameItems(actual.stream(), expected);
     }
 
     private void checkQueries() {
@@ -293,10 +340,8 @@ class PartitionStorePropertyTest {
         checkUnlessExpired(
             query,
             () ->
-                assertSameItems(
-                    fixture.readAll(store -> store.readTrainingChanges(query)).stream()
-                        .map(Descriptions::describe),
-                    naive.listTrainingChanges(query)));
+                checkTrainingChanges(
+                    query, fixture.readAll(store -> store.readTrainingChanges(query))));
         checkUnlessExpired(
             query,
             () ->

@@ -80,6 +80,9 @@ final class StoreFixture {
   /** Whether the next cuts are those of release 0.3.1, which have no {@link Expiry}. */
   boolean makesLegacyCuts;
 
+  /** Earlier cuts are those of release 0.4.0, with an {@link Expiry} and no protocol version. */
+  long firstFinalizedCut;
+
   /** Predictions may expire in the cut after that of their last example. */
   private long completeTime = Times.NONE;
 
@@ -215,7 +218,7 @@ final class StoreFixture {
             SourceProgress.NONE,
             makesLegacyCuts ? null : expiry,
             current.version(),
-            makesLegacyCuts ? 0 : ProtocolVersions.RELEASE_0_4_1);
+            makesLegacyCuts || cut < firstFinalizedCut ? 0 : ProtocolVersions.RELEASE_0_4_1);
     stores.forEach(store -> store.beginCut(summary, schema));
     return summary;
   }

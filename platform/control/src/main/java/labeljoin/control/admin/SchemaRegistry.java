@@ -12,11 +12,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.control.cut.CutStore;
+import labeljoin.control.source.SourceRegistry;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.CommandGuard;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.DeliveryPoll;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.AggregateParser;
 import labeljoin.core.config.PipelineConfig;
@@ -156,7 +158,44 @@ public final class SchemaRegistry {
   /** The earlier retention ends with the last cut that {@code cuts} has begun to commit. */
   CompletableFuture<?> setRetention(CommandGuard guard, long retentionMillis, CutStore cuts) {
     return changeConfig(
-        guard, _ -> ConfigChange.setRetention(retentionMillis, cuts.getPlannedTime()));
+        guard,
+        _ ->
+            ConfigChange.setRetention(
+                retentionMillis, cuts.getPlannedTime(), config.isExpirySuspended()));
+  }
+
+  /**
+   * Suspends all expiry from a restore until the first {@code sources resume}, before which the
+   * operator repeats a longer retention that the backup lacks. Call it before the term's first cut
+   * and command.
+   */
+  public void suspendExpiryUntilResume(SourceRegistry sources, CutStore cuts) {
+    if (sources.awaitsFirstResume()
+        && !config.isExpirySuspended()
+        && cuts.getNewestSummary().number() > 0
+        && term.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+      var _ = setExpirySuspended(true, cuts);
+    }
+    term.subscribe(
+        StateKeys.SOURCES,
+        _ -> {
+          if (config.isExpirySuspended() && !sources.awaitsFirstResume()) {
+            var _ = enqueueChange(CommandGuard.NONE, () -> setExpirySuspended(false, cuts));
+          }
+        });
+  }
+
+  private CompletableFuture<?> setExpirySuspended(boolean suspended, CutStore cuts) {
+    if (suspended != config.isExpirySuspended()) {
+      appendChange(
+          ConfigChange.setRetention(config.retentionMillis(), cuts.getPlannedTime(), suspended));
+    }
+    return commitSchema();
+  }
+
+  private void appendChange(ConfigChange change) {
+    configChanges = Stream.concat(configChanges.stream(), Stream.of(change)).toList();
+    config = config.applyChange(change);
   }
 
   /** {@code createChange} is given the event time at which the change starts. */
@@ -168,8 +207,7 @@ public final class SchemaRegistry {
           requireKnownTime("the configuration");
           ConfigChange change = createChange.apply(term.getEventTime());
           if (ConfigRules.checkChange(config, getSchema(), change)) {
-            configChanges = Stream.concat(configChanges.stream(), Stream.of(change)).toList();
-            config = config.applyChange(change);
+            appendChange(change);
           }
           return commitSchema();
         });

@@ -227,7 +227,7 @@ public final class CutLoop {
     CompletableFuture<?> commit;
     if (changed || !dueFlushes.isEmpty() || isIdleCutDue()) {
       lastCutMillis = roundStartMillis;
-      // A longer retention that a restore has lost is set again before any source is resumed.
+      // This keeps the predictions of a backup whose protocol version cannot suspend all expiry.
       long coveredTime = sources.awaitsFirstResume() ? Times.NONE : snapshots.getReleasedTime();
       CutSummary summary =
           new CutSummary(

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the number of changes since the cluster's creation
  * @param sourcePrecedence the source indexes in ascending precedence
  * @param minRetainedTime earlier event times had left the retention of an earlier version
+ * @param maxDeletionTime the time at which expiry is suspended, or {@link Long#MAX_VALUE}
  */
 public record PipelineConfig(
     @Nullable Long clockOrigin,
@@ -41,7 +42,8 @@ public record PipelineConfig(
     @Nullable ColdStorage initialColdStorage,
     int version,
     List<Integer> sourcePrecedence,
-    long minRetainedTime) {
+    long minRetainedTime,
+    long maxDeletionTime) {
   public static final int MAX_WINDOW_COUNT = 16;
   public static final int MAX_SOURCE_COUNT = 32;
   public static final int MAX_PARTITIONS_PER_SOURCE = 1024;
@@ -76,7 +78,8 @@ public record PipelineConfig(
         initialColdStorage,
         0,
         IntStream.range(0, labelSources.size()).boxed().toList(),
-        Times.NONE);
+        Times.NONE,
+        Long.MAX_VALUE);
   }
 
   /** Creates version 0 without cold storage. */
@@ -132,6 +135,13 @@ public record PipelineConfig(
       sources.add(change.source().source());
     }
     ConfigChange.Retention retention = change.retention();
+    long nextMaxDeletionTime = maxDeletionTime;
+    if (retention != null) {
+      nextMaxDeletionTime =
+          retention.suspended()
+              ? Math.min(maxDeletionTime, retention.deletionTime())
+              : Long.MAX_VALUE;
+    }
     return new PipelineConfig(
         clockOrigin,
         clockSpeed,
@@ -146,7 +156,8 @@ public record PipelineConfig(
         initialColdStorage,
         version + 1,
         List.copyOf(precedence),
-        retention == null ? minRetainedTime : getRetainedTime(retention.deletionTime()));
+        retention == null ? minRetainedTime : getRetainedTime(retention.deletionTime()),
+        nextMaxDeletionTime);
   }
 
   /** Returns this version with only the windows of version 0, which are in ascending length. */
@@ -165,14 +176,24 @@ public record PipelineConfig(
         initialColdStorage,
         version,
         sourcePrecedence,
-        minRetainedTime);
+        minRetainedTime,
+        maxDeletionTime);
+  }
+
+  public boolean isExpirySuspended() {
+    return maxDeletionTime != Long.MAX_VALUE;
   }
 
   /**
-   * Returns the earliest event time that is within the retention at {@code time}. A longer
-   * retention does not lower it.
+   * Returns the time before which labels, cuts, versions and policies expire at {@code time}. A
+   * longer retention does not lower it.
    */
   public long getRetainedTime(long time) {
+    return getMinEventTime(Math.min(time, maxDeletionTime));
+  }
+
+  /** Returns the earliest event time that is within the retention, and so valid in a request. */
+  public long getMinEventTime(long time) {
     return time == Times.NONE ? Times.NONE : Math.max(minRetainedTime, time - retentionMillis);
   }
 
@@ -181,7 +202,7 @@ public record PipelineConfig(
    * #getRetainedTime}, a longer retention lowers it, and so keeps those whose expiry was postponed.
    */
   public long getExpirableTime(long time) {
-    return time == Times.NONE ? Times.NONE : time - retentionMillis;
+    return time == Times.NONE ? Times.NONE : Math.min(time, maxDeletionTime) - retentionMillis;
   }
 
   /** Returns the index of the source {@code name}, or -1. */

@@ -1,5 +1,6 @@
 package labeljoin.core.record;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one version of the configuration into the next. Exactly one component is set. */
@@ -19,8 +20,13 @@ public record ConfigChange(
    * A new retention.
    *
    * @param deletionTime that of the last cut with the previous retention
+   * @param suspended whether deletion stays at {@code deletionTime}, or at that of the suspension
+   *     in progress, until a later change; set only from {@code ProtocolVersions.RELEASE_0_4_1} on
    */
-  public record Retention(long lengthMillis, long deletionTime) {}
+  public record Retention(
+      long lengthMillis,
+      long deletionTime,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean suspended) {}
 
   public static ConfigChange addSource(LabelSource source, @Nullable String before) {
     return new ConfigChange(new NewSource(source, before), null, null);
@@ -31,6 +37,10 @@ public record ConfigChange(
   }
 
   public static ConfigChange setRetention(long lengthMillis, long deletionTime) {
-    return new ConfigChange(null, null, new Retention(lengthMillis, deletionTime));
+    return setRetention(lengthMillis, deletionTime, /* suspended= */ false);
+  }
+
+  public static ConfigChange setRetention(long lengthMillis, long deletionTime, boolean suspended) {
+    return new ConfigChange(null, null, new Retention(lengthMillis, deletionTime, suspended));
   }
 }

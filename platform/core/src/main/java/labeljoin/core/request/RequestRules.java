@@ -140,10 +140,10 @@ public final class RequestRules {
     checkTime("event_time", eventTime, now);
 
     PipelineConfig current = getConfig();
-    boolean expired = eventTime < current.getRetainedTime(now);
+    boolean expired = eventTime < current.getMinEventTime(now);
     if (expired
         ? clock.getStepVerifier().getState() == null
-        : cut != null && cut.number() > 0 && eventTime < current.getRetainedTime(cut.time())) {
+        : cut != null && cut.number() > 0 && eventTime < current.getMinEventTime(cut.time())) {
       throw ServiceException.unavailable(
           "event_time %s may be older than the retention: this scorer's clock reads %s, which no cut confirms"
               .formatted(Times.formatTime(eventTime), Times.formatTime(now)));
@@ -163,7 +163,7 @@ public final class RequestRules {
 
   /** Returns the earliest event time that is within the retention now. */
   public long getRetainedTime() {
-    return getConfig().getRetainedTime(clock.getEventTime());
+    return getConfig().getMinEventTime(clock.getEventTime());
   }
 
   /** A longer retention, which this node may have missed, returns nothing that a cut expired. */

@@ -154,7 +154,7 @@ public final class ClusterMessages {
             .setUsesWallClock(
                 api.getConfig().clockOrigin() == null && api.getConfig().clockSpeed() == 1)
             .setDedupeWindowMs(api.getConfig().dedupeWindowMillis())
-            .setRetentionMs(now - api.getConfig().getRetainedTime(now))
+            .setRetentionMs(now - api.getConfig().getMinEventTime(now))
             .setRetryHorizonMs(
                 ServedModels.getRetryHorizon(api.services.context().getClusterClock()))
             .setSpeed(api.getConfig().clockSpeed());

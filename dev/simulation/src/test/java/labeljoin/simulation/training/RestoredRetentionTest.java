@@ -1,0 +1,107 @@
+package labeljoin.simulation.training;
+
+import static labeljoin.simulation.training.TrainingFixture.TIMEOUT_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import labeljoin.control.source.SourceStorage;
+import labeljoin.core.config.Role;
+import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.Simulator;
+import labeljoin.workload.api.Label;
+import labeljoin.workload.api.LabelBatch;
+import labeljoin.workload.api.ScoreRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What expires between a restore and the first {@code sources resume}, and afterwards. */
+class RestoredRetentionTest {
+  private static final long DAY = 86_400_000;
+
+  /** The retention lasts 16 s. */
+  private static final String CONFIG_YAML =
+      SteadyTraffic.CONFIG_YAML.replace("retention: 20d", "retention: 16h");
+
+  private TrainingFixture fixture;
+  private Simulator simulator;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void labelsCutsAndVersionsOutlastTheRetentionUntilTheFirstResume(boolean extendsRetention) {
+    assertNothingExpiresUntilResume(new TrainingFixture(1, 3, CONFIG_YAML), extendsRetention);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check5-1b: release 0.4.0 must be able to apply the cuts, and knows no suspension",
+      withExceptions = AssertionError.class)
+  void labelsOfABackupFromBeforeTheUpgradeOutlastTheRetention() {
+    assertNothingExpiresUntilResume(TrainingFixture.createUnfinalized(1, 3, CONFIG_YAML), true);
+  }
+
+  private void assertNothingExpiresUntilResume(TrainingFixture started, boolean extendsRetention) {
+    fixture = started;
+    simulator = started.simulator;
+    fixture.waitForVersions(3, TIMEOUT_MILLIS);
+    fixture.traffic.stopPayments();
+    fixture.traffic.stopFeeds();
+    long eventTime = simulator.getEventTime();
+    var label = new Label("early", eventTime, Label.Value.FRAUD, 0);
+    simulator.await(
+        fixture.cluster.sendLabels("n1", new LabelBatch("customer", 0, List.of(label), null), 5000),
+        TIMEOUT_MILLIS);
+    long cut = fixture.reader.flush();
+    var manifests = fixture.reader.getManifests(0);
+
+    restoreSources();
+    simulator.runForMillis(10_000);
+    fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
+    simulator.runForMillis(10_000);
+
+    fixture.reader.flush();
+    assertThat(fixture.reader.getHeldLabelCount()).isEqualTo(1);
+    assertThat(fixture.reader.findCut(cut)).isPresent();
+    assertThat(fixture.reader.getManifests(0)).containsAll(manifests);
+    assertThatThrownBy(() -> scorePayment(eventTime))
+        .hasMessageContaining("older than the retention");
+
+    if (extendsRetention) {
+      fixture.cluster.callUntilAvailable(
+          scorer -> scorer.admin().setRetention(30 * DAY).thenApply(_ -> true));
+    }
+    fixture.cluster.callUntilAvailable(
+        scorer -> scorer.admin().resumeSource(0, null, false, null).thenApply(_ -> true));
+    simulator.runForMillis(5000);
+
+    fixture.reader.flush();
+    assertThat(fixture.reader.getHeldLabelCount()).isEqualTo(extendsRetention ? 1 : 0);
+    assertThat(fixture.reader.getManifests(0).containsAll(manifests)).isEqualTo(extendsRetention);
+    if (extendsRetention) {
+      assertThat(fixture.reader.findCut(cut)).isPresent();
+      scorePayment(eventTime);
+      fixture.reader.flush();
+      assertThat(fixture.reader.getHeldLabelCount()).isZero();
+      assertThat(fixture.reader.getPrediction("early").labels()).hasSize(1);
+    }
+  }
+
+  private void scorePayment(long eventTime) {
+    var request = new ScoreRequest("early", eventTime, "m", Map.of(), 0);
+    simulator.await(fixture.cluster.score("n1", request, 5000), TIMEOUT_MILLIS);
+  }
+
+  /** Restarts every node on the sources' metadata as a restore writes it. */
+  private void restoreSources() {
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+    simulator.runForMillis(1000);
+    Map<String, byte[]> values = new TreeMap<>();
+    SourceStorage.requireResend(values, simulator.getCluster().config());
+    values.forEach(simulator.getMetadata()::putEntry);
+    simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
+  }
+}
