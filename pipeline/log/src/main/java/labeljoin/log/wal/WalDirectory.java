@@ -273,6 +273,10 @@ public final class WalDirectory {
     return clock.getMonotonicMillis() - lastTakenMillis > maxFileAgeMillis.getAsLong();
   }
 
+  boolean isNextFileRecycled() {
+    return preallocatedFile != null && preallocatedFile.recycled();
+  }
+
   /** Starts preparing the first file. {@code onFileReady} runs whenever one can be taken. */
   void start(Runnable onFileReady) {
     this.onFileReady = onFileReady;

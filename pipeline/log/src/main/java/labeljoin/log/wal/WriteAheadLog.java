@@ -196,10 +196,13 @@ public final class WriteAheadLog {
     }
   }
 
-  /** An idle log keeps a new file, but not the content of a recycled one. */
+  /** An idle log keeps a new file, but not the content of a recycled one, active or next. */
   private boolean hasOldData() {
     return directory.isActiveFileOld()
-        && (active == null || active.recycled() || active.file().getSummary().length() > 0);
+        && (active == null
+            || active.recycled()
+            || directory.isNextFileRecycled()
+            || active.file().getSummary().length() > 0);
   }
 
   private boolean hasSpace(Use use) {

@@ -16,7 +16,8 @@ import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clock is so fast that a file is replaced for its age every 500 ms. */
 class WalDirectoryTest {
@@ -56,17 +57,11 @@ class WalDirectoryTest {
     assertThat(runLog(2000)).endsWith(limits.maxFileBytes());
   }
 
-  @Test
-  void anIdleLogKeepsNoTruncatedRecordsOfAFileThatWasNotFilled() {
-    assertThat(listFilesWithTruncatedRecords(limits.minFileBytes() / 2)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "replica-3, replica-8: a recycled file that is preallocated has no age limit",
-      withExceptions = AssertionError.class)
-  void anIdleLogKeepsNoTruncatedRecordsOfAFilledFile() {
-    assertThat(listFilesWithTruncatedRecords(limits.minFileBytes() * 3 / 2)).isEmpty();
+  /** A filled file is recycled, and may then wait as the next one. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 1, 1.5, 3, 7.5, 20})
+  void anIdleLogKeepsNoTruncatedRecords(double fileCount) {
+    assertThat(listFilesWithTruncatedRecords((long) (limits.minFileBytes() * fileCount))).isEmpty();
   }
 
   /** Appends {@code byteCount} bytes that no index references, and idles for the retention. */
