@@ -7,7 +7,8 @@ import labeljoin.core.config.Role;
 import labeljoin.node.api.StatusService;
 import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts, reboots and snapshots in zone b of nine nodes while zone a is away, under traffic. */
 class RebootScenarioTest {
@@ -68,22 +69,22 @@ class RebootScenarioTest {
     scenario.assertAuditPasses();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "replica-7: a held clock restarts from a time that is saved only every 30 s",
-      withExceptions = AssertionError.class)
-  void theStatusTimeDoesNotGoBackAfterEveryMachineHasRebooted() {
+  /** The time is saved every 30 to 40 s. A shorter outage than 60 s is followed anyway. */
+  @ParameterizedTest
+  @CsvSource({"20, 65", "5, 200", "20, 200", "35, 200"})
+  void theStatusTimeDoesNotGoBackAfterEveryMachineHasRebooted(int upSeconds, int offSeconds) {
     scenario.clients.stop();
-    scenario.simulator.runForMillis(20_000);
+    scenario.simulator.runForMillis(1000L * upSeconds);
     long timeBeforeOutage = cluster.readStatus().now();
     scenario.simulator.getMachines().forEach(SimulatedMachine::losePower);
-    scenario.simulator.runForMillis(65_000);
+    scenario.simulator.runForMillis(1000L * offSeconds);
 
     startMachines(listZone("b"));
     startMachines(listZone("c"));
     scenario.simulator.runForMillis(5000);
 
-    assertThat(cluster.readStatus().now()).isGreaterThanOrEqualTo(timeBeforeOutage);
+    assertThat(cluster.readStatus().now())
+        .isBetween(timeBeforeOutage, scenario.simulator.getEventTime());
   }
 
   private List<SimulatedMachine> listZone(String zone) {
