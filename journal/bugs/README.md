@@ -7,7 +7,10 @@ so each section links the present design. [Known issues](../../README.md#known-i
 
 By ID. The sections after this one have the earlier releases' bugs.
 
+- [access-1, access-2: payments that were declared lost stayed in the aggregates (partly open)](0.4.1/access-1-lost-payments-stay-in-aggregates.md)
 - [access-3: a call in progress outlived its token](0.4.1/access-3-revoked-token-publishes-model.md)
+- [access-4: a long `training.interval` kept erased records past the deadline](0.4.1/access-4-long-interval-keeps-checkpoints.md)
+- [access-5: one waiting erasure blocked all later ones](0.4.1/access-5-waiting-erasure-blocks-later-ones.md)
 - [access-6: `erase --feature` deleted another cardholder's payment](0.4.1/access-6-erase-deletes-another-cardholders-payment.md)
 - [access-7: after a pause, gRPC served reads to a revoked token](0.4.1/access-7-grpc-serves-revoked-token.md)
 - [access-8: a declaration that lost nothing marked every later manifest](0.4.1/access-8-declaration-without-loss.md)
@@ -84,9 +87,11 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
 - [replica-1: a destroyed block of ZooKeeper's log stopped the cluster](0.4.1/replica-1-destroyed-block-of-zookeeper-log.md)
 - [replica-2: a torn group commit of ZooKeeper counted as damage](0.4.1/replica-2-torn-group-commit-counts-as-damage.md)
+- [replica-3, replica-8: an idle log kept erased and expired records](0.4.1/replica-3-idle-log-keeps-erased-records.md)
 - [replica-4: an empty or older disk forgot a seal, so a flush passed an acknowledged label](0.4.1/replica-4-empty-disk-forgets-seal.md)
 - [replica-5: a reinstalled scorer acknowledged scores in a deleted group](0.4.1/replica-5-reinstalled-scorer-acknowledges-in-deleted-group.md)
 - [replica-6: a lost commit of ZooKeeper changed a flushed cut](0.4.1/replica-6-lost-metadata-commit-changes-cut.md)
+- [replica-7: `now` went back after every machine had rebooted](0.4.1/replica-7-now-goes-back-after-a-reboot.md)
 - [replica-9: repeated power losses left every log of ZooKeeper "damaged"](0.4.1/replica-9-repeated-power-loss-tears-every-log.md)
 - [restore-1: a longer retention deleted the predictions whose expiry was postponed](0.4.1/restore-1-longer-retention-deletes-postponed-predictions.md)
 - [restore-2: a second replacement at one address did nothing, and reported success](0.4.1/restore-2-second-replacement-keeps-old-key.md)

@@ -133,7 +133,7 @@ public record Node(
                     () -> term -> ErasureCoordinator.start(term, cuts, join),
                     JoinCoordinator::new,
                     () -> Quarantine::startModule,
-                    () -> term -> SlotMover.start(term, cuts),
+                    () -> SlotMover.createModule(cuts),
                     () -> new TrainingCoordinator(roleState, backups.getArchive())),
                 recovery::prepareMetadata);
           });

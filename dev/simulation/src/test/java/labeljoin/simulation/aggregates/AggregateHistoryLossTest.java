@@ -57,13 +57,30 @@ class AggregateHistoryLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "access-1: an erasure removes only the rows that the join still has",
-      withExceptions = AssertionError.class)
   void anErasedPaymentThatWasDeclaredLostDoesNotCount() {
     loseJoinPartitions();
 
     waitForErasure(startErasure("first", "second"));
+
+    assertThat(probeEachScorer()).containsOnly(0.0);
+  }
+
+  /** The move cannot end while the scorers cannot scan the join. */
+  @Test
+  void anErasureWaitsForTheRebuildAcrossAControllerFailover() {
+    blockScansOfTheJoin();
+    loseJoinPartitions();
+    simulator.getMachines().stream()
+        .filter(machine -> machine.getSpec().hasRole(Role.COORDINATOR))
+        .forEach(machine -> cluster.start(machine.getId()));
+    ErasureProtocol.Status started = startErasure("first");
+    simulator.runForMillis(5000);
+    assertThat(
+            callController(ErasureProtocol.GET_STATUS, new ErasureProtocol.JobId(started.jobId())))
+        .matches(status -> status.toString().contains("without the lost payments"));
+
+    simulator.getNetwork().heal();
+    waitForErasure(started);
 
     assertThat(probeEachScorer()).containsOnly(0.0);
   }
@@ -76,9 +93,6 @@ class AggregateHistoryLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "access-2: only a rebuilt copy omits the payments that were declared lost",
-      withExceptions = AssertionError.class)
   void aRebuiltCopyAgreesWithTheOthersAfterADeclaredLoss() {
     loseJoinPartitions();
 

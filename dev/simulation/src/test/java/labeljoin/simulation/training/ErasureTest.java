@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.Role;
@@ -21,6 +22,7 @@ import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.erasure.ErasureProtocol;
 import labeljoin.testkit.SimulatedBucket;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.TestExamples;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
@@ -153,21 +155,35 @@ class ErasureTest {
 
   @Test
   void anErasedCardLeavesTheCheckpointsOfHourlyTraining() {
-    assertThat(listFilesAtErasureDeadline("1h")).isEmpty();
+    assertThat(listFilesAtErasureDeadline("1h", () -> {})).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "access-4: a base checkpoint is overdue only a whole training.interval later",
-      withExceptions = AssertionError.class)
   void anErasedCardLeavesTheCheckpointsOfInfrequentTraining() {
-    assertThat(listFilesAtErasureDeadline("4d")).isEmpty();
+    assertThat(listFilesAtErasureDeadline("4d", () -> {})).isEmpty();
   }
 
   @Test
   @ExpectedToFail(
-      value = "access-5: erasures run one at a time, and each retries without a limit",
+      value = "access-1b: no round tells the trainer's samples which payments are lost",
       withExceptions = AssertionError.class)
+  void anErasedCardThatWasDeclaredLostLeavesTheCheckpoints() {
+    assertThat(listFilesAtErasureDeadline("1h", this::loseJoinPartitions)).isEmpty();
+  }
+
+  private void loseJoinPartitions() {
+    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
+      machine.kill();
+      machine.getDisk().wipe("join/");
+    }
+    fixture.getNodeIds(Role.JOINER).forEach(fixture.cluster::start);
+    fixture.simulator.runForMillis(10_000);
+    List<String> losses =
+        fixture.cluster.callUntilAvailable(scorer -> scorer.admin().declareDataLost());
+    Preconditions.checkState(!losses.isEmpty(), "no partition was declared lost");
+  }
+
+  @Test
   void anErasureThatWaitsForALostObjectBlocksNoLaterOne() {
     fixture =
         new TrainingFixture(
@@ -177,11 +193,11 @@ class ErasureTest {
     fixture.simulator.runForMillis(2 * DAY / SPEED);
     Preconditions.checkState(isInBucket(MARKER), "the card is not in cold storage");
     SimulatedBucket bucket = fixture.simulator.getBucket();
-    for (var object : Map.copyOf(bucket.getObjects()).entrySet()) {
-      if (new String(object.getValue(), StandardCharsets.ISO_8859_1).contains(MARKER)) {
-        bucket.replaceObject(object.getKey(), null);
-      }
-    }
+    Map<String, byte[]> objects = new TreeMap<>(bucket.getObjects());
+    objects
+        .values()
+        .removeIf(content -> !new String(content, StandardCharsets.ISO_8859_1).contains(MARKER));
+    objects.keySet().forEach(key -> bucket.replaceObject(key, null));
     // The restart empties the block caches.
     fixture.getNodeIds(Role.JOINER).forEach(fixture.cluster::start);
     fixture.simulator.runForMillis(10_000);
@@ -194,10 +210,16 @@ class ErasureTest {
             ErasureProtocol.START, new ErasureProtocol.Selection(null, List.of("local")));
 
     assertThat(waitForJob(second).state()).isEqualTo(ErasureProtocol.State.DONE);
+    assertThat(fixture.reader.getPrediction("local").records()).isEmpty();
+    assertThat(waitForJob(first).state()).isEqualTo(ErasureProtocol.State.RUNNING);
+
+    objects.forEach(bucket::replaceObject);
+    assertThat(waitForJob(first).state()).isEqualTo(ErasureProtocol.State.DONE);
+    assertThat(fixture.reader.getPrediction("cold").records()).isEmpty();
   }
 
   /** Erases a card that the trainer has sampled, and returns the files that still contain it. */
-  private List<String> listFilesAtErasureDeadline(String trainingInterval) {
+  private List<String> listFilesAtErasureDeadline(String trainingInterval, Runnable beforeErasure) {
     fixture =
         new TrainingFixture(
             3, 3, CONFIG_YAML.replace("interval: 1h", "interval: " + trainingInterval));
@@ -215,6 +237,7 @@ class ErasureTest {
       Preconditions.checkState(dayCount < 5, "no checkpoint contains the card");
       fixture.simulator.runForMillis(DAY / SPEED);
     }
+    beforeErasure.run();
     ErasureProtocol.Status status = waitForJob(startErasure());
     Preconditions.checkState(status.state() == ErasureProtocol.State.DONE, "job is %s", status);
     fixture.simulator.runForMillis(RETENTION / 8 / SPEED);

@@ -12,10 +12,12 @@ import java.util.stream.Collectors;
 import labeljoin.aggregates.placement.PlacementProtocol.Report;
 import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.cluster.AggregateStatus;
+import labeljoin.core.cluster.ControllerModule;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.ProtocolVersions;
+import labeljoin.core.cluster.StateKey;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Role;
@@ -24,12 +26,13 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the aggregates to a new layout when the scorers or the declarations change. Each step
- * commits an epoch, and the old layout serves until the last:
+ * Moves the aggregates to a new layout when the scorers or the declarations change, or payments are
+ * declared lost. Each step commits an epoch, and the old layout serves until the last:
  *
  * <ol>
  *   <li>The new copies are built from the join.
@@ -47,6 +50,13 @@ import org.slf4j.LoggerFactory;
 public final class SlotMover {
   public static final String KEY = "aggregates.placement";
 
+  /** Whether a serving slot was built before the last {@code declare-data-lost}. */
+  public static final StateKey<Boolean> COUNTS_LOST_PAYMENTS =
+      new StateKey<>("aggregates-count-lost-payments", Boolean.class, false)
+          .withReceiverRoles(Role.COORDINATOR);
+
+  private static final String LOST_EPOCH_KEY = KEY + "-lost-epoch";
+  private static final Envelope LOST_EPOCH_ENVELOPE = new Envelope("LJSX", 1);
   private static final Logger LOG = LoggerFactory.getLogger(SlotMover.class);
   private static final Envelope ENVELOPE = new Envelope("LJSL", 1);
   private static final long POLL_PERIOD_MILLIS = 500;
@@ -61,13 +71,17 @@ public final class SlotMover {
   private Placement placement;
   private boolean isPolling;
 
+  /** The slots up to this epoch may count payments that the join has lost; -1 without a loss. */
+  private long lostEpoch;
+
   /** These three describe the current epoch. */
   private Set<String> awaitedIds = Set.of();
 
   private boolean isFenced;
   private long fenceCut = UNKNOWN_CUT;
 
-  private SlotMover(ControllerTerm term, Cuts cuts, Placement placement) {
+  private SlotMover(ControllerTerm term, Cuts cuts, Placement placement, long lostEpoch) {
+    this.lostEpoch = lostEpoch;
     this.term = term;
     this.cuts = cuts;
     this.placement = placement;
@@ -75,23 +89,68 @@ public final class SlotMover {
     loop = term.getLoop();
   }
 
-  /** Starts a mover for {@code term}, as a module of the controller. */
-  public static CompletableFuture<?> start(ControllerTerm term, Cuts cuts) {
-    return term.read(KEY)
-        .thenAccept(
-            values -> {
-              byte[] stored = values.get(KEY);
-              new SlotMover(
-                      term,
-                      cuts,
-                      stored == null
-                          ? Placement.createInitial(term.getContext().getCluster())
-                          : ENVELOPE.decode(stored, Placement.class))
-                  .startServing();
-            });
+  /** Returns the module of the controller that runs a mover for one term. */
+  public static ControllerModule createModule(Cuts cuts) {
+    return new ControllerModule() {
+      private @Nullable SlotMover mover;
+
+      @Override
+      public CompletableFuture<?> start(ControllerTerm term) {
+        return term.read(KEY)
+            .thenAccept(
+                values -> {
+                  mover = decodeMover(term, cuts, values);
+                  mover.startServing();
+                });
+      }
+
+      @Override
+      public CompletableFuture<?> acceptDataLoss() {
+        return Objects.requireNonNull(mover).replaceAllSlots();
+      }
+    };
+  }
+
+  private static SlotMover decodeMover(ControllerTerm term, Cuts cuts, Map<String, byte[]> values) {
+    byte[] placement = values.get(KEY);
+    byte[] lostEpoch = values.get(LOST_EPOCH_KEY);
+    return new SlotMover(
+        term,
+        cuts,
+        placement == null
+            ? Placement.createInitial(term.getContext().getCluster())
+            : ENVELOPE.decode(placement, Placement.class),
+        lostEpoch == null ? -1 : LOST_EPOCH_ENVELOPE.decode(lostEpoch, Long.class));
+  }
+
+  /** No cut tells the copies which payments are lost, so they are built from the join again. */
+  private CompletableFuture<?> replaceAllSlots() {
+    lostEpoch = placement.epoch();
+    publishLossState();
+    return term.write(Map.of(LOST_EPOCH_KEY, LOST_EPOCH_ENVELOPE.encode(lostEpoch)), Set.of());
+  }
+
+  private void publishLossState() {
+    term.publish(
+        COUNTS_LOST_PAYMENTS,
+        placement.serving().slots().stream().anyMatch(slot -> slot.getEpoch() <= lostEpoch));
+  }
+
+  private Set<Long> listOutdatedSlotIds(ScorerReports reports) {
+    Set<Long> slotIds = new HashSet<>();
+    // Until then, a replacement would be outdated as well.
+    if (term.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+      slotIds.addAll(reports.listOutdatedSlotIds());
+    }
+    placement.listLayouts().stream()
+        .flatMap(layout -> layout.slots().stream())
+        .filter(slot -> slot.getEpoch() <= lostEpoch)
+        .forEach(slot -> slotIds.add(slot.id()));
+    return slotIds;
   }
 
   private void startServing() {
+    publishLossState();
     if (placement.epoch() > 0) {
       term.publish(Placement.STATE_KEY, placement);
     }
@@ -157,6 +216,7 @@ public final class SlotMover {
     isFenced = false;
     fenceCut = UNKNOWN_CUT;
     term.publish(Placement.STATE_KEY, placement);
+    publishLossState();
     reportHealth();
     loop.scheduleMillis(POLL_PERIOD_MILLIS, this::pollScorers);
   }
@@ -172,10 +232,7 @@ public final class SlotMover {
             Declaration.listDeclarations(Objects.requireNonNull(term.get(StateKeys.SCHEMA))),
             listScorers(),
             absentIds,
-            // Until then, a replacement would be outdated as well.
-            term.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1
-                ? reports.listOutdatedSlotIds()
-                : Set.of());
+            listOutdatedSlotIds(reports));
     long epoch = placement.epoch() + 1;
     if (!target.equals(placement.getNewestLayout())) {
       awaitedIds = reports.listUnreadyIds(target, 0, absentIds);

@@ -1,6 +1,8 @@
 package labeljoin.node.erasure;
 
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import labeljoin.aggregates.placement.SlotMover;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
@@ -33,6 +36,9 @@ import labeljoin.node.erasure.ErasureProtocol.State;
  * Runs the erasure jobs, one at a time. A job finds the ids of its feature, logs a tombstone for
  * each id, and is done once the join and the aggregates have applied them. Every step may be
  * repeated, so a new term starts the job again from its committed ids.
+ *
+ * <p>A job whose step fails lets the others run until its retry, since they may not need what it
+ * waits for.
  */
 public final class ErasureCoordinator {
   /** Bounds a job in the metadata store, and what a value that many cardholders share destroys. */
@@ -86,8 +92,9 @@ public final class ErasureCoordinator {
   private final NavigableMap<Long, Job> jobs = new TreeMap<>();
 
   private Progress progress = new Progress(RESTORE_JOB_ID, 0);
+  private final ArrayDeque<Runnable> readySteps = new ArrayDeque<>();
+  private final Map<Long, String> waitReasonsByJobId = new HashMap<>();
   private boolean isBusy;
-  private String waitReason = "";
   private int scorerIndex;
 
   private ErasureCoordinator(ControllerTerm term, Cuts cuts, JoinReader join) {
@@ -149,7 +156,7 @@ public final class ErasureCoordinator {
         (_, _) ->
             term.confirmLeadership()
                 .thenApply(_ -> QueryProtocol.checkErasureCut(term.get(StateKeys.ERASURE_CUT))));
-    runNextJob();
+    jobs.values().forEach(this::enqueueStage);
   }
 
   private CompletableFuture<ErasureProtocol.Status> addJob(Selection selection) {
@@ -158,7 +165,7 @@ public final class ErasureCoordinator {
     return commitJob(job)
         .thenApply(
             _ -> {
-              runNextJob();
+              enqueueStage(job);
               return getStatus(job.id);
             });
   }
@@ -171,34 +178,46 @@ public final class ErasureCoordinator {
           "erasure job " + jobId + " is unknown, or ended over 10 minutes ago");
     }
     return job.state == State.RUNNING
-        ? new ErasureProtocol.Status(jobId, job.state, Result.EMPTY, waitReason)
+        ? new ErasureProtocol.Status(jobId, job.state, Result.EMPTY, getWaitReason(jobId))
         : new ErasureProtocol.Status(jobId, job.state, job.result, job.refusal);
   }
 
-  private void runNextJob() {
-    Job job =
-        jobs.values().stream()
-            .filter(candidate -> candidate.state == State.RUNNING)
-            .findFirst()
-            .orElse(null);
-    if (isBusy || job == null) {
-      return;
+  private String getWaitReason(long jobId) {
+    return waitReasonsByJobId.getOrDefault(
+        jobId, waitReasonsByJobId.getOrDefault(RESTORE_JOB_ID, ""));
+  }
+
+  private void enqueueStage(Job job) {
+    if (job.state == State.RUNNING) {
+      ErasureProtocol.FeatureQuery query = job.selection.query();
+      enqueueStep(query != null ? () -> findIds(job, query) : () -> logTombstones(job, 0));
     }
-    isBusy = true;
-    if (job.selection.query() != null) {
-      findIds(job, job.selection.query());
-    } else {
-      logTombstones(job, 0);
+  }
+
+  private void enqueueStep(Runnable step) {
+    readySteps.add(step);
+    if (!isBusy) {
+      runNextJob();
+    }
+  }
+
+  /** Call it when no job has a step in progress. */
+  private void runNextJob() {
+    isBusy = !readySteps.isEmpty();
+    if (isBusy) {
+      readySteps.remove().run();
     }
   }
 
   private void findIds(Job job, ErasureProtocol.FeatureQuery query) {
     Runnable retry = () -> findIds(job, query);
     runStep(
+        job,
         cuts.flush(FLUSH_TIMEOUT_MILLIS),
         retry,
         cut ->
             runStep(
+                job,
                 selector.selectIds(
                     query, join.readMatchingIds(query.match(), cut.number()), cut.number()),
                 retry,
@@ -213,12 +232,14 @@ public final class ErasureCoordinator {
   private void logTombstones(Job job, int fromIndex) {
     Runnable retry = () -> logTombstones(job, fromIndex);
     if (fromIndex == job.getRequestIds().size()) {
-      runStep(cuts.flush(FLUSH_TIMEOUT_MILLIS), retry, cut -> commitErasureCut(job, cut.number()));
+      runStep(
+          job, cuts.flush(FLUSH_TIMEOUT_MILLIS), retry, cut -> commitErasureCut(job, cut.number()));
       return;
     }
     int toIndex = Math.min(job.getRequestIds().size(), fromIndex + IDS_PER_APPEND);
     var request = new ErasureProtocol.RequestIds(job.getRequestIds().subList(fromIndex, toIndex));
     runStep(
+        job,
         callScorer(ErasureProtocol.LOG_TOMBSTONES, request),
         retry,
         _ -> logTombstones(job, toIndex));
@@ -238,10 +259,13 @@ public final class ErasureCoordinator {
   private void awaitAggregates(Job job, long cut) {
     Runnable retry = () -> awaitAggregates(job, cut);
     runStep(
+        job,
         callScorer(ErasureProtocol.READ_AGGREGATE_CUT, Endpoint.Empty.INSTANCE),
         retry,
         appliedCut -> {
-          if (appliedCut >= cut) {
+          if (Boolean.TRUE.equals(term.get(SlotMover.COUNTS_LOST_PAYMENTS))) {
+            retryStep(job, "the aggregates are being rebuilt without the lost payments", retry);
+          } else if (appliedCut >= cut) {
             finishJob(job, cut);
           } else {
             loop.scheduleMillis(RetryPolicy.CALL.firstDelayMillis(), retry);
@@ -255,6 +279,7 @@ public final class ErasureCoordinator {
       return;
     }
     runStep(
+        job,
         selector.findUnmatchedIds(job.getRequestIds(), cut),
         () -> finishJob(job, cut),
         unmatchedIds ->
@@ -268,8 +293,11 @@ public final class ErasureCoordinator {
     loop.onComplete(
         commitJob(job),
         _ -> {
-          isBusy = false;
-          runNextJob();
+          if (job.state == State.RUNNING) {
+            logTombstones(job, 0);
+          } else {
+            runNextJob();
+          }
         },
         _ -> {});
   }
@@ -312,16 +340,25 @@ public final class ErasureCoordinator {
         .call(scorers.get(scorerIndex).spec().id(), endpoint, request, CALL_TIMEOUT_MILLIS, loop);
   }
 
-  private <T> void runStep(CompletableFuture<T> step, Runnable retry, Consumer<T> onSuccess) {
+  private <T> void runStep(
+      Job job, CompletableFuture<T> step, Runnable retry, Consumer<T> onSuccess) {
     loop.onComplete(
         step,
         result -> {
-          waitReason = "";
+          waitReasonsByJobId.remove(job.id);
           onSuccess.accept(result);
         },
-        failure -> {
-          waitReason = failure.getMessage();
-          loop.scheduleMillis(RetryPolicy.CALL.maxDelayMillis(), retry);
-        });
+        failure -> retryStep(job, failure.getMessage(), retry));
+  }
+
+  private void retryStep(Job job, String waitReason, Runnable retry) {
+    waitReasonsByJobId.put(job.id, waitReason);
+    if (job.id == RESTORE_JOB_ID) {
+      // Another job's erasure cut would open the join to reads.
+      loop.scheduleMillis(RetryPolicy.CALL.maxDelayMillis(), retry);
+    } else {
+      loop.scheduleMillis(RetryPolicy.CALL.maxDelayMillis(), () -> enqueueStep(retry));
+      runNextJob();
+    }
   }
 }

@@ -191,8 +191,11 @@ final class RoundLedger {
     // Versions can be reproduced for about this long. The sample may keep an expired record for as
     // long. That leaves 1/32 of the retention for the rounds, so that a record is gone within 1/8.
     // A version's base precedes it by up to 1/64 of the retention, or by a round if that is longer.
+    // The trainer adds rounds to a long interval, so none is longer than 1/32.
     long graceMillis =
-        retentionMillis / 32 + Math.max(retentionMillis / 64, config.trainingIntervalMillis());
+        retentionMillis / 32
+            + Math.clamp(
+                config.trainingIntervalMillis(), retentionMillis / 64, retentionMillis / 32);
     boolean precedesErasure =
         base.cut() < Objects.requireNonNullElse(term.get(StateKeys.ERASURE_CUT), 0L);
     return (base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime)
