@@ -13,4 +13,5 @@
 
 - **Tests.** `StaleScheduleTest.anOldRequestGetsNoStaleVersionIfTwoZonesMissAnAnnouncement`, and `DeliveryScenarioTest.anOldRequestGets503WhileAVersionsTimeIsUndecided`. Tests that started a fault at the commit in order to
   hit the announcement now also, or instead, start it at the announcement.
+- **A wrong first version** made `GET /v1/models` wait for the notice too, which the tester's script showed. No scorer has the version then, so reads go on.
 - **Cost.** A publication takes one more round trip. If the controller fails within it, old requests need every scorer until the next controller. `Poll` has one more component, which release 0.4.0 ignores.

@@ -182,6 +182,24 @@ class StaleScheduleTest {
     assertThat(first.exceptionally(_ -> retry)).isCompletedWithValue(retry);
   }
 
+  @Test
+  void manifestsStayReadableWhileAnAnnouncementWaitsForTwoZones() {
+    waitForPublication(/* isAnnounced= */ false);
+    scenario.partitionNodes(
+        Stream.concat(listScorers("b").stream(), listScorers("c").stream())
+            .map(SimulatedMachine::getId)
+            .toList());
+    simulator.runForMillis(3000);
+
+    var manifests =
+        cluster.call(
+            listScorers("a").getFirst().getId(),
+            5000,
+            scorer -> SimulatedCluster.readAll(scorer.services().models().readManifests(0)));
+
+    assertThat(awaitReply(manifests).resultNow()).isNotEmpty();
+  }
+
   /** Returns at the next version's announcement, or else at its commit. */
   private void waitForPublication(boolean isAnnounced) {
     simulator.runForMillis(100);

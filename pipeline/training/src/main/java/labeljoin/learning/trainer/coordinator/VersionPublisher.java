@@ -98,7 +98,10 @@ final class VersionPublisher {
     /** Whether its commit waits for the time to be known. No scorer has it then. */
     boolean waitsForTime;
 
-    /** Whether the last poll was answered by too few scorers to proceed. */
+    /** Whether its announcement waits for two zones' scorers. No scorer has it then either. */
+    boolean waitsForNotice;
+
+    /** Whether silent scorers may have served it. */
     boolean waitsForScorers;
 
     Publication(Candidate candidate, boolean chosen, StagedModel staged, long startMillis) {
@@ -259,8 +262,8 @@ final class VersionPublisher {
         version,
         _ -> true,
         poll -> {
-          publication.waitsForScorers = !poll.isAnsweredInTwoZones();
-          if (publication.waitsForScorers) {
+          publication.waitsForNotice = !poll.isAnsweredInTwoZones();
+          if (publication.waitsForNotice) {
             term.getLoop()
                 .scheduleMillis(
                     RETRY_DELAY_MILLIS, () -> notifyScorers(publication, version, action));
@@ -309,7 +312,7 @@ final class VersionPublisher {
 
   /** Completes when no version is being committed. */
   CompletableFuture<?> awaitCommit() {
-    return pending != null && pending.committing && !pending.waitsForTime
+    return pending != null && pending.committing && !pending.waitsForTime && !pending.waitsForNotice
         ? pending.result
         : CompletableFuture.completedFuture(true);
   }
@@ -393,7 +396,7 @@ final class VersionPublisher {
 
   /** Returns what a slow publication waits for, or null. */
   @Nullable WaitReason getWaitReason() {
-    if (pending != null && pending.waitsForScorers) {
+    if (pending != null && (pending.waitsForNotice || pending.waitsForScorers)) {
       return WaitReason.Code.PUBLISHING_QUORUM_MISSING.createReason();
     }
     return pending == null
