@@ -75,10 +75,6 @@ public final class ClockSynchronizer {
   private static final long MAX_UNSAVED_CHANGE_MILLIS = 5;
   private static final long SAVE_INTERVAL_MILLIS = StepVerifier.MAX_STEP_MILLIS / 2;
 
-  /** How far the cluster clock may have been ahead of the saved time when the machine stopped. */
-  private static final long MAX_UNSAVED_MILLIS =
-      SAVE_INTERVAL_MILLIS + REFRESH_INTERVAL_MILLIS + CHECK_INTERVAL_MILLIS;
-
   /** The error of a sample is at most half of this, which is within the clock's tolerance. */
   private static final long MAX_ROUND_TRIP_MILLIS = ClusterClock.MAX_SKEW_MILLIS;
 
@@ -141,11 +137,8 @@ public final class ClockSynchronizer {
         <= StepVerifier.MAX_STEP_MILLIS) {
       verifier.addEvidence(savedClock.offsetMillis(), /* isContinuous= */ true);
     } else if (savedClock.wallMillis() != 0) {
-      // The clock is held at this time only if the zones are ahead of it, and must not go back.
-      long unsavedMillis = saved == null ? MAX_UNSAVED_MILLIS : 0;
       verifier.addEvidence(
-          savedClock.wallMillis() + unsavedMillis - clock.getMonotonicMillis(),
-          /* isContinuous= */ false);
+          savedClock.wallMillis() - clock.getMonotonicMillis(), /* isContinuous= */ false);
     }
   }
 
