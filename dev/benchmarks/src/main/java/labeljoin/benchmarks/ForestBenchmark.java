@@ -33,7 +33,7 @@ import labeljoin.workload.traffic.TrafficGenerator;
  * version that was learned from the reference workload.
  */
 public final class ForestBenchmark {
-  private static final int[] BATCH_SIZES = {1, 4, 8, 16, 32, 64};
+  private static final int[] BATCH_SIZES = {1, 4, 12, 27, 64};
   private static final int REFERENCE_ROW_COUNT = 4096;
   private static final int PASS_COUNT = 5;
   private static final int COPY_COUNT = 32;
@@ -147,11 +147,11 @@ public final class ForestBenchmark {
     long startNanos = getCpuNanos();
     long rowCount = 0;
     do {
-      for (int start = 0; start < records.length; start += batchSize) {
+      for (int start = 0; start + batchSize <= records.length; start += batchSize) {
         System.arraycopy(records, start, batch, 0, batchSize);
         models.get(start / batchSize % models.size()).scoreBatch(batch, batchSize);
+        rowCount += batchSize;
       }
-      rowCount += records.length;
     } while (getCpuNanos() - startNanos < 50_000_000);
     return (getCpuNanos() - startNanos) / 1e3 / rowCount;
   }

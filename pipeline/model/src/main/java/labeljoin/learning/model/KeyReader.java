@@ -3,6 +3,7 @@ package labeljoin.learning.model;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,9 @@ final class KeyReader {
     featurePairs =
         IntStream.range(0, sources.length)
             .filter(index -> firsts[index] == index && isPlainFeature(sources[index]))
-            .flatMap(index -> IntStream.of(index, sources[index].index()))
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> sources[index].index()))
+            .flatMapToInt(index -> IntStream.of(index, sources[index].index()))
             .toArray();
     computedIndexes =
         IntStream.range(0, sources.length)
@@ -61,18 +64,29 @@ final class KeyReader {
             .toArray(Lookup[]::new);
   }
 
-  void readKeys(PredictionRecord record, long[] keys) {
-    for (int pair = 0; pair < featurePairs.length; pair += 2) {
-      keys[featurePairs[pair]] = Input.computeFeatureKey(record, featurePairs[pair + 1], true);
-    }
-    for (int index : computedIndexes) {
-      keys[index] = sources[index].computeKey(record, Long.MAX_VALUE);
+  /** Sets element {@code input * rowCount + row} of {@code keys}. */
+  void readKeys(PredictionRecord[] records, int rowCount, long[] keys) {
+    for (int row = 0; row < rowCount; row++) {
+      readSources(records[row], keys, row, rowCount);
     }
     for (int pair = 0; pair < copyPairs.length; pair += 2) {
-      keys[copyPairs[pair]] = keys[copyPairs[pair + 1]];
+      System.arraycopy(
+          keys, copyPairs[pair + 1] * rowCount, keys, copyPairs[pair] * rowCount, rowCount);
     }
     for (Lookup lookup : lookups) {
-      keys[lookup.index] = lookup.table.get(keys[lookup.index]);
+      for (int lane = lookup.index * rowCount; lane < (lookup.index + 1) * rowCount; lane++) {
+        keys[lane] = lookup.table.get(keys[lane]);
+      }
+    }
+  }
+
+  private void readSources(PredictionRecord record, long[] keys, int row, int rowCount) {
+    for (int pair = 0; pair < featurePairs.length; pair += 2) {
+      keys[featurePairs[pair] * rowCount + row] =
+          Input.computeFeatureKey(record, featurePairs[pair + 1], true);
+    }
+    for (int index : computedIndexes) {
+      keys[index * rowCount + row] = sources[index].computeKey(record, Long.MAX_VALUE);
     }
   }
 

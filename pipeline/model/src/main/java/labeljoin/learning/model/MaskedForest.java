@@ -131,24 +131,19 @@ final class MaskedForest {
     return new Tree(root.pathCount, firstSplit, firstValue, additiveValues.length() > firstValue);
   }
 
-  /** Applies the trees to {@code margins}. {@code keys} and {@code ranks} are buffers. */
-  void addTrees(
-      PredictionRecord[] records,
-      int rowCount,
-      long[] keys,
-      int[] ranks,
-      Buffers buffers,
-      double[] margins) {
+  /** Applies the trees to {@code margins}. */
+  void addTrees(PredictionRecord[] records, Lanes lanes, Buffers buffers, double[] margins) {
+    int rowCount = lanes.rowCount;
     int groupCount = boundStarts.length - 1;
     if (buffers.boundMasks.length <= boundStarts[groupCount]) {
       buffers.boundMasks = new long[boundStarts[groupCount] + 1];
     }
     long[] masks = buffers.boundMasks;
     Arrays.fill(masks, 0, boundStarts[groupCount] + 1, 0);
+    operands.findRanks(records, lanes);
     for (int row = 0; row < rowCount; row++) {
-      operands.computeRanks(records[row], keys, ranks);
       for (int group = 0; group < groupCount; group++) {
-        masks[boundStarts[group] + ranks[group]] |= 1L << row;
+        masks[boundStarts[group] + operands.getRank(lanes, group, row)] |= 1L << row;
       }
     }
     for (int group = 0; group < groupCount; group++) {

@@ -17,22 +17,20 @@ import labeljoin.core.record.PredictionRecord;
  * Turns a record into 32-bit operands, and each split into a 32-bit word that tests one of them
  * with the same few instructions, whatever its kind. Immutable.
  *
- * <p>A word is {@code rank << 18 | operandIndex << 5 | shift}. The split is true if the operand,
- * shifted left, exceeds the word.
+ * <p>The low 13 bits of a word are the index of its operand. The next 18 are its argument.
  *
  * <ul>
- *   <li>For a threshold, the operand is the number of the input's thresholds up to the key, in the
- *       position of the rank. A second operand has the highest rank for a missing key.
- *   <li>For any other set of keys, the operand holds the results of 16 splits. The shift moves one
- *       to the top: 01 is true, and 11 is false.
+ *   <li>For a threshold, the argument is a rank, and the split is true if the operand exceeds it.
+ *       The operand is the number of the input's thresholds up to the key. A second operand has the
+ *       highest rank for a missing key.
+ *   <li>For any other set of keys, the word is negative. The operand holds the results of 18
+ *       splits, and the argument is the mask of one.
  * </ul>
  */
 final class Operands {
-  private static final int SHIFT_BITS = 5;
   private static final int INDEX_BITS = 13;
-  private static final int RANK_SHIFT = SHIFT_BITS + INDEX_BITS;
-  private static final int MAX_RANK = Integer.MAX_VALUE >>> RANK_SHIFT;
-  private static final int SETS_PER_OPERAND = Integer.SIZE / 2;
+  private static final int MAX_RANK = Integer.MAX_VALUE >>> INDEX_BITS;
+  private static final int SETS_PER_OPERAND = Integer.SIZE - 1 - INDEX_BITS;
 
   /** Keeps the size of a group's table proportional to the number of its bounds. */
   private static final int MAX_SETS_PER_GROUP = 32 * SETS_PER_OPERAND;
@@ -73,13 +71,18 @@ final class Operands {
     return count;
   }
 
-  /**
-   * Returns 1 if the split {@code word} is true, and otherwise 0.
-   *
-   * @param operands its length is a power of two up to {@link #MAX_COUNT}
-   */
-  static int evaluateSplit(int word, int[] operands) {
-    return (word - (operands[(word >>> SHIFT_BITS) & (operands.length - 1)] << word)) >>> 31;
+  int getGroupCount() {
+    return groupCount;
+  }
+
+  static int getOperandIndex(int word) {
+    return word & (MAX_COUNT - 1);
+  }
+
+  /** Returns 1 if the split {@code word} is true, and otherwise 0. */
+  static int evaluateSplit(int word, int operand) {
+    int thresholdMask = ~word >> 31;
+    return ((word & thresholdMask) - (operand & (word | thresholdMask))) >>> 31;
   }
 
   /** Returns the index of the child that {@code split} takes when its word is true. */
@@ -87,29 +90,36 @@ final class Operands {
     return isThresholdWithMissingAbove(split) ? 0 : 1;
   }
 
-  /** Both arrays have at least {@link #getCount} elements, and {@code keys} is a buffer. */
-  void computeOperands(PredictionRecord record, long[] keys, int[] operands) {
-    computeRanks(record, keys, operands);
-    for (SetTable table : setTables) {
-      int start = operands[table.group] * table.width;
-      System.arraycopy(table.operands, start, operands, table.firstIndex, table.width);
-    }
-    for (int group = 0; group < groupCount; group++) {
-      operands[group] <<= RANK_SHIFT;
-    }
-    for (int pair = 0; pair < missingAboveIndexes.length; pair += 2) {
-      int group = missingAboveIndexes[pair];
-      operands[missingAboveIndexes[pair + 1]] =
-          keys[group] == Input.MISSING ? MAX_RANK << RANK_SHIFT : operands[group];
+  /** Fills {@code lanes.operandTable}, with {@link #getCount} operands for each row. */
+  void computeOperands(PredictionRecord[] records, Lanes lanes) {
+    findRanks(records, lanes);
+    int[] operands = lanes.operandTable;
+    for (int row = 0; row < lanes.rowCount; row++) {
+      int offset = row * count;
+      for (int group = 0; group < groupCount; group++) {
+        operands[offset + group] = getRank(lanes, group, row) << INDEX_BITS;
+      }
+      for (SetTable table : setTables) {
+        int start = getRank(lanes, table.group, row) * table.width;
+        System.arraycopy(table.operands, start, operands, offset + table.firstIndex, table.width);
+      }
+      for (int pair = 0; pair < missingAboveIndexes.length; pair += 2) {
+        int operand = operands[offset + missingAboveIndexes[pair]];
+        // Only a missing key has the rank 0 in such a group, and it wraps around.
+        operands[offset + missingAboveIndexes[pair + 1]] =
+            operand | ((operand - 1) >> 31 & MAX_RANK << INDEX_BITS);
+      }
     }
   }
 
-  /**
-   * Sets element i of {@code ranks} to the index of group i's last bound up to the record's key.
-   */
-  void computeRanks(PredictionRecord record, long[] keys, int[] ranks) {
-    keyReader.readKeys(record, keys);
-    search.findRanks(keys, ranks);
+  void findRanks(PredictionRecord[] records, Lanes lanes) {
+    keyReader.readKeys(records, lanes.rowCount, lanes.keys);
+    search.findRanks(lanes);
+  }
+
+  /** After {@link #findRanks}, returns the index of the group's last bound up to the row's key. */
+  int getRank(Lanes lanes, int group, int row) {
+    return search.getRank(lanes, group, row);
   }
 
   private static boolean isThresholdWithMissingAbove(DecisionNode split) {
@@ -210,7 +220,7 @@ final class Operands {
         long threshold = split.rangeStarts[split.rangeStarts.length - 1];
         int rank = Arrays.binarySearch(group.bounds, threshold) - 1;
         int operandIndex = isThresholdWithMissingAbove(split) ? operandCount : groupIndex;
-        words.put(split, rank << RANK_SHIFT | operandIndex << SHIFT_BITS);
+        words.put(split, rank << INDEX_BITS | operandIndex);
       }
       if (group.splits.stream().anyMatch(Operands::isThresholdWithMissingAbove)) {
         missingAboveIndexes.add(groupIndex);
@@ -225,14 +235,13 @@ final class Operands {
       for (int index = 0; index < group.splits.size(); index++) {
         DecisionNode split = group.splits.get(index);
         int offset = index / SETS_PER_OPERAND;
-        int shift = 2 * (index % SETS_PER_OPERAND);
-        words.put(split, (operandCount + offset) << SHIFT_BITS | shift);
+        int mask = 1 << (INDEX_BITS + index % SETS_PER_OPERAND);
+        words.put(split, Integer.MIN_VALUE | mask | (operandCount + offset));
         for (long start : split.rangeStarts) {
-          table[Arrays.binarySearch(group.bounds, start) * width + offset] ^=
-              Integer.MIN_VALUE >>> shift;
+          table[Arrays.binarySearch(group.bounds, start) * width + offset] ^= mask;
         }
       }
-      Arrays.fill(table, 0, width, -1);
+      Arrays.fill(table, 0, width, 0);
       for (int index = width; index < table.length; index++) {
         table[index] ^= table[index - width];
       }

@@ -22,7 +22,7 @@ final class RankSearch {
             .mapToInt(bounds -> Integer.SIZE - Integer.numberOfLeadingZeros(bounds.length - 1))
             .toArray();
     layout = new HeapLayout(depths);
-    negatedBounds = new long[layout.firstLeaf];
+    negatedBounds = new long[Lanes.computeTableLength(layout.firstLeaf)];
     Arrays.fill(negatedBounds, Long.MIN_VALUE);
     firstLeaves = new int[depths.length];
     for (int list = 0; list < depths.length; list++) {
@@ -36,25 +36,29 @@ final class RankSearch {
     }
   }
 
-  /** Sets element i of {@code ranks} to the index of list i's last bound up to key i. */
-  void findRanks(long[] keys, int[] ranks) {
-    System.arraycopy(layout.roots, 0, ranks, 0, firstLeaves.length);
-    for (int count : layout.treeCounts) {
-      descendLevel(negatedBounds, keys, ranks, count);
-    }
-    for (int list = 0; list < firstLeaves.length; list++) {
-      ranks[list] -= firstLeaves[list];
+  /** Searches for {@code lanes.keys}, where each list is a tree. */
+  void findRanks(Lanes lanes) {
+    lanes.moveToRoots(layout);
+    for (int listCount : layout.treeCounts) {
+      int count = listCount * lanes.rowCount;
+      Lanes.gatherValues(negatedBounds, lanes.positions, lanes.bounds, count);
+      moveToChildren(lanes.bounds, lanes.keys, lanes.positions, count);
     }
   }
 
-  private static void descendLevel(long[] negatedBounds, long[] keys, int[] positions, int count) {
-    for (int index = 0; index < count; index++) {
-      int position = positions[index];
-      long key = keys[index];
-      long negatedBound = negatedBounds[position];
+  /** After {@link #findRanks}, returns the index of the list's last bound up to the row's key. */
+  int getRank(Lanes lanes, int list, int row) {
+    return lanes.positions[list * lanes.rowCount + row] - firstLeaves[list];
+  }
+
+  private static void moveToChildren(
+      long[] negatedBounds, long[] keys, int[] positions, int count) {
+    for (int lane = 0; lane < count; lane++) {
+      long key = keys[lane];
+      long negatedBound = negatedBounds[lane];
       // Half of their sum, rounded down, which cannot overflow.
       long halfDifference = (key & negatedBound) + ((key ^ negatedBound) >> 1);
-      positions[index] = 2 * position + 1 + (int) (halfDifference >> 63);
+      positions[lane] = 2 * positions[lane] + 1 + (int) (halfDifference >> 63);
     }
   }
 }

@@ -21,24 +21,14 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/scoring-by-column.md has the measurements.
  *
  * <p>Each record becomes {@link Operands}. The trees of a block then descend together, one level at
- * a time, in a {@link TreeHeap}. All rows pass one block before the next, so that it stays in the
- * cache. A path that is longer than the block's heap goes on in a heap of subtrees. A large batch
- * of small trees takes a {@link MaskedForest} instead.
+ * a time, in a {@link TreeHeap}, for all rows at once: see {@link Lanes}. A path that is longer
+ * than the block's heap goes on in a heap of subtrees. A large batch of small trees takes a {@link
+ * MaskedForest} instead.
  */
 final class ServingForest {
-  private static final int MAX_ROW_COUNT = Model.MAX_BATCH_SIZE;
   private static final int MAX_BLOCK_DEPTH = 8;
   private static final int SUBTREE_DEPTH = 4;
-  private static final int MAX_BLOCK_TREE_COUNT = 256;
-
-  /** A block's heap takes 8 bytes a leaf, and should fit the second-level cache. */
-  private static final int MAX_BLOCK_LEAF_COUNT = 1 << 14;
-
-  /**
-   * From this many rows on, a batch reads most cache lines of a block. Other work has usually
-   * evicted them, and reading them in order is faster than missing them one by one.
-   */
-  private static final int MIN_PREFETCH_ROW_COUNT = 8;
+  private static final int MAX_BLOCK_TREE_COUNT = 512;
 
   // A leaf is the bits of its value, or a NaN that holds the index of a subtree or additive value.
   private static final int FIRST_SUBTREE = 0x7F800001;
@@ -51,16 +41,10 @@ final class ServingForest {
   /** Holds nothing between calls. */
   private static final class Buffers {
     final MaskedForest.Buffers masks = new MaskedForest.Buffers();
-    final int[] positions = new int[MAX_BLOCK_TREE_COUNT];
-    final int[] leaves = new int[MAX_BLOCK_TREE_COUNT];
-    final int[] pendingTrees = new int[MAX_BLOCK_TREE_COUNT];
-
-    /** Keeps the compiler from removing the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    int prefetchSum;
-
-    long[] keys = new long[1];
-    int[][] operandsByRow = new int[MAX_ROW_COUNT][1];
+    final Lanes lanes = new Lanes();
+    int[] leaves = {};
+    int[] pendingLanes = {};
+    int[] pendingRowOffsets = {};
   }
 
   private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
@@ -81,14 +65,8 @@ final class ServingForest {
     masked = MaskedForest.create(trees, allSplits, operands, splits);
     LeafEncoder leaves = new LeafEncoder();
     List<Block> allBlocks = new ArrayList<>();
-    for (int start = 0, end = 0; start < trees.size(); start = end) {
-      for (int leafCount = 0;
-          end < trees.size()
-              && end - start < MAX_BLOCK_TREE_COUNT
-              && leafCount < MAX_BLOCK_LEAF_COUNT;
-          end++) {
-        leafCount += 1 << getBlockDepth(trees.get(end));
-      }
+    for (int start = 0; start < trees.size(); start += MAX_BLOCK_TREE_COUNT) {
+      int end = Math.min(trees.size(), start + MAX_BLOCK_TREE_COUNT);
       allBlocks.add(createBlock(trees.subList(start, end), splits, leaves));
     }
     blocks = allBlocks.toArray(Block[]::new);
@@ -109,7 +87,7 @@ final class ServingForest {
     return margins[0];
   }
 
-  /** Does the same for the first {@code rowCount} records, at most {@link #MAX_ROW_COUNT}. */
+  /** Does the same for the first {@code rowCount} records, at most {@link Model#MAX_BATCH_SIZE}. */
   void computeMargins(PredictionRecord[] records, int rowCount, double[] margins) {
     if (operands.getCount() > Operands.MAX_COUNT) {
       long[] keys = new long[forest.inputs().size()];
@@ -119,45 +97,37 @@ final class ServingForest {
       return;
     }
     Buffers buffers = BUFFERS.get();
-    if (buffers.operandsByRow[0].length < operands.getCount()) {
-      int length = Integer.highestOneBit(2 * operands.getCount() - 1);
-      buffers.keys = new long[length];
-      buffers.operandsByRow = new int[MAX_ROW_COUNT][length];
-    }
+    Lanes lanes = buffers.lanes;
     Arrays.fill(margins, 0, rowCount, forest.intercept());
     if (masked != null && rowCount >= masked.minRowCount) {
-      masked.addTrees(
-          records, rowCount, buffers.keys, buffers.operandsByRow[0], buffers.masks, margins);
+      lanes.reset(0, rowCount, operands.getGroupCount(), 0);
+      masked.addTrees(records, lanes, buffers.masks, margins);
       return;
     }
-    for (int row = 0; row < rowCount; row++) {
-      operands.computeOperands(records[row], buffers.keys, buffers.operandsByRow[row]);
-    }
+    lanes.reset(
+        Math.min(MAX_BLOCK_TREE_COUNT, forest.roots().length),
+        rowCount,
+        operands.getGroupCount(),
+        operands.getCount());
+    operands.computeOperands(records, lanes);
     for (Block block : blocks) {
-      if (rowCount >= MIN_PREFETCH_ROW_COUNT) {
-        buffers.prefetchSum += block.heap.prefetch();
-      }
+      block.heap.descendAll(lanes);
+      int[] leaves =
+          block.hasSubtrees
+              ? descendSubtrees(block.heapIndexes.length * rowCount, buffers)
+              : lanes.words;
       for (int row = 0; row < rowCount; row++) {
-        margins[row] = addBlock(block, buffers.operandsByRow[row], buffers, margins[row]);
+        margins[row] = addLeaves(block.heapIndexes, leaves, row, rowCount, margins[row]);
       }
     }
   }
 
   /** Adds the leaves in the order of the trees, as the forest does. */
-  private double addBlock(Block block, int[] rowOperands, Buffers buffers, double startMargin) {
-    TreeHeap heap = block.heap;
-    int[] positions = buffers.positions;
-    heap.descendAll(rowOperands, positions);
+  private double addLeaves(
+      int[] heapIndexes, int[] leaves, int row, int rowCount, double startMargin) {
     double margin = startMargin;
-    if (block.hasSubtrees) {
-      descendSubtrees(heap, rowOperands, buffers);
-      for (int index : block.heapIndexes) {
-        margin = addLeaf(margin, buffers.leaves[index]);
-      }
-    } else {
-      for (int index : block.heapIndexes) {
-        margin = addLeaf(margin, heap.getLeaf(positions[index]));
-      }
+    for (int index : heapIndexes) {
+      margin = addLeaf(margin, leaves[index * rowCount + row]);
     }
     return margin;
   }
@@ -169,26 +139,46 @@ final class ServingForest {
         : margin + value;
   }
 
-  /** Sets {@code buffers.leaves} to the final leaf of each tree of {@code blockHeap}. */
-  private void descendSubtrees(TreeHeap blockHeap, int[] rowOperands, Buffers buffers) {
-    int[] positions = buffers.positions;
-    int[] pendingTrees = buffers.pendingTrees;
-    int count = blockHeap.layout.roots.length;
-    Arrays.setAll(pendingTrees, index -> index);
-    for (TreeHeap heap = blockHeap; count > 0; heap = subtrees) {
+  /** Returns the final leaf of each lane, given the leaves of a block's heap. */
+  private int[] descendSubtrees(int laneCount, Buffers buffers) {
+    Lanes lanes = buffers.lanes;
+    if (buffers.leaves.length < laneCount) {
+      buffers.leaves = new int[laneCount];
+      buffers.pendingLanes = new int[laneCount];
+      buffers.pendingRowOffsets = new int[laneCount];
+    }
+    int[] leaves = buffers.leaves;
+    int[] pendingLanes = buffers.pendingLanes;
+    System.arraycopy(lanes.words, 0, leaves, 0, laneCount);
+    int count = 0;
+    for (int lane = 0; lane < laneCount; lane++) {
+      // Without a branch: the next lane overwrites this one unless its leaf is a subtree.
+      pendingLanes[count] = lane;
+      count += countSubtrees(leaves[lane]);
+    }
+    while (count > 0) {
+      for (int index = 0; index < count; index++) {
+        int lane = pendingLanes[index];
+        lanes.positions[index] = subtrees.layout.roots[0] + (leaves[lane] - FIRST_SUBTREE);
+        buffers.pendingRowOffsets[index] = lanes.rowOffsets[lane];
+      }
+      subtrees.descend(lanes, buffers.pendingRowOffsets, count);
       int pendingCount = 0;
       for (int index = 0; index < count; index++) {
-        int leaf = heap.getLeaf(positions[index]);
-        int tree = pendingTrees[index];
-        buffers.leaves[tree] = leaf;
-        // Without a branch: the next tree overwrites these unless the leaf is a subtree.
-        pendingTrees[pendingCount] = tree;
-        positions[pendingCount] = subtrees.layout.roots[0] + (leaf - FIRST_SUBTREE);
-        pendingCount += (int) ((FIRST_SUBTREE - 1L - leaf) >>> 63);
+        int lane = pendingLanes[index];
+        int leaf = lanes.words[index];
+        leaves[lane] = leaf;
+        pendingLanes[pendingCount] = lane;
+        pendingCount += countSubtrees(leaf);
       }
       count = pendingCount;
-      subtrees.descend(rowOperands, positions, count);
     }
+    return leaves;
+  }
+
+  /** Returns 1 if {@code leaf} refers to a subtree, and otherwise 0. */
+  private static int countSubtrees(int leaf) {
+    return (int) ((FIRST_SUBTREE - 1L - leaf) >>> 63);
   }
 
   private static int getBlockDepth(DecisionNode tree) {

@@ -6,13 +6,8 @@ import java.util.function.ToIntFunction;
 
 /** The top levels of several trees, padded to full trees and stored in one heap. Immutable. */
 final class TreeHeap {
-  private static final int INTS_PER_CACHE_LINE = 16;
-
-  /** By position, the words of {@link Operands}. */
+  /** By position, the words of {@link Operands} and then the leaves. */
   private final int[] words;
-
-  /** The positions from {@code words.length} on. */
-  private final int[] leaves;
 
   final HeapLayout layout;
 
@@ -28,8 +23,7 @@ final class TreeHeap {
       ToIntFunction<DecisionNode> encodeLeaf) {
     int[] depths = trees.stream().mapToInt(getDepth).toArray();
     layout = new HeapLayout(depths);
-    leaves = new int[layout.leafCount];
-    words = new int[layout.firstLeaf];
+    words = new int[Lanes.computeTableLength(layout.firstLeaf + layout.leafCount)];
     for (int index = 0; index < depths.length; index++) {
       addNode(trees.get(index), layout.roots[index], depths[index], getWord, encodeLeaf);
     }
@@ -42,8 +36,8 @@ final class TreeHeap {
       ToIntFunction<DecisionNode> getWord,
       ToIntFunction<DecisionNode> encodeLeaf) {
     if (depth == 0 || node.isLeaf()) {
-      int start = (position << depth) - words.length;
-      Arrays.fill(leaves, start, start + (1 << depth), encodeLeaf.applyAsInt(node));
+      int start = position << depth;
+      Arrays.fill(words, start, start + (1 << depth), encodeLeaf.applyAsInt(node));
       return;
     }
     words[position] = getWord.applyAsInt(node);
@@ -52,41 +46,39 @@ final class TreeHeap {
     addNode(node.getChild(childIfTrue), 2 * position + 1, depth - 1, getWord, encodeLeaf);
   }
 
-  /** Sets element i of {@code positions} to the last position of tree i. */
-  void descendAll(int[] operands, int[] positions) {
-    System.arraycopy(layout.roots, 0, positions, 0, layout.roots.length);
-    for (int count : layout.treeCounts) {
-      descendLevel(words, operands, positions, count);
+  /** Sets {@code lanes.words} to the leaf that each row reaches in each tree. */
+  void descendAll(Lanes lanes) {
+    lanes.moveToRoots(layout);
+    for (int treeCount : layout.treeCounts) {
+      descendLevel(lanes, lanes.rowOffsets, treeCount * lanes.rowCount);
     }
+    Lanes.gatherValues(words, lanes.positions, lanes.words, layout.roots.length * lanes.rowCount);
   }
 
-  /**
-   * Moves the first {@code count} of {@code positions} from roots of the greatest depth to leaves.
-   */
-  void descend(int[] operands, int[] positions, int count) {
+  /** Does the same for the first {@code count} lanes, which are at roots of the greatest depth. */
+  void descend(Lanes lanes, int[] rowOffsets, int count) {
     for (int level = 0; level < layout.treeCounts.length; level++) {
-      descendLevel(words, operands, positions, count);
+      descendLevel(lanes, rowOffsets, count);
+    }
+    Lanes.gatherValues(words, lanes.positions, lanes.words, count);
+  }
+
+  private void descendLevel(Lanes lanes, int[] rowOffsets, int count) {
+    Lanes.gatherValues(words, lanes.positions, lanes.words, count);
+    locateOperands(lanes.words, rowOffsets, lanes.operands, count);
+    Lanes.gatherValues(lanes.operandTable, lanes.operands, lanes.operands, count);
+    moveToChildren(lanes.words, lanes.operands, lanes.positions, count);
+  }
+
+  private static void locateOperands(int[] words, int[] rowOffsets, int[] indexes, int count) {
+    for (int lane = 0; lane < count; lane++) {
+      indexes[lane] = rowOffsets[lane] + Operands.getOperandIndex(words[lane]);
     }
   }
 
-  /** Reads every cache line in order, and returns a sum that the caller must store. */
-  int prefetch() {
-    int sum = 0;
-    for (int index = 0; index < leaves.length; index += INTS_PER_CACHE_LINE) {
-      sum += words[index] + leaves[index];
-    }
-    return sum;
-  }
-
-  int getLeaf(int position) {
-    return leaves[position - words.length];
-  }
-
-  /** The iterations are independent and have no branch, so their loads overlap. */
-  private static void descendLevel(int[] words, int[] operands, int[] positions, int count) {
-    for (int index = 0; index < count; index++) {
-      int position = positions[index];
-      positions[index] = 2 * position + Operands.evaluateSplit(words[position], operands);
+  private static void moveToChildren(int[] words, int[] operands, int[] positions, int count) {
+    for (int lane = 0; lane < count; lane++) {
+      positions[lane] = 2 * positions[lane] + Operands.evaluateSplit(words[lane], operands[lane]);
     }
   }
 }

@@ -3,6 +3,7 @@ package labeljoin.learning.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -64,16 +65,39 @@ class ServingForestTest {
     SplittableRandom random = new SplittableRandom(seed);
     int keyCount = random.nextBoolean() ? 40 : 100_000;
     RandomTrees trees = new RandomTrees(random, keyCount, random.nextInt(1, 15));
-    for (int count = random.nextInt(1, 600); count > 0; count--) {
+    for (int count = random.nextInt(1, 1200); count > 0; count--) {
       trees.addTree();
     }
 
     assertSameMargins(trees.createForest(), createRecords(random, keyCount));
   }
 
+  /** The lanes of a thread are numbered anew for each batch, and keep their earlier contents. */
+  @Test
+  void marginDoesNotDependOnTheBatchSize() {
+    SplittableRandom random = new SplittableRandom(1);
+    RandomTrees trees = new RandomTrees(random, 1000, 14);
+    IntStream.range(0, 700).forEach(_ -> trees.addTree());
+    ServingForest serving = new ServingForest(trees.createForest());
+    PredictionRecord[] records = createRecords(random, 1000);
+    double[] expected = new double[records.length];
+    Arrays.setAll(
+        expected,
+        row ->
+            serving
+                .getForest()
+                .computeMargin(records[row], Long.MAX_VALUE, new long[INPUTS.size()]));
+
+    for (int step = 0; step < Model.MAX_BATCH_SIZE; step++) {
+      double[] margins = new double[1 + step * 27 % Model.MAX_BATCH_SIZE];
+      serving.computeMargins(records, margins.length, margins);
+      assertThat(margins).isEqualTo(Arrays.copyOf(expected, margins.length));
+    }
+  }
+
   /** The three sizes fill one operand's ranks, exceed them, and exceed the operands. */
   @ParameterizedTest
-  @CsvSource({"8190, false", "8191, false", "140000, true"})
+  @CsvSource({"262142, false", "262143, false", "150000, true"})
   void manySplitsOfOneInputHaveTheSameMargins(int treeCount, boolean hasRanges) {
     SplittableRandom random = new SplittableRandom(1);
     RandomTrees trees = new RandomTrees(random, treeCount, 1);
