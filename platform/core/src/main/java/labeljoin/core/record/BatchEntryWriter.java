@@ -17,6 +17,11 @@ public final class BatchEntryWriter {
   private final ByteWriter output;
   private int rowCount;
 
+  /** The bits of the features, by feature and then by row. */
+  private long[] columns = {};
+
+  private long[] presentRowsByFeature = {};
+
   public BatchEntryWriter(IdHasher hasher, ByteWriter output) {
     this.hasher = hasher;
     this.output = output;
@@ -74,7 +79,7 @@ public final class BatchEntryWriter {
     for (int row = 0; row < rowCount; row++) {
       values[row] = rows[row].requestIdLength;
     }
-    writeNumbers(values, rowCount, 1, 0);
+    writeNumbers(values, 0, rowCount, 1, 0);
     for (int row = 0; row < rowCount; row++) {
       output.writeBytes(rows[row].requestId, 0, rows[row].requestIdLength);
     }
@@ -84,25 +89,25 @@ public final class BatchEntryWriter {
     for (int row = 0; row < rowCount; row++) {
       values[row] = rows[row].eventTime;
     }
-    writeNumbers(values, rowCount, Long.BYTES, 0);
+    writeNumbers(values, 0, rowCount, Long.BYTES, 0);
     for (int row = 0; row < rowCount; row++) {
       values[row] = rows[row].attempt;
     }
-    writeNumbers(values, rowCount, Integer.BYTES, 0);
+    writeNumbers(values, 0, rowCount, Integer.BYTES, 0);
     for (int row = 0; row < rowCount; row++) {
       values[row] = rows[row].modelVersion;
     }
-    writeNumbers(values, rowCount, Integer.BYTES, 0);
+    writeNumbers(values, 0, rowCount, Integer.BYTES, 0);
     for (int row = 0; row < rowCount; row++) {
       values[row] = Float.floatToRawIntBits(rows[row].score);
     }
-    writeNumbers(values, rowCount, Float.BYTES, 0);
+    writeNumbers(values, 0, rowCount, Float.BYTES, 0);
     output.writeByte(rows[0].getDerivedCount());
     for (int index = 0; index < rows[0].getDerivedCount(); index++) {
       for (int row = 0; row < rowCount; row++) {
         values[row] = Float.floatToRawIntBits(rows[row].getDerivedValue(index));
       }
-      writeFloats(rowCount, Float.BYTES);
+      writeFloats(values, 0, rowCount, Float.BYTES);
     }
   }
 
@@ -110,52 +115,61 @@ public final class BatchEntryWriter {
     for (int row = 0; row < rowCount; row++) {
       values[row] = rows[row].merchantIdLength;
     }
-    writeNumbers(values, rowCount, 1, 0);
+    writeNumbers(values, 0, rowCount, 1, 0);
     for (int row = 0; row < rowCount; row++) {
       writeString(rows[row].merchantId, 0, rows[row].merchantIdLength);
     }
   }
 
   private void writeFeatures() {
+    int featureCount = rows[0].getFeatureCount();
+    if (columns.length < featureCount * rowCount) {
+      columns = new long[featureCount * rowCount];
+    }
+    if (presentRowsByFeature.length < featureCount) {
+      presentRowsByFeature = new long[featureCount];
+    }
+    Arrays.fill(presentRowsByFeature, 0);
+    for (int row = 0; row < rowCount; row++) {
+      rows[row].copyToColumns(row, rowCount, columns, presentRowsByFeature);
+    }
     int countOffset = output.reserve(Short.BYTES);
     int columnCount = 0;
-    for (int feature = 0; feature < rows[0].getFeatureCount(); feature++) {
-      long presentRows = 0;
-      int count = 0;
-      for (int row = 0; row < rowCount; row++) {
-        if (rows[row].isPresent(feature)) {
-          presentRows |= 1L << row;
-          values[count++] = rows[row].getBits(feature);
-        }
-      }
-      if (count > 0) {
-        writeFeature(feature, presentRows, count);
+    for (int feature = 0; feature < featureCount; feature++) {
+      if (presentRowsByFeature[feature] != 0) {
+        writeFeature(feature, presentRowsByFeature[feature]);
         columnCount++;
       }
     }
     output.setShort(countOffset, columnCount);
   }
 
-  private void writeFeature(int feature, long presentRows, int count) {
+  private void writeFeature(int feature, long presentRows) {
+    int start = feature * rowCount;
+    int count = Long.bitCount(presentRows);
     FeatureType type = rows[0].getType(feature);
     int valueBytes = PredictionRecord.getWidth(type);
     output.writeShort(feature);
     output.writeByte(valueBytes | (count < rowCount ? BatchFormat.SPARSE : 0));
     if (count < rowCount) {
       output.writeLong(presentRows);
+      int target = start;
+      for (long remaining = presentRows; remaining != 0; remaining &= remaining - 1) {
+        columns[target++] = columns[start + Long.numberOfTrailingZeros(remaining)];
+      }
     }
     switch (type) {
-      case FLOAT32, FLOAT64 -> writeFloats(count, valueBytes);
-      case INT64, BOOL -> writeNumbers(values, count, valueBytes, 0);
+      case FLOAT32, FLOAT64 -> writeFloats(columns, start, count, valueBytes);
+      case INT64, BOOL -> writeNumbers(columns, start, count, valueBytes, 0);
       case STRING -> writeStrings(feature, presentRows, count);
     }
   }
 
   private void writeStrings(int feature, long presentRows, int count) {
     for (int index = 0; index < count; index++) {
-      values[index] = (int) values[index];
+      values[index] = (int) columns[feature * rowCount + index];
     }
-    writeNumbers(values, count, Short.BYTES, 0);
+    writeNumbers(values, 0, count, Short.BYTES, 0);
     for (long remaining = presentRows; remaining != 0; remaining &= remaining - 1) {
       PredictionRecord record = rows[Long.numberOfTrailingZeros(remaining)];
       writeString(
@@ -172,43 +186,44 @@ public final class BatchEntryWriter {
   }
 
   /** Counts and flags are often sent as floats, and then need a byte or two. */
-  private void writeFloats(int count, int valueBytes) {
+  private void writeFloats(long[] floats, int start, int count, int valueBytes) {
     for (int index = 0; index < count; index++) {
-      long bits = values[index];
+      long bits = floats[start + index];
       integers[index] =
           valueBytes == Float.BYTES
               ? (int) Float.intBitsToFloat((int) bits)
               : (long) Double.longBitsToDouble(bits);
       if (BatchFormat.convertToFloatBits(integers[index], valueBytes) != bits) {
-        writeNumbers(values, count, valueBytes, 0);
+        writeNumbers(floats, start, count, valueBytes, 0);
         return;
       }
     }
-    writeNumbers(integers, count, Long.BYTES, BatchFormat.INTEGRAL);
+    writeNumbers(integers, 0, count, Long.BYTES, BatchFormat.INTEGRAL);
   }
 
   /** Only the lowest {@code valueBytes} of each number count. */
-  private void writeNumbers(long[] numbers, int count, int valueBytes, int flags) {
-    long min = numbers[0];
+  private void writeNumbers(long[] numbers, int start, int count, int valueBytes, int flags) {
+    long min = numbers[start];
     long max = min;
     for (int index = 1; index < count; index++) {
-      min = Math.min(min, numbers[index]);
-      max = Math.max(max, numbers[index]);
+      min = Math.min(min, numbers[start + index]);
+      max = Math.max(max, numbers[start + index]);
     }
     int plainWidth = Math.min(valueBytes, countBytes(min | max));
     int offsetWidth = countBytes(max - min);
     boolean hasBase = (plainWidth - offsetWidth) * count > Long.BYTES;
     int width = hasBase ? offsetWidth : plainWidth;
     long base = hasBase ? min : 0;
-    output.writeByte(flags | width | (hasBase ? BatchFormat.HAS_BASE : 0));
-    if (hasBase) {
-      output.writeLong(base);
-    }
-    int offset = output.reserve(count * width + Long.BYTES);
+    int offset = output.reserve(1 + count * width + 2 * Long.BYTES);
     byte[] array = output.getArray();
+    array[offset++] = (byte) (flags | width | (hasBase ? BatchFormat.HAS_BASE : 0));
+    if (hasBase) {
+      ByteWriter.setLong(array, offset, base);
+      offset += Long.BYTES;
+    }
     for (int index = 0; index < count && width > 0; index++, offset += width) {
       // The next number overwrites the high bytes.
-      ByteWriter.setLong(array, offset, numbers[index] - base);
+      ByteWriter.setLong(array, offset, numbers[start + index] - base);
     }
     output.truncate(offset);
   }

@@ -172,6 +172,17 @@ public final class PredictionRecord {
     merchantIdLength = copyUtf8(value, merchantId);
   }
 
+  /**
+   * Copies each feature's bits to element {@code feature * rowCount + row} of {@code columns}, and
+   * sets bit {@code row} of its element of {@code presentRows} if it is present.
+   */
+  void copyToColumns(int row, int rowCount, long[] columns, long[] presentRows) {
+    for (int index = 0, target = row; index < bits.length; index++, target += rowCount) {
+      columns[target] = bits[index];
+      presentRows[index] |= (present[index] ? 1L : 0L) << row;
+    }
+  }
+
   /** Returns a bound on the encoded size of the present values. */
   int getMaxFeatureBytes() {
     return Long.BYTES * types.length + strings.getSize();
