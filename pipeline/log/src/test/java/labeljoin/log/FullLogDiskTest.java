@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.core.cluster.WaitReason;
 import labeljoin.core.config.Role;
 import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.log.History.Call;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Watermarks reach a cut while the disks have no space for predictions or labels. */
 class FullLogDiskTest {
@@ -24,8 +26,35 @@ class FullLogDiskTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void restartedReplicasCatchUpBelowTheLimitOfLabels(long seed) {
     startGroups(seed, 1);
+    restartWithGaps(Use.LABELS);
+
+    commitLabels("a1", 0);
+    cluster.flush();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check2-6b: a restarted replica counts in no barrier until it has copied its gap",
+      withExceptions = AssertionError.class)
+  void barriersKeepTheirQuorumAfterRestartsWithGapsThatDoNotFit() {
+    startGroups(1, 1);
+    dropAppends(/* dropsRepairs= */ true);
+    cluster.runLoad(5000, 5, "a1", "b1", "c1");
+    fillDisks(cluster.getScorerIds(), Use.WATERMARKS, Use.WATERMARKS);
+    restartWithGaps(Use.WATERMARKS);
+
+    cluster.simulator.runForMillis(30_000);
+    assertThat(hasQuorum()).isTrue();
+  }
+
+  private boolean hasQuorum() {
+    return cluster.getController().getHealth().waitReasons().stream()
+        .noneMatch(reason -> reason.code() == WaitReason.Code.LOG_QUORUM_MISSING);
+  }
+
+  /** Each replica misses one peer's appends, and no truncation removes that gap. */
+  private void dropAppends(boolean dropsRepairs) {
     List<String> nodeIds = cluster.getScorerIds();
-    // Each replica misses one peer's appends, and no truncation removes that gap.
     cluster.checkpointsPaused = true;
     cluster
         .simulator
@@ -33,17 +62,25 @@ class FullLogDiskTest {
         .setFilter(
             (senderId, receiverId, _, request) ->
                 request instanceof LogProtocol.AppendRequest
-                    && nodeIds.indexOf(receiverId) == (nodeIds.indexOf(senderId) + 1) % 3);
-    fillDisks(nodeIds, Use.WATERMARKS, Use.LABELS);
+                    ? nodeIds.indexOf(receiverId) == (nodeIds.indexOf(senderId) + 1) % 3
+                    : dropsRepairs
+                        && request instanceof LogProtocol.FetchRequest
+                        && nodeIds.contains(senderId));
+  }
+
+  private void restartWithGaps(Use refused) {
+    List<String> nodeIds = cluster.getScorerIds();
+    dropAppends(/* dropsRepairs= */ false);
+    fillDisks(nodeIds, Use.WATERMARKS, refused);
+    if (!hasQuorum()) {
+      throw new IllegalStateException("the group has no quorum before the restarts");
+    }
 
     for (String nodeId : nodeIds) {
       cluster.getMachine(nodeId).kill();
       cluster.startScorer(nodeId);
       cluster.simulator.runForMillis(2000);
     }
-
-    commitLabels("a1", 0);
-    cluster.flush();
   }
 
   @Test

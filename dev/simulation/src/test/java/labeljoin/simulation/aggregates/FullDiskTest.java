@@ -21,8 +21,10 @@ import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Fills the disks of three nodes through each writer in turn, ends the cause, and requires that
@@ -66,6 +68,26 @@ class FullDiskTest {
     assertThat(refusalCount).as("labels that were refused in a row").isEqualTo(20);
 
     erasePrediction("r0");
+    sendWatermarks();
+
+    assertRecovers();
+  }
+
+  /** The source may send the watermark that frees the disks only after its backlog. */
+  @Test
+  @ExpectedToFail(
+      value = "disk-2: the labels before a watermark have a fixed part of the reserve",
+      withExceptions = AssertionError.class)
+  void aSilentSourceReturnsWithALongBacklog() {
+    startCluster(1, 0, "1d");
+    fillWithPredictions();
+
+    int refusalCount = 0;
+    for (int batchCount = 0; batchCount < 1000; batchCount += refusalCount == 0 ? 1 : 0) {
+      refusalCount = isAcknowledged(sendLabels(20, null)) ? 0 : refusalCount + 1;
+      assertThat(refusalCount).as("refusals of batch %d", batchCount).isLessThan(100);
+      simulator.runForMillis(refusalCount == 0 ? 20 : 200);
+    }
     sendWatermarks();
 
     assertRecovers();
