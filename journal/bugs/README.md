@@ -16,7 +16,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [access-8: a declaration that lost nothing marked every later manifest](0.4.1/access-8-declaration-without-loss.md)
 - [check1-1: a hedged redelivery replaced the served record](0.4.1/check1-1-hedged-redelivery-replaces-the-served-record.md)
 - [check1-2: `erase --feature` took another cardholder's payment for a retry](0.4.1/check1-2-erase-takes-another-payment-for-a-retry.md)
-- [check1-3: a backfilled payment can expire before its cut is joined (open)](0.4.1/check1-3-backfill-expires-before-it-is-joined.md)
+- [check1-3: a backfilled payment expired before its cut was joined](0.4.1/check1-3-backfill-expires-before-it-is-joined.md)
 - [check2-1: a rebooted scorer with one live peer and no coordinator does not score (open)](0.4.1/check2-1-rebooted-scorer-with-one-peer-refuses.md)
 - [check2-2: on full disks, the members of a closed group refused watermarks](0.4.1/check2-2-closed-group-refuses-watermarks.md)
 - [check2-3: `restore` accepted a host that TLS cannot verify](0.4.1/check2-3-restore-accepts-host-with-underscore.md)

@@ -15,7 +15,7 @@
 | Mark the streams that hold old requests | Exact, but changes the log's format |
 | **Lag by as long as the entries waited** | Chosen. It needs no threshold between a normal cut and a late one |
 
-A lagging join can still hide such an example: see [check1-3](check1-3-backfill-expires-before-it-is-joined.md).
+A lagging join could still hide such an example: see [check1-3](check1-3-backfill-expires-before-it-is-joined.md).
 
 ## Costs
 

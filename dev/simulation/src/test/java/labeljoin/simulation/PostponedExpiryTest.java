@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is silent for longer than the retention, which lasts 80 s of wall time. */
 class PostponedExpiryTest {
@@ -110,12 +109,11 @@ class PostponedExpiryTest {
     assertBackfillIsReadableAfterAPause(Role.COORDINATOR, remainingMillis, outageMillis);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "check1-3: expiry waits for a backfill's cut, but not for the join to apply it",
-      withExceptions = AssertionError.class)
-  void aBackfilledPaymentThatPassesTheRetentionBeforeItIsJoinedReachesTheChangeFeed() {
-    assertBackfillIsReadableAfterAPause(Role.JOINER, 3000, 8000);
+  @ParameterizedTest
+  @CsvSource({"100, 2000", "3000, 8000", "3000, 40000", "30000, 60000"})
+  void aBackfilledPaymentThatPassesTheRetentionBeforeItIsJoinedReachesTheChangeFeed(
+      long remainingMillis, long outageMillis) {
+    assertBackfillIsReadableAfterAPause(Role.JOINER, remainingMillis, outageMillis);
   }
 
   private void assertBackfillIsReadableAfterAPause(

@@ -135,7 +135,8 @@ public final class CutLoop {
         StateKeys.JOIN_PROGRESS,
         progress -> {
           if (!isJoinFarBehind()) {
-            expiryPlanner.recordJoinedCut(progress.joinedCut(), clock.getMonotonicMillis());
+            expiryPlanner.recordJoinedCut(
+                progress.joinedCut(), term.getEventTime(), clock.getMonotonicMillis());
           }
         });
     sources.setChangeListener(this::wakeUp);

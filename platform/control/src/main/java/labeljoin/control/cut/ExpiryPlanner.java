@@ -13,9 +13,9 @@ import labeljoin.core.cut.Expiry;
  * its last example has been readable for a grace period. That period passes only while the join
  * advances, so no outage lets an example expire before a consumer could read it.
  *
- * <p>A backfilled payment may pass the retention before a cut holds it. So expiry follows the time
- * up to which the cuts hold every acknowledged record, and a cut with new entries stops it for as
- * long as those may have waited, up to the grace period.
+ * <p>A backfilled payment may pass the retention before its cut is joined. So expiry follows the
+ * time up to which the cuts hold every acknowledged record. A cut with new entries stops it until
+ * it is joined, and then for as long as those may have waited, up to the grace period.
  */
 final class ExpiryPlanner {
   /** Half of the time within which an expired prediction must leave the example calls. */
@@ -28,10 +28,14 @@ final class ExpiryPlanner {
 
   private record JoinedCut(long releaseMillis, long completeTime) {}
 
+  /** Entries up to {@code cut}, which were acknowledged from {@code startTime} on. */
+  private record UnjoinedEntries(long cut, long expirableTime, long startTime) {}
+
   /** Until a cut is later than {@code endTime}, nothing from {@code expirableTime} on expires. */
   private record Hold(long expirableTime, long endTime) {}
 
   private final Supplier<PipelineConfig> configSupplier;
+  private final ArrayDeque<UnjoinedEntries> unjoinedEntries = new ArrayDeque<>();
   private final ArrayDeque<Hold> holds = new ArrayDeque<>();
   private final ArrayDeque<UnjoinedCut> unjoinedCuts = new ArrayDeque<>();
   private final ArrayDeque<JoinedCut> joinedCuts = new ArrayDeque<>();
@@ -66,9 +70,15 @@ final class ExpiryPlanner {
               previous.number(), Expiry.computeCompleteTime(config, previous.frontiers())));
     }
     if (hasEntries) {
-      long waitMillis = time - (lastCoveredTime == Times.NONE ? previous.time() : lastCoveredTime);
-      long maxHoldMillis = (long) (computeGraceMillis(config) * config.clockSpeed());
-      holds.add(new Hold(minUncoveredTime, time + Math.clamp(waitMillis, 0, maxHoldMillis)));
+      UnjoinedEntries first =
+          unjoinedEntries.size() < MAX_UNJOINED_COUNT
+              ? new UnjoinedEntries(
+                  0,
+                  minUncoveredTime,
+                  lastCoveredTime == Times.NONE ? previous.time() : lastCoveredTime)
+              : unjoinedEntries.removeLast();
+      unjoinedEntries.add(
+          new UnjoinedEntries(previous.number() + 1, first.expirableTime, first.startTime));
     }
     while (!holds.isEmpty() && holds.getFirst().endTime < time) {
       holds.removeFirst();
@@ -81,10 +91,13 @@ final class ExpiryPlanner {
     lastRetentionMillis = config.retentionMillis();
     lastCoveredTime = coveredTime;
     minUncoveredTime = config.getExpirableTime(coveredTime);
-    long expirableTime =
-        holds.isEmpty()
-            ? minUncoveredTime
-            : Math.min(minUncoveredTime, holds.getFirst().expirableTime);
+    long expirableTime = minUncoveredTime;
+    if (!holds.isEmpty()) {
+      expirableTime = Math.min(expirableTime, holds.getFirst().expirableTime);
+    }
+    if (!unjoinedEntries.isEmpty()) {
+      expirableTime = Math.min(expirableTime, unjoinedEntries.getFirst().expirableTime);
+    }
     return Objects.requireNonNullElse(previous.expiry(), Expiry.NONE)
         .advance(Math.max(expirableTime, hiddenTime), completeTime);
   }
@@ -95,11 +108,19 @@ final class ExpiryPlanner {
   }
 
   /** Call it only while the join is current, since reads may fail otherwise. */
-  void recordJoinedCut(long cut, long monotonicMillis) {
+  void recordJoinedCut(long cut, long eventTime, long monotonicMillis) {
     if (cut <= lastJoinedCut) {
       return;
     }
     long graceMillis = computeGraceMillis(configSupplier.get());
+    long maxHoldMillis = (long) (graceMillis * configSupplier.get().clockSpeed());
+    while (!unjoinedEntries.isEmpty() && unjoinedEntries.getFirst().cut <= cut) {
+      UnjoinedEntries entries = unjoinedEntries.removeFirst();
+      holds.add(
+          new Hold(
+              entries.expirableTime,
+              eventTime + Math.clamp(eventTime - entries.startTime, 0, maxHoldMillis)));
+    }
     // An outage between two advances takes at most half of the grace period.
     readableMillis += Math.clamp(monotonicMillis - lastAdvanceMillis, 0, (graceMillis + 1) / 2);
     lastAdvanceMillis = monotonicMillis;

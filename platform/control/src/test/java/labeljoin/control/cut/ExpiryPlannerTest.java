@@ -9,6 +9,8 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.record.ConfigChange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryPlannerTest {
   private static final long DAY = 86_400_000;
@@ -121,6 +123,7 @@ class ExpiryPlannerTest {
       cut =
           createCut(cut.number() + 1)
               .withExpiry(planner.planExpiry(cut, time, coveredTime, hasEntries));
+      planner.recordJoinedCut(cut.number(), time, time);
       if (hasEntries) {
         liveTime = acknowledgeTime - RETENTION;
         liveUntil = time + Math.min(15_000, waitMillis);
@@ -134,13 +137,32 @@ class ExpiryPlannerTest {
     assertThat(cut.expiry().time()).isEqualTo(time - RETENTION);
   }
 
+  /** The longest outage has more cuts with entries than the planner lists. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 60, 3000})
+  void nothingExpiresUntilACutWithEntriesHasBeenJoinedForAsLongAsItWaited(int outageSeconds) {
+    frontier = time - DAY;
+    runSeconds(20, true);
+    long liveTime = time - RETENTION;
+    for (int count = 0; count < outageSeconds; count++) {
+      time += 1000;
+      cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, time, true));
+    }
+    planner.recordJoinedCut(cut.number(), time, time);
+
+    runSeconds(Math.min(outageSeconds, 15), true);
+    assertThat(cut.expiry().time()).isEqualTo(liveTime);
+    runSeconds(1, true);
+    assertThat(cut.expiry().time()).isEqualTo(time - RETENTION);
+  }
+
   /** Makes one cut a second. */
   private void runSeconds(int count, boolean joinsCuts) {
     for (int index = 0; index < count; index++) {
       time += 1000;
       cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, time, false));
       if (joinsCuts) {
-        planner.recordJoinedCut(cut.number(), time);
+        planner.recordJoinedCut(cut.number(), time, time);
       }
     }
   }

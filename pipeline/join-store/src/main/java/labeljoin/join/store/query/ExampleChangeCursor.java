@@ -89,8 +89,11 @@ public final class ExampleChangeCursor implements Cursor<ExampleColumns> {
   /** Returns whether rows of the current cut remain. */
   private boolean scanCut(List<ExampleColumns> output) {
     long cut = state.cuts.getNextCut(finishedCut);
-    // A recent cut may hold a backfilled payment that passed the retention while it waited.
-    boolean isRecent = state.cuts.getDeletionTime(cut) >= minClockTime;
+    // A recent cut may hold a backfilled payment that passed the retention while it waited. So may
+    // one that was joined late, for which the controller still keeps the expiry back.
+    boolean isRecent =
+        state.cuts.getDeletionTime(cut) >= minClockTime
+            || state.getExpiryTime() < state.expiry.getExpirableTime(cut);
     long minTime = Math.max(isRecent ? Times.NONE : hiddenTime, expiry.getMinTime());
     if (scanner == null || range == null) {
       range = new CutRange(state, finishedCut, cut);
