@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
@@ -30,6 +31,7 @@ public final class FileDisk implements Disk {
    */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
+  private final BulkIoScheduler scheduler = new BulkIoScheduler();
   private final SpaceReclaimer reclaimer;
   private final Path root;
   private final Consumer<Throwable> onSyncFailure;
@@ -43,7 +45,7 @@ public final class FileDisk implements Disk {
   }
 
   FileDisk(Path root, Consumer<Throwable> onSyncFailure, Executor expiryExecutor) {
-    this.reclaimer = new SpaceReclaimer(expiryExecutor, root.toFile()::getUsableSpace);
+    this.reclaimer = new SpaceReclaimer(expiryExecutor, root.toFile()::getUsableSpace, scheduler);
     this.root = root;
     this.onSyncFailure = onSyncFailure;
   }
@@ -223,6 +225,7 @@ public final class FileDisk implements Disk {
     private final FileChannel channel;
     private final Runnable unpin;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private final AtomicLong unsyncedBytes = new AtomicLong();
     private volatile @Nullable RandomReader randomReader;
 
     OpenFile(String path, FileChannel channel, Runnable unpin) {
@@ -260,6 +263,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(long position, ByteBuffer source) {
+      unsyncedBytes.addAndGet(source.remaining());
       transfer(position, source, true);
     }
 
@@ -288,13 +292,28 @@ public final class FileDisk implements Disk {
 
     @Override
     public void truncate(long size) {
-      runUnchecked(() -> channel.truncate(size));
+      try {
+        runScheduled(getSize() - size, () -> channel.truncate(size));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** Runs a call that makes the device write or free {@code byteCount} bytes. */
+    private <T> T runScheduled(long byteCount, DiskWatchdog.Call<T> call) throws IOException {
+      if (!ThreadPriorities.isBackground()) {
+        return scheduler.runCommit(call);
+      }
+      return byteCount < BulkIoScheduler.MIN_BULK_BYTES
+          ? DiskWatchdog.runCall(call)
+          : scheduler.runBulkCall(call);
     }
 
     @Override
     public void sync() {
       try {
-        DiskWatchdog.runCall(
+        runScheduled(
+            unsyncedBytes.getAndSet(0),
             () -> {
               channel.force(false);
               return true;

@@ -52,6 +52,7 @@ final class SpaceReclaimer {
   private final String ownPrefix = RECYCLED_PREFIX + UUID.randomUUID() + "-";
   private final Executor expiryExecutor;
   private final LongSupplier usableBytes;
+  private final BulkIoScheduler scheduler;
   private final Map<Object, Integer> openCountsByFileKey = new ConcurrentHashMap<>();
   private final AtomicLong createdCount = new AtomicLong();
 
@@ -62,7 +63,8 @@ final class SpaceReclaimer {
   private final Set<RecycledFile> recycledFiles = ConcurrentHashMap.newKeySet();
 
   /** {@code expiryExecutor} runs each task at the end of a recycled file's lifetime. */
-  SpaceReclaimer(Executor expiryExecutor, LongSupplier usableBytes) {
+  SpaceReclaimer(Executor expiryExecutor, LongSupplier usableBytes, BulkIoScheduler scheduler) {
+    this.scheduler = scheduler;
     this.expiryExecutor = expiryExecutor;
     this.usableBytes = usableBytes;
   }
@@ -127,7 +129,7 @@ final class SpaceReclaimer {
     syncDirectory.run();
     try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
       while (channel.size() > size) {
-        channel.truncate(Math.max(size, channel.size() - STEP_BYTES));
+        scheduler.runBulkCall(() -> channel.truncate(Math.max(size, channel.size() - STEP_BYTES)));
       }
     }
     return true;
@@ -180,7 +182,8 @@ final class SpaceReclaimer {
     try (FileChannel channel = FileChannel.open(recycled.path, StandardOpenOption.WRITE)) {
       for (long end = recycled.size; end > 0; end -= STEP_BYTES) {
         long stepBytes = Math.min(end, STEP_BYTES);
-        channel.truncate(end - stepBytes);
+        long size = end - stepBytes;
+        scheduler.runBulkCall(() -> channel.truncate(size));
         long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, backlogBytes.get() / BACKLOG_SECONDS);
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(stepBytes) / bytesPerSecond);
       }

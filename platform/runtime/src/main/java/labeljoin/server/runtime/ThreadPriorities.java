@@ -16,7 +16,13 @@ public final class ThreadPriorities {
    */
   private static final int BACKGROUND_NICENESS = 5;
 
+  private static final ThreadLocal<Boolean> IS_BACKGROUND = ThreadLocal.withInitial(() -> false);
+
   private ThreadPriorities() {}
+
+  static boolean isBackground() {
+    return IS_BACKGROUND.get();
+  }
 
   /** Marks the calling thread as one that runs briefly, and that others wait for. */
   public static void markInteractive() {
@@ -25,6 +31,7 @@ public final class ThreadPriorities {
 
   /** Marks the calling thread as one that yields to scoring. */
   public static void markBackground() {
+    IS_BACKGROUND.set(true);
     Posix.setThreadTimeSlice(0);
     Posix.setThreadNiceness(Posix.CURRENT_THREAD, BACKGROUND_NICENESS);
   }

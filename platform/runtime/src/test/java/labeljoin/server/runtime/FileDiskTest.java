@@ -124,7 +124,7 @@ class FileDiskTest {
 
   @Test
   void unlinksAtOnceOnANearlyFullDisk() throws IOException {
-    new SpaceReclaimer(expiryTasks::add, () -> FILE_BYTES)
+    new SpaceReclaimer(expiryTasks::add, () -> FILE_BYTES, new BulkIoScheduler())
         .deleteFile(root.resolve("file"), () -> {});
 
     assertThat(root).isEmptyDirectory();
