@@ -31,6 +31,13 @@ abstract class BatchSender implements Aggregates {
   /** Between those limits, the interval keeps the calls of a large cluster at this distance. */
   private static final long INTERVAL_MICROS_PER_CALL = 500;
 
+  /**
+   * Every scorer calls every copy, so the calls of a round grow with the square of the cluster. From
+   * this many slots on, a round takes two ticks. journal/decisions/aggregates-rounds.md has the
+   * trade-off.
+   */
+  private static final int MIN_SLOW_ROUND_SLOT_COUNT = 3;
+
   /** How long a tick's round waits for a further thread. */
   private static final long BARRIER_TIMEOUT_MICROS = 600;
 
@@ -75,6 +82,11 @@ abstract class BatchSender implements Aggregates {
   }
 
   @Override
+  public final int getTicksPerRound() {
+    return getRouting().placement().serving().slots().size() < MIN_SLOW_ROUND_SLOT_COUNT ? 1 : 2;
+  }
+
+  @Override
   public final Batch createBatch() {
     return new RequestBatch(this);
   }
@@ -97,7 +109,7 @@ abstract class BatchSender implements Aggregates {
 
       @Override
       public void run() {
-        long intervalMicros = tickMicros.getAsLong();
+        long intervalMicros = tickMicros.getAsLong() * getTicksPerRound();
         long tick =
             intervalMicros == 0
                 ? lastTick

@@ -19,4 +19,9 @@ public record NodeServices(
     JoinReader join,
     ServedModels models,
     @Nullable Aggregates aggregates,
-    Archive archive) {}
+    Archive archive) {
+  /** Returns the interval at which the scorer reads its requests, or 0 if it reads each at once. */
+  public long getPollMicros() {
+    return log.getTickMicros() * (aggregates == null ? 1 : aggregates.getTicksPerRound());
+  }
+}

@@ -168,7 +168,7 @@ public final class NodeProcess implements AutoCloseable {
             scorer == null
                 ? NettyThreads.createGroup("client", 1)
                 : NettyThreads.createCoalescingGroup(
-                    "client", chooseClientThreadCount(processorCount), scorer.log()::getTickMicros),
+                    "client", chooseClientThreadCount(processorCount), scorer::getPollMicros),
             registry,
             tls,
             tls == null
