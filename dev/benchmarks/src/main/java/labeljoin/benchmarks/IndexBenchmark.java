@@ -1,9 +1,13 @@
 package labeljoin.benchmarks;
 
+import com.sun.management.GarbageCollectionNotificationInfo;
+import com.sun.management.GcInfo;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -17,7 +21,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
 import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.aggregates.store.HashStore;
@@ -34,18 +41,21 @@ import org.HdrHistogram.Histogram;
  * Measures one copy of the aggregates on real files, with the keys of the network workload. It
  * loads 4 payments a card over 30 days. It then takes payments whose event times advance at 80,000
  * a second, as fast as it can. As each of three copies does, it answers a third of them, only
- * stores the others, and stores the join's row of each 2 s of event time later. 2% of the requests
- * are repeated at once, and 0.5% up to 30 s later.
+ * stores the others, and stores the join's row of each 500 ms of event time later. 2% of the
+ * requests are repeated at once, and 0.5% up to 30 s later.
  *
  * <p>Arguments: {@code DIRECTORY CARD_COUNT PAYMENT_COUNT MEMORY_MEBIBYTES}, or those of {@link
- * HotKeyBenchmark}.
+ * HotKeyBenchmark}. With {@code -DshardCount=N} it is one of N shards, which has every Nth merchant
+ * and an Nth of the rate. The history is loaded only if {@code DIRECTORY} has no store.
  */
 public final class IndexBenchmark {
   private static final long DAY = 86_400_000;
   private static final long START_TIME = 1_767_225_600_000L;
   private static final int PAST_PAYMENTS_PER_CARD = 4;
-  private static final int PAYMENTS_PER_MILLISECOND = 80;
-  private static final int JOIN_DELAY_MILLIS = 2000;
+  private static final int SHARD_COUNT = Integer.getInteger("shardCount", 1);
+  private static final int PAYMENTS_PER_MILLISECOND = 80 / SHARD_COUNT;
+  private static final int STORE_TICK_MILLIS = 100;
+  private static final int JOIN_DELAY_MILLIS = 500;
   private static final int CUT_PERIOD_MILLIS = 500;
   private static final int COPY_COUNT = 3;
 
@@ -55,6 +65,8 @@ public final class IndexBenchmark {
   private static final int REPORT_COUNT = 4;
   private static final int CLASS_COUNT = KeyClass.values().length;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private static final AtomicLong PROMOTED_BYTES = new AtomicLong();
 
   private record Repeat(int keyClass, byte[] request) {}
 
@@ -73,7 +85,7 @@ public final class IndexBenchmark {
 
   private IndexBenchmark(Path directory, long cardCount, long memoryBytes) {
     pastPaymentCount = PAST_PAYMENTS_PER_CARD * cardCount;
-    traffic = new IndexTraffic(cardCount, pastPaymentCount);
+    traffic = new IndexTraffic(cardCount, pastPaymentCount, SHARD_COUNT);
     store =
         new HashStore(
             new FileDisk(directory, _ -> {}), "index", Executors.newSingleThreadExecutor());
@@ -98,17 +110,43 @@ public final class IndexBenchmark {
     }
     IndexBenchmark benchmark =
         new IndexBenchmark(
-            Files.createDirectory(Path.of(arguments[0])),
+            Files.createDirectories(Path.of(arguments[0])),
             Long.parseLong(arguments[1]),
             Long.parseLong(arguments[3]) << 20);
-    benchmark.loadHistory();
-    for (int report = 0; report < REPORT_COUNT; report++) {
+    if (benchmark.store.getEntryCount() == 0) {
+      benchmark.loadHistory();
+    }
+    countPromotedBytes();
+    for (int report = 0; report < REPORT_COUNT && Long.parseLong(arguments[2]) > 0; report++) {
       benchmark.answerPayments(Long.parseLong(arguments[2]) / REPORT_COUNT);
     }
     System.exit(0);
   }
 
+  private static void countPromotedBytes() {
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      ((NotificationEmitter) collector)
+          .addNotificationListener(
+              (notification, _) -> {
+                GcInfo info =
+                    GarbageCollectionNotificationInfo.from(
+                            (CompositeData) notification.getUserData())
+                        .getGcInfo();
+                MemoryUsage before = info.getMemoryUsageBeforeGc().get("G1 Old Gen");
+                MemoryUsage after = info.getMemoryUsageAfterGc().get("G1 Old Gen");
+                if (before != null && after != null) {
+                  PROMOTED_BYTES.addAndGet(Math.max(0, after.getUsed() - before.getUsed()));
+                }
+              },
+              null,
+              null);
+    }
+  }
+
   private void storeBatch(byte[] rows) {
+    while (!store.tryAdmitBulkWrites()) {
+      LockSupport.parkNanos(2_000_000);
+    }
     index.storeChanges(rows, 0, rows.length);
     index.visitReportedKey();
   }
@@ -123,7 +161,7 @@ public final class IndexBenchmark {
     return answers.join();
   }
 
-  private void loadHistory() {
+  private void loadHistory() throws IOException {
     long startOtherNanos = readOtherThreadsNanos();
     long storeNanos = 0;
     for (long count = 1; count <= pastPaymentCount; count++) {
@@ -137,16 +175,30 @@ public final class IndexBenchmark {
         storeNanos += System.nanoTime() - startNanos;
       }
     }
+    flushStore();
     System.out.printf(
         Locale.ROOT,
-        "history: %.2f us a payment, and %.2f in other threads; %.1f B on disk a row%n",
+        "history: %.2f us a payment, and %.2f in other threads; B a row: disk %.1f, written %d%n",
         storeNanos / 1e3 / pastPaymentCount,
         (readOtherThreadsNanos() - startOtherNanos) / 1e3 / pastPaymentCount,
-        (double) store.getDiskBytes() / pastPaymentCount / traffic.allSeries.size());
+        (double) store.getDiskBytes() / pastPaymentCount / traffic.allSeries.size(),
+        readWrittenBytes() / pastPaymentCount / traffic.allSeries.size());
+  }
+
+  /** The second flush starts once the first has ended. */
+  private void flushStore() {
+    for (int count = 0; count < 2; count++) {
+      while (!store.startFlush(false)) {
+        store.runTick();
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
   }
 
   private void answerPayments(long paymentCount) throws IOException {
     long startOtherNanos = readOtherThreadsNanos();
+    long startWrittenBytes = readWrittenBytes();
+    PROMOTED_BYTES.set(0);
     long[] answerNanos = new long[CLASS_COUNT];
     long[] keyCounts = new long[CLASS_COUNT];
     long standbyNanos = 0;
@@ -159,7 +211,7 @@ public final class IndexBenchmark {
       boolean isRead = count / PAYMENTS_PER_MILLISECOND % COPY_COUNT == 0;
       drawTick(isRead ? keyCounts : new long[CLASS_COUNT]);
       allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
-      long tickNanos = 0;
+      long tickStartNanos = THREADS.getCurrentThreadCpuTime();
       for (int keyClass = 0; keyClass < CLASS_COUNT; keyClass++) {
         byte[] batch = drainBytes(requests[keyClass]);
         long startNanos = System.nanoTime();
@@ -174,15 +226,16 @@ public final class IndexBenchmark {
           index.storeRequests(batch);
           standbyNanos += System.nanoTime() - startNanos;
         }
-        tickNanos += System.nanoTime() - startNanos;
       }
       long startNanos = System.nanoTime();
       if (joinBatches.size() > JOIN_DELAY_MILLIS) {
         storeBatch(joinBatches.removeFirst());
       }
-      long storeNanos = System.nanoTime() - startNanos;
-      joinNanos += storeNanos;
-      tickMicros.recordValue((tickNanos + storeNanos) / 1000);
+      if (time % STORE_TICK_MILLIS == 0) {
+        store.runTick();
+      }
+      joinNanos += System.nanoTime() - startNanos;
+      tickMicros.recordValue((THREADS.getCurrentThreadCpuTime() - tickStartNanos) / 1000);
       allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
     }
     long otherNanos = readOtherThreadsNanos() - startOtherNanos;
@@ -207,16 +260,18 @@ public final class IndexBenchmark {
     }
     System.out.printf(
         Locale.ROOT,
-        "%n  B a payment: answers %d, allocated %d; us a tick: p50 %d, p99.9 %d, max %d;"
-            + " MB: memory %d, disk %d, written %d%n",
+        "%n  B a payment: answers %d, allocated %d, promoted %d, written %d; us of CPU a tick:"
+            + " p50 %d, p99 %d, p99.9 %d, max %d; MB: memory %d, disk %d%n",
         COPY_COUNT * answerBytes / paymentCount,
         allocatedBytes / paymentCount,
+        PROMOTED_BYTES.get() / paymentCount,
+        (readWrittenBytes() - startWrittenBytes) / paymentCount,
         tickMicros.getValueAtPercentile(50),
+        tickMicros.getValueAtPercentile(99),
         tickMicros.getValueAtPercentile(99.9),
         tickMicros.getMaxValue(),
         index.getMemoryBytes() / 1_000_000,
-        store.getDiskBytes() / 1_000_000,
-        readWrittenBytes() / 1_000_000);
+        store.getDiskBytes() / 1_000_000);
   }
 
   /** Three scorers' batches interleave, so event times arrive up to 4 ms out of order. */

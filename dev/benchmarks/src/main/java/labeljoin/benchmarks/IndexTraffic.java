@@ -26,6 +26,7 @@ final class IndexTraffic {
   private static final double ZIPF_SHARE = 0.052;
 
   private final SplittableRandom random = new SplittableRandom();
+  private final int shardCount;
   private final Schema schema = createSchema();
   private final PredictionRecord record = new PredictionRecord(schema);
   private final RequestEncoder encoder = new RequestEncoder();
@@ -33,13 +34,19 @@ final class IndexTraffic {
   private final double maxLargeRank;
 
   final List<Series> allSeries =
-      Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(random.nextLong()));
+      Series.listSeries(Declaration.listDeclarations(schema), new IdHasher(1));
 
   private int merchantRank;
 
   IndexTraffic(long cardCount, long pastPaymentCount) {
+    this(cardCount, pastPaymentCount, 1);
+  }
+
+  /** The counts are those of one of {@code shardCount} shards. */
+  IndexTraffic(long cardCount, long pastPaymentCount, int shardCount) {
+    this.shardCount = shardCount;
     this.cardCount = cardCount;
-    maxLargeRank = ZIPF_SHARE * pastPaymentCount / 256;
+    maxLargeRank = ZIPF_SHARE * shardCount * pastPaymentCount / 256;
   }
 
   private static Schema createSchema() {
@@ -70,7 +77,11 @@ final class IndexTraffic {
   }
 
   void drawPayment(long eventTime) {
-    drawPayment(eventTime, ReferenceRecord.drawMerchantIndex(random.nextLong()));
+    int rank;
+    do {
+      rank = ReferenceRecord.drawMerchantIndex(random.nextLong());
+    } while (rank % shardCount != 0);
+    drawPayment(eventTime, rank);
   }
 
   void drawPayment(long eventTime, int merchantRank) {

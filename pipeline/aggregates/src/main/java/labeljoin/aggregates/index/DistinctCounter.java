@@ -79,11 +79,32 @@ final class DistinctCounter {
 
   void addCounter(DistinctCounter other) {
     if (other.slotCount == 0) {
-      convertToSketch();
-      getSketch().add(other.getSketch());
-      estimator = null;
+      addRegisters(other.getSketch().getState(), 0);
     }
     addSlots(other.slots, other.slotCount);
+  }
+
+  /** Adds a counter that {@link #encode} has written. */
+  void addEncoded(ByteReader reader) {
+    int count = reader.readInt();
+    if (count < 0) {
+      addRegisters(reader.getArray(), reader.skip(1 << PRECISION));
+    }
+    for (; count > 0; count--) {
+      long content = reader.readLong();
+      addHash(content >>> MULTIPLICITY_BITS, content & MULTIPLICITY_MASK);
+    }
+  }
+
+  static void skipEncoded(ByteReader reader) {
+    int count = reader.readInt();
+    reader.skip(count < 0 ? 1 << PRECISION : Long.BYTES * count);
+  }
+
+  private void addRegisters(byte[] source, int offset) {
+    convertToSketch();
+    SketchRegisters.mergeRegisters(source, offset, getSketch().getState());
+    estimator = null;
   }
 
   /** Returns the count without one occurrence of {@code ownHash}, which may be missing. */
@@ -112,6 +133,11 @@ final class DistinctCounter {
     }
     addHash(ownHash);
     return countOthers(ownHash);
+  }
+
+  /** See {@link SeriesTree#prefetchAnswer}. */
+  int touchContent() {
+    return slots.length + (estimator == null ? 0 : estimator.touchContent());
   }
 
   int getByteCount() {
@@ -166,17 +192,7 @@ final class DistinctCounter {
 
   static DistinctCounter decode(ByteReader reader) {
     DistinctCounter counter = new DistinctCounter();
-    int count = reader.readInt();
-    if (count < 0) {
-      counter.sketch = UltraLogLog.wrap(reader.readBytes(1 << PRECISION));
-      counter.slotCount = 0;
-      return counter;
-    }
-    counter.clear(count);
-    for (; count > 0; count--) {
-      long content = reader.readLong();
-      counter.addHash(content >>> MULTIPLICITY_BITS, content & MULTIPLICITY_MASK);
-    }
+    counter.addEncoded(reader);
     return counter;
   }
 }

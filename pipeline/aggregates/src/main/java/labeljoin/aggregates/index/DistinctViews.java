@@ -10,6 +10,7 @@ final class DistinctViews {
   /** Callers whose event times differ by more than the slack need a view each. */
   private static final int MAX_VIEW_COUNT_PER_OUTPUT = 4;
 
+  private static final int MIN_REUSED_IDLE_COUNT = 8;
   private static final int MAX_IDLE_COUNT = 1024;
 
   private final Series series;
@@ -18,47 +19,43 @@ final class DistinctViews {
   /** By output, the first of a list. */
   private final @Nullable DistinctView[] firstViews;
 
+  /** By output, once a count has been large. */
+  private final @Nullable CountSnapshots[] snapshots;
+
+  /** No view or snapshot has ended later, so most new rows need visit none. */
+  private long maxToTime = Long.MIN_VALUE;
+
   DistinctViews(Series series, long slackMillis) {
     this.series = series;
     this.slackMillis = slackMillis;
     firstViews = new DistinctView[series.getOutputs().size()];
+    snapshots = new CountSnapshots[firstViews.length];
   }
 
-  /** Adds the values of a column in {@code (fromTime, toTime]} of a subtree to {@code counter}. */
-  static void addValues(
-      SeriesTree tree, Page page, int column, long fromTime, long toTime, DistinctCounter counter) {
-    tree.visitRange(
-        page,
-        fromTime,
-        toTime,
-        new RowTable.Visitor() {
-          @Override
-          public boolean takeChild(Page parent, int index) {
-            DistinctCounter[] counters = tree.getChild(parent, index).counters;
-            if (counters.length > 0) {
-              counter.addCounter(counters[column - tree.series.getNumberCount()]);
-            }
-            return counters.length > 0;
-          }
-
-          @Override
-          public void visitRows(Rows rows, int fromRow, int toRow) {
-            for (int row = fromRow; row < toRow; row++) {
-              if (!rows.isRemoved(row)) {
-                counter.addHash(rows.getValue(row, column));
-              }
-            }
-          }
-        });
+  /** See {@link SeriesTree#prefetchAnswer}. */
+  long touchViews() {
+    long sum = 0;
+    for (DistinctView view : firstViews) {
+      sum += view == null ? 0 : view.counter.touchContent();
+    }
+    return sum;
   }
 
   /** Follows a value that a row at {@code time} has got. */
   void addValue(int column, long time, long hash) {
+    if (time > maxToTime) {
+      return;
+    }
     for (DistinctView first : firstViews) {
       for (DistinctView view = first; view != null; view = view.next) {
         if (view.output.column() == column) {
           view.addValue(time, hash);
         }
+      }
+    }
+    for (CountSnapshots counts : snapshots) {
+      if (counts != null && counts.output.column() == column) {
+        counts.countMissedRow(time);
       }
     }
   }
@@ -70,19 +67,19 @@ final class DistinctViews {
     long fromTime = getFromTime(tree, output, time);
     DistinctView view = findView(outputIndex, fromTime, time);
     if (view == null) {
-      for (DistinctView other = firstViews[outputIndex]; other != null; other = other.next) {
-        long count = other.findRecordedCount(time, slackMillis);
-        if (count >= 0) {
-          return count;
-        }
+      CountSnapshots counts = snapshots[outputIndex];
+      long count = counts == null ? -1 : counts.findCount(fromTime, time);
+      if (count >= 0) {
+        return count;
       }
       view = resetView(outputIndex, output, fromTime, time);
     }
     view.idleCount = 0;
+    maxToTime = Math.max(maxToTime, time);
     if (time > view.toTime && tree.getMaxTime() > view.toTime) {
       // If a read fails, the view suits no request.
       view.fromTime = Long.MIN_VALUE;
-      addValues(tree, tree.getRoot(), output.column(), view.toTime, time, view.counter);
+      tree.addValues(output.column() - series.getNumberCount(), view.toTime, time, view.counter);
       view.fromTime = fromTime;
     }
     view.toTime = Math.max(view.toTime, time);
@@ -98,7 +95,12 @@ final class DistinctViews {
         isStored
             ? view.counter.countOthers(ownHash)
             : view.counter.countOthersBeforeAdding(query.ownRow.getValue(0, output.column()));
-    view.recordCount(count, slackMillis);
+    if (count >= CountSnapshots.MIN_COUNT && slackMillis > 0) {
+      CountSnapshots counts = snapshots[outputIndex];
+      counts = counts == null ? new CountSnapshots(output, slackMillis) : counts;
+      snapshots[outputIndex] = counts;
+      tree.hasGrown |= counts.recordCount(view, count);
+    }
     tree.hasGrown |= view.checkGrowth();
     return count;
   }
@@ -108,9 +110,13 @@ final class DistinctViews {
    * every copy, and differs by key, so that the keys do not all rebuild their views at once.
    */
   private static long getFromTime(SeriesTree tree, Series.Output output, long time) {
-    long stepMillis = Math.max(1, output.windowMillis() / Series.WINDOW_SLACK_DIVISOR);
+    long stepMillis = getStepMillis(output);
     long fromTime = time - output.windowMillis();
     return fromTime - Math.floorMod(fromTime + tree.key.low() % stepMillis, stepMillis);
+  }
+
+  static long getStepMillis(Series.Output output) {
+    return Math.max(1, output.windowMillis() / Series.WINDOW_SLACK_DIVISOR);
   }
 
   /** Returns the latest view that suits the request. */
@@ -147,7 +153,8 @@ final class DistinctViews {
         latest = view;
       }
     }
-    DistinctView view = viewCount == MAX_VIEW_COUNT_PER_OUTPUT ? idlest : null;
+    boolean isUnused = idlest != null && idlest.idleCount > MIN_REUSED_IDLE_COUNT;
+    DistinctView view = isUnused || viewCount == MAX_VIEW_COUNT_PER_OUTPUT ? idlest : null;
     if (latest != null && latest.toTime <= time - slackMillis) {
       view = latest;
     }
@@ -164,6 +171,13 @@ final class DistinctViews {
 
   void dropExpiredViews(ExpiryBounds bounds) {
     dropViews(view -> bounds.isExpired(series, view.fromTime + 1, view.fromTime + 1));
+    for (int index = 0; index < snapshots.length; index++) {
+      CountSnapshots counts = snapshots[index];
+      if (counts != null
+          && bounds.isExpired(series, counts.getMinFromTime() + 1, counts.getMinFromTime() + 1)) {
+        snapshots[index] = null;
+      }
+    }
   }
 
   /** Keeps the views that the last requests have used. */
@@ -187,7 +201,10 @@ final class DistinctViews {
   }
 
   long computeByteCount() {
-    long byteCount = 48 + (long) Integer.BYTES * firstViews.length;
+    long byteCount = 72 + 2L * Integer.BYTES * firstViews.length;
+    for (CountSnapshots counts : snapshots) {
+      byteCount += counts == null ? 0 : counts.getByteCount();
+    }
     for (DistinctView first : firstViews) {
       for (DistinctView view = first; view != null; view = view.next) {
         byteCount += view.getByteCount();

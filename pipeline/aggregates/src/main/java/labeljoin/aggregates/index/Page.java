@@ -33,7 +33,7 @@ final class Page {
   /** A root has the highest number that a page of its tree has had. */
   long number;
 
-  Rows rows;
+  final Rows rows;
 
   /** Those that are in memory, by index. */
   @Nullable Page[] children;
@@ -115,10 +115,11 @@ final class Page {
     return totals;
   }
 
-  /** Moves the rows or children from {@code fromIndex} on to a new page. */
-  Page splitOff(int fromIndex, long newNumber) {
-    Page right = new Page(newNumber, level, rows.copyRows(fromIndex, getSize()));
-    rows = rows.copyRows(0, fromIndex);
+  /** Moves the rows or children from {@code fromIndex} on to a new page with {@code emptyRows}. */
+  Page splitOff(int fromIndex, long newNumber, Rows emptyRows) {
+    emptyRows.addRows(rows, fromIndex, getSize());
+    rows.removeRows(fromIndex, getSize());
+    Page right = new Page(newNumber, level, emptyRows);
     if (!isLeaf()) {
       right.children = Arrays.copyOfRange(children, fromIndex, children.length);
       children = Arrays.copyOf(children, fromIndex);
@@ -149,18 +150,31 @@ final class Page {
    *
    * @return whether this page is such a page, and keeps no child
    */
-  boolean trimChildren() {
+  boolean trimChildren(Series series, LeafPool pool) {
     boolean isIdle = !isDirty && !isReferenced;
     isReferenced = false;
     for (int index = 0; index < children.length; index++) {
       Page child = children[index];
-      if (child != null && child.trimChildren()) {
+      if (child != null && child.trimChildren(series, pool)) {
+        child.releaseLeaves(series, pool);
         children[index] = null;
       } else if (child != null) {
         isIdle = false;
       }
     }
     return isIdle;
+  }
+
+  /** Gives the rows of the subtree's leaves to {@code pool}. Nothing may use it afterwards. */
+  void releaseLeaves(Series series, LeafPool pool) {
+    if (isLeaf()) {
+      pool.releaseRows(series, rows);
+    }
+    for (Page child : children) {
+      if (child != null) {
+        child.releaseLeaves(series, pool);
+      }
+    }
   }
 
   /** Writes it as one of the {@link Parts}. */
@@ -177,14 +191,25 @@ final class Page {
     RowCodec.setLength(writer, lengthOffset);
   }
 
-  /** It overwrites {@code scratch}. */
-  static Page readPart(ByteReader reader, Rows scratch) {
+  /** Moves from the start of a page's part to its rows. */
+  static void skipHeader(ByteReader reader) {
+    reader.skip(1);
+    Varints.readUnsigned(reader);
+    Varints.readUnsigned(reader);
+    reader.skip(1);
+  }
+
+  /** It overwrites {@code scratch}. A leaf gets its rows from {@code pool}, if there is one. */
+  static Page readPart(ByteReader reader, Series series, Rows scratch, @Nullable LeafPool pool) {
     reader.skip(1);
     Varints.readUnsigned(reader);
     long number = Varints.readUnsigned(reader);
     int level = reader.readUnsignedByte();
-    RowCodec.readRows(reader, scratch);
-    Page page = new Page(number, level, scratch.copyRows(0, scratch.getCount()));
+    Rows rows = level == 0 && pool != null ? pool.acquireRows(series) : scratch;
+    RowCodec.readRows(reader, rows);
+    Page page =
+        new Page(
+            number, level, level == 0 && pool != null ? rows : rows.copyRows(0, rows.getCount()));
     int counterCount = Varints.readUnsignedInt(reader);
     if (counterCount > 0) {
       page.counters = new DistinctCounter[counterCount];

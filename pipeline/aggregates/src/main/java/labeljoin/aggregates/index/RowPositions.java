@@ -2,6 +2,7 @@ package labeljoin.aggregates.index;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import labeljoin.aggregates.store.PartMatcher;
 import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
@@ -66,6 +67,25 @@ final class RowPositions {
     rowId = series.isFraud() ? reader.readLong() : idHash;
     eventTime = series.isFraud() ? reader.readLong() : time;
     return series;
+  }
+
+  /** A {@link PartMatcher}: whether the positions of two payments have one series and time. */
+  static boolean confirmsPart(
+      byte[] added,
+      int addedOffset,
+      int addedLength,
+      byte[] provisional,
+      int provisionalOffset,
+      int provisionalLength) {
+    return added[addedOffset] == provisional[provisionalOffset]
+        && readTime(added, addedOffset, addedLength)
+            == readTime(provisional, provisionalOffset, provisionalLength);
+  }
+
+  private static long readTime(byte[] part, int offset, int length) {
+    ByteReader reader = new ByteReader(part, offset + 1, length - 1);
+    Varints.readUnsigned(reader);
+    return Varints.readSigned(reader) >> 1;
   }
 
   /** Writes the positions that are still needed, with one part for each run of equal ones. */

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.aggregates.store.HashStore;
+import labeljoin.aggregates.store.KeyPrefetch;
 import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.aggregate.RowCodec;
@@ -33,11 +34,10 @@ public final class SeriesIndex {
     public static final Shape DEFAULT = new Shape(256, 96, 48);
   }
 
-  private static final int PREFETCHED_KEY_COUNT = 32;
-
   /** A read writes a list in place of more parts than this. */
   private static final int MAX_PART_COUNT = 16;
 
+  private static final int LEAF_POOL_MEMORY_DIVISOR = 128;
   private static final int MIN_ROW_BYTES = 8;
   private static final int TYPICAL_ROW_BYTES = 24;
   private static final int EXPIRED_LEAVES_PER_VISIT = 32;
@@ -52,8 +52,6 @@ public final class SeriesIndex {
   private final AnswerWriter[] answerWriters;
   private final AnswerMerger merger;
   private final ByteWriter answers = new ByteWriter(1 << 10);
-  private final long[] readLows = new long[PREFETCHED_KEY_COUNT];
-  private final long[] writtenLows = new long[PREFETCHED_KEY_COUNT];
 
   /** The large keys that compactions have found to need {@link #visitReportedKey}. */
   private final Queue<SeriesKey> reportedKeys = new ConcurrentLinkedQueue<>();
@@ -101,21 +99,24 @@ public final class SeriesIndex {
     store.adoptCompactions();
     answers.clear(MAX_RETAINED_ANSWER_BYTES);
     IntArrayList coldOffsets = null;
+    int prefetchedEnd = 0;
     ByteReader reader = new ByteReader(requests);
     for (int count = 0; reader.getRemaining() > 0; count++) {
       int start = reader.getPosition();
-      if (count % PREFETCHED_KEY_COUNT == 0) {
-        prefetchKeys(requests, start, reader.getRemaining(), selected == null, true);
+      if (start >= prefetchedEnd) {
+        prefetchedEnd = prefetchKeys(requests, start, reader.getRemaining(), selected == null);
       }
       KeyRows.skip(reader);
-      if (selected != null && (!selected.get(count) || needsOnlyOneCopy(requests, start))) {
+      boolean isOmitted =
+          selected != null && (!selected.get(count) || needsOnlyOneCopy(requests, start));
+      if (isOmitted) {
         answers.writeByte(AnswerMerger.OMITTED);
       } else if (!tryWriteAnswer(requests, start, answers)) {
         coldOffsets = coldOffsets == null ? new IntArrayList() : coldOffsets;
         coldOffsets.add(start);
         coldOffsets.add(answers.getSize());
       }
-      storeChange(requests, start, reader.getPosition(), false);
+      storeChange(requests, start, reader.getPosition(), false, isOmitted);
     }
     if (coldOffsets == null) {
       onAnswers.accept(answers.toByteArray());
@@ -151,13 +152,13 @@ public final class SeriesIndex {
   private void storeBatch(byte[] batch, int offset, int length, boolean isFromJoin) {
     store.adoptCompactions();
     ByteReader reader = new ByteReader(batch, offset, length);
-    for (int count = 0; reader.getRemaining() > 0; count++) {
+    for (int prefetchedEnd = 0; reader.getRemaining() > 0; ) {
       int start = reader.getPosition();
-      if (count % PREFETCHED_KEY_COUNT == 0) {
-        prefetchKeys(batch, start, reader.getRemaining(), false, !isFromJoin);
+      if (start >= prefetchedEnd) {
+        prefetchedEnd = prefetchKeys(batch, start, reader.getRemaining(), false);
       }
       KeyRows.skip(reader);
-      storeChange(batch, start, reader.getPosition(), isFromJoin);
+      storeChange(batch, start, reader.getPosition(), isFromJoin, true);
     }
   }
 
@@ -187,32 +188,27 @@ public final class SeriesIndex {
     return writer.toByteArray();
   }
 
-  private void prefetchKeys(
-      byte[] batch, int offset, int length, boolean readsValues, boolean readsPositions) {
+  /** Prefetches the first keys of that range, and returns the offset after them. */
+  private int prefetchKeys(byte[] batch, int offset, int length, boolean isAnswered) {
     ByteReader reader = new ByteReader(batch, offset, length);
-    int readCount = 0;
-    int writtenCount = 0;
-    while (readCount + writtenCount < PREFETCHED_KEY_COUNT && reader.getRemaining() > 0) {
+    KeyPrefetch keys = storage.keyPrefetch;
+    while (!keys.isFull() && reader.getRemaining() > 0) {
       int start = reader.getPosition();
       long high = ByteReader.getLong(batch, start);
       long low = ByteReader.getLong(batch, start + Long.BYTES);
       KeyRows.skip(reader);
       int rowsOffset = start + KeyRows.KEY_BYTES + 1;
-      boolean isRead = readsValues;
-      // Of a cached tree, only the positions of the request's id are in the store.
-      if (trees.findTree(high, low) != null && reader.getPosition() - rowsOffset > MIN_ROW_BYTES) {
-        ByteReader rows = new ByteReader(batch, rowsOffset, reader.getPosition() - rowsOffset);
-        low = RowPositions.getKey(low, RowCodec.readFirstId(rows));
-        isRead = readsPositions;
-      }
-      if (isRead) {
-        readLows[readCount++] = low;
-      } else {
-        writtenLows[writtenCount++] = low;
+      int rowsLength = reader.getPosition() - rowsOffset;
+      boolean isCached = isAnswered && trees.findTree(high, low) != null;
+      keys.addKey(high, low, isAnswered && !isCached);
+      // Of a cached tree, an answer reads only the positions of the request's id from the store.
+      if (isCached && rowsLength > MIN_ROW_BYTES) {
+        long id = RowCodec.readFirstId(new ByteReader(batch, rowsOffset, rowsLength));
+        keys.addKey(0, RowPositions.getKey(low, id), true);
       }
     }
-    store.prefetchKeys(readLows, readCount, true);
-    store.prefetchKeys(writtenLows, writtenCount, false);
+    keys.prefetchKeys();
+    return reader.getPosition();
   }
 
   /** Answers the request at {@code start}, and waits for the disk if it must. */
@@ -246,6 +242,7 @@ public final class SeriesIndex {
       if (cached == null) {
         writer.writeAnswer(lists[query.series.getIndex()], output);
       } else {
+        cached.tree.prefetchAnswer();
         cached.applyPendingParts();
         writer.writeAnswer(cached.tree, output);
       }
@@ -280,7 +277,7 @@ public final class SeriesIndex {
         && Parts.countParts(value) <= MAX_PART_COUNT;
   }
 
-  private void storeChange(byte[] batch, int start, int end, boolean isFromJoin) {
+  private void storeChange(byte[] batch, int start, int end, boolean isFromJoin, boolean mayDefer) {
     int offset = start + KeyRows.KEY_BYTES;
     Series series = queries[batch[offset]].series;
     // A request is no row of a series of frauds.
@@ -291,10 +288,16 @@ public final class SeriesIndex {
         long time = RowCodec.readFirstTime(new ByteReader(batch, offset + 1, end - offset - 1));
         storage.minRequestRowTime = Math.min(storage.minRequestRowTime, time);
       }
-      int partCount = store.appendBytes(high, low, batch, offset, end - offset);
       CachedTree cached = trees.findTree(high, low);
-      if (cached != null) {
-        cached.applyPart(batch, offset, end - offset);
+      int length = end - offset;
+      int partCount =
+          isFromJoin
+              ? store.appendConfirmedBytes(high, low, batch, offset, length, storage.changeMatcher)
+              : store.appendProvisionalBytes(high, low, batch, offset, length);
+      if (cached != null && mayDefer && cached.tryDeferPart(batch, offset, length, isFromJoin)) {
+        trees.markUsed(cached);
+      } else if (cached != null) {
+        cached.applyPart(batch, offset, length);
         trees.finishOperation(cached);
       } else if (partCount % rules.shape().maxSmallKeyRowCount() == 0) {
         shortenValue(series, high, low);
@@ -318,7 +321,8 @@ public final class SeriesIndex {
   }
 
   void finishOperation() {
-    trees.enforceLimit(Math.max(maxMemoryBytes - store.getMemoryBytes(), maxMemoryBytes / 4));
+    long treeBytes = Math.max(maxMemoryBytes - store.getMemoryBytes(), maxMemoryBytes / 4);
+    trees.enforceLimit(treeBytes - maxMemoryBytes / LEAF_POOL_MEMORY_DIVISOR);
     store.endWriteGroup();
   }
 
@@ -408,11 +412,12 @@ public final class SeriesIndex {
   /** The store may take up to 3/5, and the trees get the rest. */
   public void setMaxMemoryBytes(long byteCount) {
     maxMemoryBytes = byteCount;
+    storage.leafPool.setMaxBytes(byteCount / LEAF_POOL_MEMORY_DIVISOR);
     store.setMaxMemoryBytes(byteCount / 5 * 3);
     finishOperation();
   }
 
   public long getMemoryBytes() {
-    return trees.getByteCount() + store.getMemoryBytes();
+    return trees.getByteCount() + storage.leafPool.getByteCount() + store.getMemoryBytes();
   }
 }

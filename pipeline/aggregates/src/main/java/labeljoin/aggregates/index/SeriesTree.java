@@ -16,6 +16,8 @@ import labeljoin.core.format.ByteReader;
  * the oldest end. An operation throws {@link ColdReadException} only before it changes a page.
  */
 final class SeriesTree extends RowTable {
+  private static final int PREFETCHED_PAGE_COUNT = 16;
+
   final SeriesKey key;
   final TotalsViews totalsViews;
   final DistinctViews distinctViews;
@@ -30,6 +32,9 @@ final class SeriesTree extends RowTable {
   private final LongArrayList deletedNumbers = new LongArrayList(0);
   private Page root;
   private int dirtyPageCount;
+
+  /** Whether a scan has met a cold page. Scans then cache their pages, so that a retry advances. */
+  private boolean hasColdPages;
 
   /** The bytes of the pages in memory. Deleted pages count until {@link #trimPages}. */
   private long pageByteCount;
@@ -58,7 +63,8 @@ final class SeriesTree extends RowTable {
 
   /** Releases the written pages that were not used since the last call. */
   void trimPages() {
-    root.trimChildren();
+    root.trimChildren(series, storage.leafPool);
+    hasColdPages = false;
     pageByteCount = root.computeByteCount();
     hasGrown = true;
   }
@@ -66,13 +72,27 @@ final class SeriesTree extends RowTable {
   Page getChild(Page parent, int index) {
     Page child = parent.children[index];
     if (child == null) {
-      child = storage.readChild(key, parent.getChildNumber(index));
+      child = storage.readChild(key, series, parent.getChildNumber(index));
       parent.children[index] = child;
       pageByteCount += child.computeOwnByteCount();
       hasGrown = true;
     }
     child.isReferenced = true;
     return child;
+  }
+
+  /**
+   * Loads the views and the last leaf into the CPU's cache. These chains of objects are
+   * independent, so their misses overlap here, unlike those of an answer.
+   */
+  void prefetchAnswer() {
+    long sum = totalsViews.touchViews() + distinctViews.touchViews();
+    Page page = root;
+    while (page != null && page.getSize() > 0) {
+      sum += page.rows.getTime(page.getSize() - 1);
+      page = page.isLeaf() ? null : page.children[page.getSize() - 1];
+    }
+    storage.loadedSum += sum;
   }
 
   /** Returns the time of the last row, tombstones included. */
@@ -89,7 +109,7 @@ final class SeriesTree extends RowTable {
     visitRange(root, fromTime, toTime, visitor);
   }
 
-  void visitRange(Page page, long fromTime, long toTime, Visitor visitor) {
+  private void visitRange(Page page, long fromTime, long toTime, Visitor visitor) {
     if (page.isLeaf()) {
       visitRows(page.rows, fromTime, toTime, visitor);
       return;
@@ -102,6 +122,68 @@ final class SeriesTree extends RowTable {
       } else if (maxTime > fromTime
           && !(minTime > fromTime && maxTime <= toTime && visitor.takeChild(page, index))) {
         visitRange(getChild(page, index), fromTime, toTime, visitor);
+      }
+    }
+  }
+
+  /**
+   * Adds the values of a distinct input in {@code (fromTime, toTime]} to {@code counter}. It does
+   * not cache the pages that it covers: they would displace other trees before their next use.
+   */
+  void addValues(int input, long fromTime, long toTime, DistinctCounter counter) {
+    try {
+      addValues(root, input, fromTime, toTime, counter);
+    } catch (ColdReadException cold) {
+      hasColdPages = true;
+      throw cold;
+    }
+  }
+
+  private void addValues(
+      Page page, int input, long fromTime, long toTime, DistinctCounter counter) {
+    if (page.isLeaf()) {
+      addValues(page.rows, input, fromTime, toTime, counter);
+      return;
+    }
+    int fromIndex = page.findChild(fromTime, Long.MAX_VALUE);
+    for (int index = fromIndex; index < page.getSize(); index++) {
+      long minTime = page.getChildTime(index, Totals.MIN_TIME);
+      long maxTime = page.getChildTime(index, Totals.MAX_TIME);
+      if (minTime > toTime) {
+        return;
+      } else if ((index - fromIndex) % PREFETCHED_PAGE_COUNT == 1) {
+        storage.prefetchChildren(
+            key, page, index, Math.min(page.getSize(), index + PREFETCHED_PAGE_COUNT));
+      }
+      if (maxTime > fromTime
+          && !(minTime > fromTime && maxTime <= toTime && addChild(page, index, input, counter))) {
+        addValues(getChild(page, index), input, fromTime, toTime, counter);
+      }
+    }
+  }
+
+  /** Returns false if the caller must descend into the child. */
+  private boolean addChild(Page parent, int index, int input, DistinctCounter counter) {
+    if (parent.children[index] != null || hasColdPages) {
+      DistinctCounter[] counters = getChild(parent, index).counters;
+      if (counters.length > 0) {
+        counter.addCounter(counters[input]);
+      }
+      return counters.length > 0;
+    } else if (parent.level > 1) {
+      return storage.addStoredCounter(key, parent.getChildNumber(index), input, counter);
+    }
+    Rows rows = storage.scanLeaf(key, parent.getChildNumber(index));
+    addValues(rows, input, Long.MIN_VALUE, Long.MAX_VALUE, counter);
+    return true;
+  }
+
+  private void addValues(
+      Rows rows, int input, long fromTime, long toTime, DistinctCounter counter) {
+    int column = series.getNumberCount() + input;
+    for (int row = rows.getCount() - 1; row >= 0 && rows.getTime(row) > fromTime; row--) {
+      if (rows.getTime(row) <= toTime && !rows.isRemoved(row)) {
+        counter.addHash(rows.getValue(row, column));
       }
     }
   }
@@ -285,7 +367,11 @@ final class SeriesTree extends RowTable {
   /** Few rows are added to the left part of a level's last page, so that part stays fuller. */
   private void splitChild(Page parent, int index, Page left, boolean isLast) {
     long previousByteCount = parent.computeOwnByteCount() + left.computeOwnByteCount();
-    Page right = left.splitOff(isLast ? left.getSize() * 3 / 4 : left.getSize() / 2, ++root.number);
+    Rows rightRows =
+        left.isLeaf() ? storage.leafPool.acquireRows(series) : new Rows(left.rows.getValueCount());
+    Page right =
+        left.splitOff(
+            isLast ? left.getSize() * 3 / 4 : left.getSize() / 2, ++root.number, rightRows);
     if (!left.isLeaf()) {
       boolean mayBlock = storage.mayBlock;
       storage.mayBlock = true;
@@ -311,13 +397,7 @@ final class SeriesTree extends RowTable {
     page.counters = new DistinctCounter[series.getDistinctCount()];
     for (int input = 0; input < page.counters.length; input++) {
       page.counters[input] = new DistinctCounter();
-      DistinctViews.addValues(
-          this,
-          page,
-          series.getNumberCount() + input,
-          Long.MIN_VALUE,
-          Long.MAX_VALUE,
-          page.counters[input]);
+      addValues(page, input, Long.MIN_VALUE, Long.MAX_VALUE, page.counters[input]);
     }
   }
 

@@ -1,6 +1,7 @@
 package labeljoin.aggregates.index;
 
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import labeljoin.core.format.ByteReader;
 
 /**
  * The maximum-likelihood estimate of an {@link UltraLogLog}, which follows each insertion without
@@ -33,9 +34,18 @@ final class SketchEstimator {
   SketchEstimator(UltraLogLog sketch) {
     this.sketch = sketch;
     int[] countsByRegister = new int[1 << Byte.SIZE];
-    for (byte register : sketch.getState()) {
-      countsByRegister[register & 0xFF]++;
+    byte[] registers = sketch.getState();
+    countsByRegister[0] = registers.length;
+    int usedCount = 0;
+    for (int index = 0; index < registers.length; index += Long.BYTES) {
+      // Most registers of a small sketch are empty, and their increments would wait for each other.
+      for (long word = ByteReader.getLong(registers, index); word != 0; usedCount++) {
+        int shift = Long.numberOfTrailingZeros(word) & -Byte.SIZE;
+        countsByRegister[(int) (word >>> shift) & 0xFF]++;
+        word &= ~(0xFFL << shift);
+      }
     }
+    countsByRegister[0] -= usedCount;
     for (int register = 0; register < countsByRegister.length; register++) {
       if (countsByRegister[register] > 0) {
         addRegisters(register, countsByRegister[register]);
@@ -70,6 +80,11 @@ final class SketchEstimator {
 
   private static long getWeight(int rank) {
     return 1L << SCALE_BITS >>> (rank + 1);
+  }
+
+  /** See {@link SeriesTree#prefetchAnswer}. */
+  int touchContent() {
+    return presentCounts[0] + sketch.getState().length;
   }
 
   long getCount() {

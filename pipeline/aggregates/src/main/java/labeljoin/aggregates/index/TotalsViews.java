@@ -14,8 +14,13 @@ import labeljoin.core.aggregate.Series;
  * </pre>
  */
 final class TotalsViews {
-  /** A view is rebuilt once its window has passed this many rows. */
-  private static final int EDGE_ROW_COUNT = 16;
+  /**
+   * A view is rebuilt once its window has passed its edge rows. Their number doubles each time, so
+   * that a window that hardly moves takes little memory.
+   */
+  private static final int MIN_EDGE_ROW_COUNT = 2;
+
+  private static final int MAX_EDGE_ROW_COUNT = 32;
 
   private static final int REQUESTS_PER_ADVANCE = 8;
 
@@ -26,6 +31,7 @@ final class TotalsViews {
     final Rows edgeRows;
     final Totals totals;
     long edgeFromTime;
+    int maxEdgeRowCount = MIN_EDGE_ROW_COUNT;
 
     /** {@link Long#MIN_VALUE} while the view is invalid. */
     long fromTime = Long.MIN_VALUE;
@@ -46,6 +52,15 @@ final class TotalsViews {
     this.series = series;
     views = new View[series.isFraud() ? 0 : series.getWindowCount()];
     Arrays.setAll(views, _ -> new View(series));
+  }
+
+  /** See {@link SeriesTree#prefetchAnswer}. */
+  long touchViews() {
+    long sum = 0;
+    for (View view : views) {
+      sum += view.edgeRows.getByteCount() + view.totals.getByteCount();
+    }
+    return sum;
   }
 
   /** Follows the insertion of a row. */
@@ -126,12 +141,15 @@ final class TotalsViews {
   }
 
   private void buildView(View view, SeriesTree tree, RangeSum sum, long edgeFromTime) {
+    if (view.fromTime != Long.MIN_VALUE) {
+      view.maxEdgeRowCount = Math.min(MAX_EDGE_ROW_COUNT, 2 * view.maxEdgeRowCount);
+    }
+    int maxCount = view.maxEdgeRowCount;
     view.fromTime = Long.MIN_VALUE;
     view.edgeFromTime = edgeFromTime;
     Rows edgeRows = view.edgeRows;
-    tree.collectRows(edgeFromTime, splitTime, EDGE_ROW_COUNT, edgeRows);
-    long fromTime =
-        edgeRows.getCount() < EDGE_ROW_COUNT ? splitTime : edgeRows.getTime(EDGE_ROW_COUNT - 1) - 1;
+    tree.collectRows(edgeFromTime, splitTime, maxCount, edgeRows);
+    long fromTime = edgeRows.getCount() < maxCount ? splitTime : edgeRows.getTime(maxCount - 1) - 1;
     edgeRows.removeRows(edgeRows.findFirstRowAfter(fromTime), edgeRows.getCount());
     view.totals.clear();
     sum.addAllRows(tree, fromTime, splitTime, view.totals);

@@ -18,7 +18,7 @@ final class TreeCache {
   /** Fewer changes are cheaper to apply again than to write. */
   private static final int MIN_WRITTEN_ROW_COUNT = 32;
 
-  /** The clock starts at 7/8 of the budget, with this many visits for each operation. */
+  /** The clock starts at 15/16 of the budget, with this many visits for each operation. */
   private static final int VISITS_PER_OPERATION = 4;
 
   /** Between splits, a tree grows slowly. */
@@ -38,14 +38,16 @@ final class TreeCache {
 
   @Nullable CachedTree findTree(long high, long low) {
     CachedTree cached = treesByLow.get(low);
-    return cached != null && cached.tree.key.high() == high ? cached : null;
+    return cached != null && cached.keyHigh == high ? cached : null;
   }
 
   /** Caches the tree of a stored value. Its changes are pending. */
   CachedTree addTree(Series series, SeriesKey key, ValueBuffer value) {
     ByteReader reader = Parts.openValue(value);
     Page root =
-        Parts.hasRoot(value) ? storage.readRoot(reader) : new Page(0, 0, series.createRows());
+        Parts.hasRoot(value)
+            ? storage.readRoot(series, reader)
+            : new Page(0, 0, series.createRows());
     CachedTree cached = new CachedTree(storage, new SeriesTree(storage, series, key, root));
     cached.addPendingParts(reader.getArray(), reader.getPosition(), reader.getRemaining());
     treesByLow.put(key.low(), cached);
@@ -54,9 +56,14 @@ final class TreeCache {
     return cached;
   }
 
+  /** Call it after a change that has not touched the tree's pages. */
+  void markUsed(CachedTree cached) {
+    cached.credit = MAX_CREDIT;
+  }
+
   /** Call it after each use of a tree. */
   void finishOperation(CachedTree cached) {
-    cached.credit = MAX_CREDIT;
+    markUsed(cached);
     if (cached.isWriteDue()) {
       cached.writePages();
     }
@@ -69,10 +76,17 @@ final class TreeCache {
   void enforceLimit(long maxBytes) {
     for (int visitCount = 0;
         !clock.isEmpty()
-            && byteCount > (visitCount < VISITS_PER_OPERATION ? maxBytes / 8 * 7 : maxBytes);
+            && byteCount > (visitCount < VISITS_PER_OPERATION ? maxBytes / 16 * 15 : maxBytes);
         visitCount++) {
       CachedTree cached = clock.removeFirst();
       if (cached.credit-- > 0) {
+        // Full leaves that only wait to be written may take most of an idle tree's memory.
+        if (cached.credit < MAX_CREDIT - 1
+            && cached.equals(treesByLow.get(cached.tree.key.low()))
+            && cached.tree.getDirtyPageCount() > cached.tree.getRoot().level + 1
+            && cached.tryApplyDeferredParts()) {
+          cached.writePages();
+        }
         cached.trimPages();
         cached.tree.distinctViews.dropIdleViews();
         chargeTree(cached);
@@ -81,9 +95,11 @@ final class TreeCache {
       }
       byteCount -= cached.chargedBytes;
       if (treesByLow.remove(cached.tree.key.low(), cached)
-          && cached.unwrittenRowCount >= MIN_WRITTEN_ROW_COUNT) {
+          && cached.unwrittenRowCount >= MIN_WRITTEN_ROW_COUNT
+          && cached.tryApplyDeferredParts()) {
         cached.writePages();
       }
+      cached.tree.getRoot().releaseLeaves(cached.tree.series, storage.leafPool);
     }
   }
 

@@ -6,13 +6,16 @@ import java.util.function.BooleanSupplier;
 import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.aggregates.store.DamagedStoreException;
 import labeljoin.aggregates.store.HashStore;
+import labeljoin.aggregates.store.KeyPrefetch;
 import labeljoin.aggregates.store.ValueBuffer;
+import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.CorruptDataException;
+import labeljoin.core.format.Varints;
 
 /** Reads and writes the pages and positions of an index's trees, and has their shared buffers. */
 final class TreeStorage {
@@ -37,12 +40,20 @@ final class TreeStorage {
   /** By level, the index of the child on the way to the leaf that a tree has last looked for. */
   final int[] pathIndexes = new int[MAX_TREE_HEIGHT];
 
+  /** It keeps the compiler from removing the loads of a prefetch. */
+  long loadedSum;
+
   final Rows changeRows = new Rows(0);
   final Rows foundRows = new Rows(0);
   final RowPositions position = new RowPositions();
 
+  final ChangeMatcher changeMatcher = new ChangeMatcher();
+  final KeyPrefetch keyPrefetch;
+  final LeafPool leafPool;
+
   private final Totals[] totalsBySeries;
   private final Rows pageRows = new Rows(0);
+  private final Rows scannedRows = new Rows(0);
   private final ByteWriter buffer = new ByteWriter(1 << 10);
 
   /** A request looks for its positions twice: for its answer, and to store its row. */
@@ -51,6 +62,8 @@ final class TreeStorage {
   TreeStorage(IndexRules rules, HashStore store) {
     this.rules = rules;
     this.store = store;
+    keyPrefetch = new KeyPrefetch(store);
+    leafPool = new LeafPool(rules);
     minRequestRowTime = store.getEntryCount() == 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
     totalsBySeries = rules.allSeries().stream().map(Totals::new).toArray(Totals[]::new);
   }
@@ -63,17 +76,54 @@ final class TreeStorage {
     return new Rows(Totals.getColumnCount(series, !requiresLegacyPages.getAsBoolean()));
   }
 
-  Page readRoot(ByteReader value) {
-    return Page.readPart(value, pageRows);
+  Page readRoot(Series series, ByteReader value) {
+    return Page.readPart(value, series, pageRows, leafPool);
   }
 
-  Page readChild(SeriesKey key, long number) {
+  Page readChild(SeriesKey key, Series series, long number) {
+    return Page.readPart(Parts.openValue(readChildValue(key, number)), series, pageRows, leafPool);
+  }
+
+  /** Prefetches the stored children of {@code parent} in {@code [fromIndex, toIndex)}. */
+  void prefetchChildren(SeriesKey key, Page parent, int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      if (parent.children[index] == null) {
+        keyPrefetch.addKey(key.high(), getChildLow(key, parent.getChildNumber(index)), true);
+      }
+    }
+    keyPrefetch.prefetchKeys();
+  }
+
+  /** Returns the rows of a leaf, which are valid until the next call. */
+  Rows scanLeaf(SeriesKey key, long number) {
+    ByteReader reader = Parts.openValue(readChildValue(key, number));
+    Page.skipHeader(reader);
+    RowCodec.readRows(reader, scannedRows);
+    return scannedRows;
+  }
+
+  /** Adds a stored page's counter of {@code input} to {@code target}, or returns false if none. */
+  boolean addStoredCounter(SeriesKey key, long number, int input, DistinctCounter target) {
+    ByteReader reader = Parts.openValue(readChildValue(key, number));
+    Page.skipHeader(reader);
+    RowCodec.skipRows(reader);
+    if (Varints.readUnsignedInt(reader) == 0) {
+      return false;
+    }
+    for (int skipped = 0; skipped < input; skipped++) {
+      DistinctCounter.skipEncoded(reader);
+    }
+    target.addEncoded(reader);
+    return true;
+  }
+
+  private ValueBuffer readChildValue(SeriesKey key, long number) {
     ValueBuffer value = store.readValue(key.high(), getChildLow(key, number), mayBlock);
     if (value.getLength() == 0) {
       throw new DamagedStoreException(
           new CorruptDataException("page " + number + " of " + key + " is missing"));
     }
-    return Page.readPart(Parts.openValue(value), pageRows);
+    return value;
   }
 
   /** It replaces the changes that were appended to the key. */
@@ -107,7 +157,12 @@ final class TreeStorage {
     position.setPosition(series, rows, row);
     position.writePart(series, buffer);
     long positionKey = RowPositions.getKey(key.low(), series.getIdHash(rows, row));
-    store.appendBytes(0, positionKey, buffer.getArray(), 0, buffer.getSize());
+    if (rows.getCut(row) == 0 && !series.isFraud()) {
+      store.appendProvisionalBytes(0, positionKey, buffer.getArray(), 0, buffer.getSize());
+    } else {
+      store.appendConfirmedBytes(
+          0, positionKey, buffer.getArray(), 0, buffer.getSize(), RowPositions::confirmsPart);
+    }
     absentPositionKey = 0;
   }
 

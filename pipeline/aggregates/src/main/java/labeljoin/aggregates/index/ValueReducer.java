@@ -71,7 +71,8 @@ final class ValueReducer implements Reducer {
 
   private boolean hasExpiredRows(Series series, ValueBuffer root) {
     Totals totals =
-        Page.readPart(Parts.openValue(root), partRows).computeTotals(series, new Totals(series));
+        Page.readPart(Parts.openValue(root), series, partRows, null)
+            .computeTotals(series, new Totals(series));
     return bounds.isExpired(series, totals.minTime, totals.minEventTime);
   }
 
@@ -91,8 +92,8 @@ final class ValueReducer implements Reducer {
   }
 
   /**
-   * Writes the changes as one, without each scorer's row that the join has repeated: a copy that
-   * has missed the first ends with the same rows. Returns false if there are too many.
+   * Writes the changes as one, without the rows that {@link ChangeMatcher} would drop. Returns
+   * false if there are too many.
    */
   private boolean combineChanges(Series series, ValueBuffer value, ByteWriter output) {
     Rows rows = changeRows;
@@ -120,9 +121,7 @@ final class ValueReducer implements Reducer {
   private static boolean isRepeated(Rows rows, int row) {
     for (int later = row + 1; later < rows.getCount(); later++) {
       if (rows.getId(later) == rows.getId(row)) {
-        return rows.getTime(later) == rows.getTime(row)
-            && rows.getAttempt(later) == rows.getAttempt(row)
-            && rows.hasSameContent(later, rows, row);
+        return ChangeMatcher.repeatsRow(rows, later, rows, row);
       }
     }
     return false;

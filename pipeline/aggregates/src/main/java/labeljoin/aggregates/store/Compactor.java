@@ -43,10 +43,18 @@ final class Compactor {
   static final long STEP_BYTES = 512 << 10;
   private static final int MAX_GRANTED_STEP_COUNT = 8;
 
-  /** From this many runs on, steps are twice as long, and again for each further four runs. */
-  private static final int URGENT_RUN_COUNT = 20;
+  /** From this many runs on, steps are twice as long, and again for each further two runs. */
+  private static final int URGENT_RUN_COUNT = 22;
 
-  private static final int MAX_STEP_SHIFT = 3;
+  private static final int MAX_STEP_SHIFT = 4;
+
+  /**
+   * From this many runs on, bulk writes wait for merges, which then run at full speed. The limit is
+   * lower without requests, so that an import leaves them no backlog that is urgent.
+   */
+  private static final int OVERDUE_RUN_COUNT = 14;
+
+  private static final int SERVING_OVERDUE_RUN_COUNT = 26;
 
   /** A frozen memtable, with the metadata and the reducer as of its last write. */
   record Flush(Memtable memtable, byte[] metadata, Reducer reducer, boolean mergesAllRuns) {}
@@ -112,8 +120,10 @@ final class Compactor {
   }
 
   /** Returns whether merges can reduce the runs, and bulk writes should wait for that. */
-  boolean isMergeOverdue() {
-    return state.flushCount > 0 && getRuns().size() >= URGENT_RUN_COUNT && !isIdle;
+  boolean isMergeOverdue(boolean isServing) {
+    return state.flushCount > 0
+        && getRuns().size() >= (isServing ? SERVING_OVERDUE_RUN_COUNT : OVERDUE_RUN_COUNT)
+        && !isIdle;
   }
 
   boolean hasObsoleteRuns() {
@@ -212,7 +222,7 @@ final class Compactor {
   }
 
   private long getStepBytes() {
-    int shift = Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 4) + 1;
+    int shift = Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 2) + 1;
     return STEP_BYTES << Math.clamp(shift, 0, MAX_STEP_SHIFT);
   }
 

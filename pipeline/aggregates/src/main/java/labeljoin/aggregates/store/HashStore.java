@@ -2,9 +2,11 @@ package labeljoin.aggregates.store;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import labeljoin.core.format.CorruptDataException;
@@ -26,6 +28,12 @@ public final class HashStore implements AutoCloseable {
 
   /** Compactions may read three bytes for each that is written. */
   private static final long RECORD_BYTES_PER_STEP = Compactor.STEP_BYTES / 3;
+
+  /** While requests arrive, half as many, since their log shares the disk. */
+  private static final long SERVING_RECORD_BYTES_PER_STEP = 2 * RECORD_BYTES_PER_STEP;
+
+  /** Requests are taken to arrive for this many ticks after a provisional write. */
+  private static final int SERVING_TICK_COUNT = 100;
 
   private static final int MIN_STEPS_PER_TICK = 2;
 
@@ -50,17 +58,22 @@ public final class HashStore implements AutoCloseable {
   /** Those of {@link #state}. */
   private Run[] runs = new Run[0];
 
+  /** Those of them that may have a key whose {@code high} is 0. */
+  private Run[] shortKeyRuns = runs;
+
   private long otherBytes;
 
   /** The bytes of the memtable's records for which the compactor has got its steps. */
   private long pacedRecordBytes;
 
   private int recentStepCount;
+  private int remainingServingTickCount;
 
   /** The size of the runs and of the frozen memtable, as of the last change of either. */
   private long storedBytes;
 
-  private volatile long projectedDiskBytes;
+  /** A volatile write for each group would wait for the cache misses of its stores. */
+  private final AtomicLong projectedDiskBytes = new AtomicLong();
 
   /** Opens or creates the store that owns {@code directory}. Its tasks block on the disk. */
   public HashStore(Disk disk, String directory, Executor background) {
@@ -100,6 +113,21 @@ public final class HashStore implements AutoCloseable {
     return memtable.addRecord(high, low, source, offset, length, false);
   }
 
+  /** Like {@link #appendBytes}, for a part that {@link #appendConfirmedBytes} may overwrite. */
+  public int appendProvisionalBytes(long high, long low, byte[] source, int offset, int length) {
+    remainingServingTickCount = SERVING_TICK_COUNT;
+    return memtable.addProvisionalRecord(high, low, source, offset, length);
+  }
+
+  /**
+   * Like {@link #appendBytes}, but it overwrites the key's last part if that is provisional, is in
+   * the memtable, and {@code matcher} agrees.
+   */
+  public int appendConfirmedBytes(
+      long high, long low, byte[] source, int offset, int length, PartMatcher matcher) {
+    return memtable.addConfirmedRecord(high, low, source, offset, length, matcher);
+  }
+
   /** A {@code length} of 0 deletes the key. */
   public void replaceValue(long high, long low, byte[] source, int offset, int length) {
     memtable.addRecord(high, low, source, offset, length, true);
@@ -126,7 +154,7 @@ public final class HashStore implements AutoCloseable {
   private void readRuns(long high, long low, boolean mayBlock) {
     long filterBits = RunDirectory.getFilterBits(low);
     boolean hasRead = false;
-    for (Run run : runs) {
+    for (Run run : high == 0 ? shortKeyRuns : runs) {
       int bucket = run.directory.findBucket(low);
       if ((run.directory.getFilter(bucket) & filterBits) == filterBits) {
         boolean isFound = run.findEntry(bucket, high, low, bucketReader, mayBlock);
@@ -141,15 +169,19 @@ public final class HashStore implements AutoCloseable {
     }
   }
 
-  /** Loads into the CPU's cache what writes of these keys need, or reads. */
-  public void prefetchKeys(long[] lows, int count, boolean isRead) {
-    prefetcher.prefetchMemtable(memtable, lows, count);
-    if (isRead && isFlushing) {
+  void prefetchKeys(KeyPrefetch keys) {
+    prefetcher.prefetchMemtable(memtable, keys.lows, keys.keyCount);
+    prefetchReads(runs, keys.longKeyLows, keys.longKeyCount);
+    prefetchReads(shortKeyRuns, keys.shortKeyLows, keys.shortKeyCount);
+  }
+
+  private void prefetchReads(Run[] searchedRuns, long[] lows, int count) {
+    if (count == 0) {
+      return;
+    } else if (isFlushing) {
       prefetcher.prefetchMemtable(otherMemtable, lows, count);
     }
-    if (isRead) {
-      prefetcher.prefetchRuns(runs, lows, count);
-    }
+    prefetcher.prefetchRuns(searchedRuns, lows, count);
   }
 
   /** It becomes durable together with every earlier write. */
@@ -168,11 +200,11 @@ public final class HashStore implements AutoCloseable {
    * previous one is not yet flushed, it blocks on the disk.
    */
   public void endWriteGroup() {
-    projectedDiskBytes = storedBytes + memtable.getRecordBytes();
-    if (memtable.getRecordBytes() - pacedRecordBytes >= RECORD_BYTES_PER_STEP) {
-      int stepCount =
-          (int) ((memtable.getRecordBytes() - pacedRecordBytes) / RECORD_BYTES_PER_STEP);
-      pacedRecordBytes += stepCount * RECORD_BYTES_PER_STEP;
+    projectedDiskBytes.setRelease(storedBytes + memtable.getRecordBytes());
+    long bytesPerStep = isServing() ? SERVING_RECORD_BYTES_PER_STEP : RECORD_BYTES_PER_STEP;
+    if (memtable.getRecordBytes() - pacedRecordBytes >= bytesPerStep) {
+      int stepCount = (int) ((memtable.getRecordBytes() - pacedRecordBytes) / bytesPerStep);
+      pacedRecordBytes += stepCount * bytesPerStep;
       recentStepCount += stepCount;
       compactor.grantSteps(stepCount);
     }
@@ -186,6 +218,10 @@ public final class HashStore implements AutoCloseable {
     }
   }
 
+  private boolean isServing() {
+    return remainingServingTickCount > 0;
+  }
+
   /**
    * Returns whether writes that can wait may go on. Otherwise it has sped up the compactions, and
    * the rest of the memtable is left to the other writes, so that those need not block.
@@ -196,7 +232,7 @@ public final class HashStore implements AutoCloseable {
       return false;
     }
     if (memtable.getUsedBytes() < maxMemtableBytes / 4 * 3
-        || !(isFlushing || compactor.isMergeOverdue())) {
+        || !(isFlushing || compactor.isMergeOverdue(isServing()))) {
       return true;
     }
     compactor.grantSteps(1);
@@ -236,6 +272,7 @@ public final class HashStore implements AutoCloseable {
     adoptCompactions();
     compactor.grantSteps(Math.max(0, MIN_STEPS_PER_TICK - recentStepCount));
     recentStepCount = 0;
+    remainingServingTickCount = Math.max(0, remainingServingTickCount - 1);
   }
 
   /** Switches to the runs that the background has written, and releases what they replace. */
@@ -263,6 +300,7 @@ public final class HashStore implements AutoCloseable {
   private void adoptState(Compactor.State adopted) {
     state = adopted;
     runs = adopted.content().runs().toArray(Run[]::new);
+    shortKeyRuns = Arrays.stream(runs).filter(run -> run.mayHaveShortKeys).toArray(Run[]::new);
     otherBytes = otherMemtable.getAllocatedBytes();
     for (Run run : runs) {
       otherBytes += run.getDirectoryBytes();
@@ -272,7 +310,7 @@ public final class HashStore implements AutoCloseable {
 
   private void updateStoredBytes() {
     storedBytes = countRunBytes(state) + (isFlushing ? otherMemtable.getRecordBytes() : 0);
-    projectedDiskBytes = storedBytes + memtable.getRecordBytes();
+    projectedDiskBytes.set(storedBytes + memtable.getRecordBytes());
   }
 
   /** Returns the {@link Reducer#getTime} as of which every value was last reduced. */
@@ -291,7 +329,7 @@ public final class HashStore implements AutoCloseable {
 
   /** Returns about that size once the memtables are flushed. Any thread may call it. */
   public long getProjectedDiskBytes() {
-    return projectedDiskBytes;
+    return projectedDiskBytes.get();
   }
 
   private static long countRunBytes(Compactor.State state) {

@@ -3,6 +3,7 @@ package labeljoin.aggregates.store;
 import java.util.Arrays;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest writes: records in byte arrays, and a hash table of each key's last record. The arrays
@@ -11,7 +12,7 @@ import labeljoin.core.format.ByteWriter;
  * <pre>
  * slot:   32 bits of the key | address of its last record (u32)
  * record: low (i64) | high (i64) | previous address, or 0 (u32) | length (i32)
- *         | number of the key's records * 2 + replaces (i32) | bytes
+ *         | number of the key's records * 4 + flags (i32) | bytes | spare bytes, if provisional
  * </pre>
  */
 final class Memtable {
@@ -26,6 +27,12 @@ final class Memtable {
   private static final int LENGTH = 20;
   private static final int STATE = 24;
   private static final int HEADER_BYTES = 28;
+  private static final int REPLACES = 1;
+  private static final int IS_PROVISIONAL = 2;
+  private static final int FLAG_BITS = 2;
+
+  /** The part that confirms a provisional one may be this much longer, and still overwrite it. */
+  private static final int SPARE_BYTES = 5;
 
   private final long[][] segments = new long[1 << SEGMENT_BITS][MIN_SLOT_COUNT];
   private final int[] keyCounts = new int[1 << SEGMENT_BITS];
@@ -44,26 +51,70 @@ final class Memtable {
 
   /** Returns the number of the key's records since the last that replaces, this one included. */
   int addRecord(long high, long low, byte[] source, int offset, int length, boolean replaces) {
+    return addRecord(high, low, source, offset, length, replaces ? REPLACES : 0, null);
+  }
+
+  /** See {@link HashStore#appendProvisionalBytes}. */
+  int addProvisionalRecord(long high, long low, byte[] source, int offset, int length) {
+    return addRecord(high, low, source, offset, length, IS_PROVISIONAL, null);
+  }
+
+  /** See {@link HashStore#appendConfirmedBytes}. */
+  int addConfirmedRecord(
+      long high, long low, byte[] source, int offset, int length, PartMatcher matcher) {
+    return addRecord(high, low, source, offset, length, 0, matcher);
+  }
+
+  private int addRecord(
+      long high,
+      long low,
+      byte[] source,
+      int offset,
+      int length,
+      int flags,
+      @Nullable PartMatcher matcher) {
     int segmentIndex = getSegmentIndex(low);
     long[] slots = segments[segmentIndex];
     int slot = findSlot(slots, high, low);
     boolean isNewKey = slots[slot] == 0;
-    int previous = replaces ? 0 : (int) slots[slot];
-    int count = previous == 0 ? 1 : (readInt(previous, STATE) >>> 1) + 1;
-    int address = allocateRecord(HEADER_BYTES + length);
+    int previous = flags == REPLACES ? 0 : (int) slots[slot];
+    int count = previous == 0 ? 0 : readInt(previous, STATE) >>> FLAG_BITS;
+    if (matcher != null && count > 0 && tryOverwrite(previous, source, offset, length, matcher)) {
+      return count;
+    }
+    count++;
+    int address =
+        allocateRecord(HEADER_BYTES + length + (flags == IS_PROVISIONAL ? SPARE_BYTES : 0));
     byte[] chunk = getChunk(address);
     int start = getOffset(address);
     ByteWriter.setLong(chunk, start, low);
     ByteWriter.setLong(chunk, start + HIGH, high);
     ByteWriter.setInt(chunk, start + PREVIOUS, previous);
     ByteWriter.setInt(chunk, start + LENGTH, length);
-    ByteWriter.setInt(chunk, start + STATE, 2 * count + (replaces ? 1 : 0));
+    ByteWriter.setInt(chunk, start + STATE, count << FLAG_BITS | flags);
     System.arraycopy(source, offset, chunk, start + HEADER_BYTES, length);
     slots[slot] = (long) getFingerprint(low) << 32 | Integer.toUnsignedLong(address);
     if (isNewKey && ++keyCounts[segmentIndex] > slots.length / 8 * 5) {
       growSegment(segmentIndex);
     }
     return count;
+  }
+
+  private boolean tryOverwrite(
+      int address, byte[] source, int offset, int length, PartMatcher matcher) {
+    byte[] chunk = getChunk(address);
+    int start = getOffset(address);
+    int state = ByteReader.getInt(chunk, start + STATE);
+    int oldLength = ByteReader.getInt(chunk, start + LENGTH);
+    if ((state & IS_PROVISIONAL) == 0
+        || length > oldLength + SPARE_BYTES
+        || !matcher.confirmsPart(source, offset, length, chunk, start + HEADER_BYTES, oldLength)) {
+      return false;
+    }
+    ByteWriter.setInt(chunk, start + LENGTH, length);
+    ByteWriter.setInt(chunk, start + STATE, state & ~IS_PROVISIONAL);
+    System.arraycopy(source, offset, chunk, start + HEADER_BYTES, length);
+    return true;
   }
 
   /** Prepends the key's records, and returns whether they replace older content. */
@@ -154,7 +205,7 @@ final class Memtable {
     for (int address = lastAddress; address != 0; address = readInt(address, PREVIOUS)) {
       value.prependBytes(
           getChunk(address), getOffset(address) + HEADER_BYTES, readInt(address, LENGTH));
-      replaces = (readInt(address, STATE) & 1) != 0;
+      replaces = (readInt(address, STATE) & REPLACES) != 0;
     }
     return replaces;
   }
@@ -275,7 +326,7 @@ final class Memtable {
       return prependRecords(addresses[index], value);
     }
 
-    /** Most keys have two records: one from a scorer, and one from the join. */
+    /** Few keys have more than two records. */
     private void prefetchRecords(int fromIndex, int toIndex) {
       for (int position = fromIndex; position < toIndex; position++) {
         previousAddresses[position - fromIndex] = readInt(addresses[position], PREVIOUS);

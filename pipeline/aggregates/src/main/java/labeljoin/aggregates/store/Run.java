@@ -28,6 +28,10 @@ final class Run implements AutoCloseable {
 
   final Summary summary;
   final RunDirectory directory;
+
+  /** False if it has no key whose {@code high} is 0. It is not stored, so a reopened run may. */
+  final boolean mayHaveShortKeys;
+
   private final DiskFile file;
 
   /** The reads that a merge with the newer runs would have saved. One thread writes it. */
@@ -35,7 +39,8 @@ final class Run implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  Run(Summary summary, RunDirectory directory, DiskFile file) {
+  Run(Summary summary, RunDirectory directory, DiskFile file, boolean mayHaveShortKeys) {
+    this.mayHaveShortKeys = mayHaveShortKeys;
     this.summary = summary;
     this.directory = directory;
     this.file = file;
@@ -49,7 +54,10 @@ final class Run implements AutoCloseable {
     DiskFile file = disk.openForRandomReads(storeDirectory + "/" + formatName(summary.number));
     try {
       return new Run(
-          summary, RunDirectory.readDirectory(file, summary.byteCount, summary.bucketCount), file);
+          summary,
+          RunDirectory.readDirectory(file, summary.byteCount, summary.bucketCount),
+          file,
+          true);
     } catch (RuntimeException e) {
       file.close();
       throw e;

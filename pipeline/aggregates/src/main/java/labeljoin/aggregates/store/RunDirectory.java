@@ -2,6 +2,8 @@ package labeljoin.aggregates.store;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import labeljoin.core.format.ByteReader;
+import labeljoin.core.format.ByteWriter;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.DiskFile;
 
@@ -24,15 +26,15 @@ final class RunDirectory {
 
   final int bucketCount;
   private final long[] startPositions;
-  private final long[][] filters;
-  private final int[][] endOffsets;
+
+  /** By chunk, each bucket's filter and then its end offset, so that they share a cache line. */
+  private final byte[][] chunks;
 
   RunDirectory(int bucketCount) {
     this.bucketCount = bucketCount;
     int chunkCount = (bucketCount + CHUNK_MASK) >>> CHUNK_BITS;
     startPositions = new long[chunkCount];
-    filters = new long[chunkCount][];
-    endOffsets = new int[chunkCount][];
+    chunks = new byte[chunkCount][];
   }
 
   /** Returns six bits. At four keys a bucket, 0.4% of the absent keys pass. */
@@ -50,7 +52,7 @@ final class RunDirectory {
   }
 
   long getFilter(int bucket) {
-    return filters[bucket >>> CHUNK_BITS][bucket & CHUNK_MASK];
+    return ByteReader.getLong(chunks[bucket >>> CHUNK_BITS], getOffset(bucket));
   }
 
   long getStartPosition(int bucket) {
@@ -61,7 +63,7 @@ final class RunDirectory {
 
   long getEndPosition(int bucket) {
     int chunk = bucket >>> CHUNK_BITS;
-    return startPositions[chunk] + endOffsets[chunk][bucket & CHUNK_MASK];
+    return startPositions[chunk] + ByteReader.getInt(chunks[chunk], getOffset(bucket) + Long.BYTES);
   }
 
   /** Call it for each bucket, in order. */
@@ -70,18 +72,30 @@ final class RunDirectory {
     if ((bucket & CHUNK_MASK) == 0) {
       allocateChunk(chunk, bucket == 0 ? 0 : getEndPosition(bucket - 1));
     }
-    filters[chunk][bucket & CHUNK_MASK] = filter;
-    endOffsets[chunk][bucket & CHUNK_MASK] = Math.toIntExact(endPosition - startPositions[chunk]);
+    ByteWriter.setLong(chunks[chunk], getOffset(bucket), filter);
+    ByteWriter.setInt(
+        chunks[chunk],
+        getOffset(bucket) + Long.BYTES,
+        Math.toIntExact(endPosition - startPositions[chunk]));
+  }
+
+  private static int getOffset(int bucket) {
+    return (bucket & CHUNK_MASK) * BUCKET_BYTES;
   }
 
   int getChunkCount() {
-    return filters.length;
+    return chunks.length;
   }
 
   byte[] encodeChunk(int chunk) {
     ByteBuffer content = ByteBuffer.allocate(getContentBytes(chunk)).order(ByteOrder.LITTLE_ENDIAN);
-    content.putLong(startPositions[chunk]).asLongBuffer().put(filters[chunk]);
-    content.position(Long.BYTES * (1 + getBucketCount(chunk))).asIntBuffer().put(endOffsets[chunk]);
+    content.putLong(startPositions[chunk]);
+    for (int offset = 0; offset < chunks[chunk].length; offset += BUCKET_BYTES) {
+      content.putLong(ByteReader.getLong(chunks[chunk], offset));
+    }
+    for (int offset = 0; offset < chunks[chunk].length; offset += BUCKET_BYTES) {
+      content.putInt(ByteReader.getInt(chunks[chunk], offset + Long.BYTES));
+    }
     return ENVELOPE.wrap(content.array());
   }
 
@@ -94,17 +108,20 @@ final class RunDirectory {
       position += bytes.length;
       ByteBuffer content = ByteBuffer.wrap(ENVELOPE.unwrap(bytes)).order(ByteOrder.LITTLE_ENDIAN);
       directory.allocateChunk(chunk, content.getLong());
-      content.asLongBuffer().get(directory.filters[chunk]);
-      content.position(Long.BYTES * (1 + directory.getBucketCount(chunk)));
-      content.asIntBuffer().get(directory.endOffsets[chunk]);
+      byte[] buckets = directory.chunks[chunk];
+      for (int offset = 0; offset < buckets.length; offset += BUCKET_BYTES) {
+        ByteWriter.setLong(buckets, offset, content.getLong());
+      }
+      for (int offset = 0; offset < buckets.length; offset += BUCKET_BYTES) {
+        ByteWriter.setInt(buckets, offset + Long.BYTES, content.getInt());
+      }
     }
     return directory;
   }
 
   private void allocateChunk(int chunk, long startPosition) {
     startPositions[chunk] = startPosition;
-    filters[chunk] = new long[getBucketCount(chunk)];
-    endOffsets[chunk] = new int[getBucketCount(chunk)];
+    chunks[chunk] = new byte[BUCKET_BYTES * getBucketCount(chunk)];
   }
 
   private int getBucketCount(int chunk) {

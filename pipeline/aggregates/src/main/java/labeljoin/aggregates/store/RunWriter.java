@@ -30,6 +30,7 @@ final class RunWriter implements AutoCloseable {
   private int bucket;
   private int bucketOffset;
   private long filter;
+  private boolean hasShortKeys;
 
   RunWriter(StoreFiles files, long number, int bucketCount, long expectedBytes) {
     disk = files.disk();
@@ -53,6 +54,7 @@ final class RunWriter implements AutoCloseable {
     }
     buffer.writeBytes(source, offset, length);
     entryCount++;
+    hasShortKeys |= high == 0;
   }
 
   /** Syncs and closes the file, and returns its run; or deletes it, if it has no entry. */
@@ -76,7 +78,8 @@ final class RunWriter implements AutoCloseable {
     return new Run(
         new Run.Summary(number, directory.bucketCount, entryCount, byteCount),
         directory,
-        disk.openForRandomReads(path));
+        disk.openForRandomReads(path),
+        hasShortKeys);
   }
 
   void deleteFile() {

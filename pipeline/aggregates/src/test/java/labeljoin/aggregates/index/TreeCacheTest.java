@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import labeljoin.aggregates.store.ColdReadException;
 import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.record.PredictionRecord;
@@ -78,6 +79,28 @@ class TreeCacheTest {
       assertThat(cached.tree.hasLiveRow(getTime(row, 1), queued.rows().getId(0))).isFalse();
     }
     assertThatThrownBy(cached::applyPendingParts).isInstanceOf(ColdReadException.class);
+  }
+
+  @Test
+  void aDistinctCountCachesOnlyThePagesAtTheEndsOfItsRange() {
+    TreeStorage storage = createStorage(new SeriesIndex.Shape(8, 4, 8));
+    CachedTree cached = storeAndOpenTree(storage, new TreeCache(storage));
+    storage.mayBlock = true;
+    DistinctCounter counter = new DistinctCounter();
+
+    cached.tree.addValues(0, getTime(1000, 0), getTime(1250, 0), counter);
+
+    assertThat(counter.countOthers(Series.MISSING)).isEqualTo(250);
+    assertThat(countLeaves(cached.tree.getRoot())).isLessThanOrEqualTo(2);
+  }
+
+  private static int countLeaves(Page page) {
+    return page.isLeaf()
+        ? 1
+        : Arrays.stream(page.children)
+            .filter(Objects::nonNull)
+            .mapToInt(TreeCacheTest::countLeaves)
+            .sum();
   }
 
   private TreeStorage createStorage(SeriesIndex.Shape shape) {

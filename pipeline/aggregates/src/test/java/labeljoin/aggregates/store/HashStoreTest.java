@@ -308,6 +308,54 @@ class HashStoreTest {
     assertThat(store.readValue(2, lows[0], true).getLength()).isEqualTo(bytes.length);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aConfirmedPartOverwritesOnlyAMatchingProvisionalOne(long seed) {
+    random = new SplittableRandom(seed);
+    HashStore store = openStore(machine.start(), Runnable::run);
+    store.setMaxMemoryBytes(64 << 20);
+    PartMatcher hasSameFirstByte =
+        (added, addedOffset, _, provisional, provisionalOffset, _) ->
+            added[addedOffset] == provisional[provisionalOffset];
+    Map<Key, Integer> provisionalIndexes = new HashMap<>();
+    for (int count = 1; count <= 20_000; count++) {
+      Key key = keys.get(random.nextInt(keys.size()));
+      String text = random.nextInt(2) + "x".repeat(random.nextInt(10));
+      byte[] bytes = text.getBytes(StandardCharsets.US_ASCII);
+      Integer index = provisionalIndexes.remove(key);
+      if (random.nextBoolean()) {
+        store.appendProvisionalBytes(key.high, key.low, bytes, 0, bytes.length);
+        provisionalIndexes.put(key, writes.size());
+      } else {
+        store.appendConfirmedBytes(key.high, key.low, bytes, 0, bytes.length, hasSameFirstByte);
+        String last = index == null ? "-" : writes.get(index).text;
+        if (last.charAt(0) == text.charAt(0) && text.length() <= last.length() + 5) {
+          writes.set(index, new Write(key, "", false));
+        }
+      }
+      writes.add(new Write(key, text, false));
+      if (count % 4000 == 0) {
+        checkValues(store);
+        assertThat(store.startFlush(false)).isTrue();
+        provisionalIndexes.clear();
+      }
+    }
+    checkValues(store);
+  }
+
+  @Test
+  void aKeyWithoutAHighHalfIsNotSearchedInRunsThatHaveNone() {
+    HashStore store = openStore(machine.start(), Runnable::run);
+    keys.forEach(key -> store.appendBytes(1, key.low, new byte[1], 0, 1));
+    store.startFlush(false);
+    store.adoptCompactions();
+    long startCount = machine.getDisk().getReadCount();
+
+    keys.forEach(key -> assertThat(store.readValue(0, key.low, true).getLength()).isZero());
+
+    assertThat(machine.getDisk().getReadCount()).isEqualTo(startCount);
+  }
+
   private static HashStore openStore(SimulatedProcess process, Executor background) {
     HashStore store =
         new HashStore(new StoreFiles(process.getDisk(), "store", MAX_RECYCLED_BYTES), background);
@@ -346,8 +394,10 @@ class HashStoreTest {
         write ->
             expected.merge(
                 write.key, write.text, (old, added) -> write.replaces ? added : old + added));
+    KeyPrefetch prefetch = new KeyPrefetch(store);
     for (Key key : keys) {
-      store.prefetchKeys(new long[] {key.low}, 1, true);
+      prefetch.addKey(key.high, key.low, true);
+      prefetch.prefetchKeys();
       ValueBuffer value = store.readValue(key.high, key.low, true);
       assertThat(
               new String(

@@ -25,7 +25,12 @@ public final class Rows {
   private int count;
 
   public Rows(int valueCount) {
-    this(FIRST_VALUE + valueCount, new long[FIRST_VALUE + valueCount], 0);
+    this(valueCount, 1);
+  }
+
+  /** It has room for {@code rowCapacity} rows before it grows. */
+  public Rows(int valueCount, int rowCapacity) {
+    this(FIRST_VALUE + valueCount, new long[rowCapacity * (FIRST_VALUE + valueCount)], 0);
   }
 
   private Rows(int width, long[] words, int count) {
