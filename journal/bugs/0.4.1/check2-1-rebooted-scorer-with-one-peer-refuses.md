@@ -18,7 +18,7 @@ Refusing costs availability in a double fault, and has an exit. Acknowledging lo
 
 ## Options
 
-All are by reasoning; none was built.
+The first was built, as the next section describes. The others are by reasoning.
 
 | Option | Keeps both? | Cost |
 |---|---|---|
@@ -29,8 +29,24 @@ All are by reasoning; none was built.
 | Ask any node of another zone, and retire only once every node has stored the seal | Only while such a node other than B runs, or B is the one that stored it | This is the first option with more nodes to wait for |
 | Let B acknowledge only under a lease from the controller | No | Scoring would stop with the coordinators, even without a reboot |
 | Trust a clean shutdown | No | A snapshot of a stopped machine has that marker too |
+| Let A and B promise each other, while they have no controller, that neither counts towards two seals | Only if the outage precedes the reboot | New durable state. A power loss of every machine is still refused, and a removal reopens case 2 |
+| Accept a reboot that was shorter than the time for which barriers outlast two seals | Only for such a reboot | A threshold on wall clocks. Minutes of it would have the first option's costs for as long |
 
-The first option is the only general one. It moves the wait from scoring to watermarks, and changes the controller's retirement and the meaning of `under_replicated_count`, so it needs its own fault runs.
+## The attempt
+
+The first option takes two lines. `GroupProgress.advanceBarriers` ends a group only at three seals, and `SealGuard.knowsSeal` accepts one member's answer on a trusted disk.
+The tester's script then passed. So did `StaleStateTest`, `WatermarkScenarioTest` and the reboots of `ModelServingTest` as release 0.4.0 has them, without `nodes confirm`. But a member that never returns must leave somehow:
+
+| An unreachable member's drain | Result of replica-5's script with a snapshot |
+|---|---|
+| Counts as its seal | 20 of 20 acknowledged scores were lost, at `under_replicated_count` 0 |
+| Does not count | `nodes remove` got 409 until its 90 s had passed, and would for ever. So a dead scorer could never be removed |
+
+In both, `under_replicated_count` stayed above 0 beside a replaced, dead scorer, so `CollectorTest.replacesScorerThatIsGoneForGoodAndNamesItUntilThen` failed. Eleven more cases failed, since they expect such a group to retire, or today's refusal.
+
+So these cannot all hold: an unreachable scorer can be removed, flushes then survive the loss of a zone, a snapshot loses nothing, and a reboot needs only one peer. After the removal, a silent A is either a lost zone or a snapshot that
+writes with B. What remains is an input: `nodes remove` could require the operator's statement that the machine is stopped. That breaks the runbook of 0.4.0, and moves a wait from a rare double fault to every dead scorer, so it was not built.
+The attempt was undone. It changes neither core2-1, which involves no seal, nor replica-10, where the replaced machine is the removed member.
 
 ## Test
 
