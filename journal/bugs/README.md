@@ -85,6 +85,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [record-2: a policy took effect without the scorers](0.4.1/record-2-policy-takes-effect-without-scorers.md)
 - [record-3: an old request got the previous version](0.4.1/record-3-old-request-gets-previous-version.md)
 - [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
+- [record-6: manifests omitted some erased examples](0.4.1/record-6-manifests-omit-erased-examples.md)
 - [replica-1: a destroyed block of ZooKeeper's log stopped the cluster](0.4.1/replica-1-destroyed-block-of-zookeeper-log.md)
 - [replica-2: a torn group commit of ZooKeeper counted as damage](0.4.1/replica-2-torn-group-commit-counts-as-damage.md)
 - [replica-3, replica-8: an idle log kept erased and expired records](0.4.1/replica-3-idle-log-keeps-erased-records.md)

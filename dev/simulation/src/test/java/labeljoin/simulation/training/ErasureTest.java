@@ -19,13 +19,16 @@ import labeljoin.core.join.Shard;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.erasure.ErasureProtocol;
 import labeljoin.testkit.SimulatedBucket;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.TestExamples;
+import labeljoin.workload.api.Example;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
+import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -151,6 +154,36 @@ class ErasureTest {
 
     Preconditions.checkState(fixture.listFilesContaining(MARKER).isEmpty(), "the card is erased");
     assertThat(fixture.listFilesContaining(requestId)).isEmpty();
+  }
+
+  @Test
+  void manifestsCountTheExamplesThatWereErasedBeforeARound() {
+    fixture = new TrainingFixture(3, 3, CONFIG_YAML.replace("retention: 16d", "retention: 400d"));
+    fixture.waitForVersions(1, TrainingFixture.TIMEOUT_MILLIS);
+    fixture.runAdminCommand(ModelAdmin::pause);
+    long eventTime = fixture.simulator.getEventTime();
+    score("pay", eventTime, MARKER, 0);
+    var label = new Label("pay", eventTime, Label.Value.FRAUD, 0);
+    fixture.simulator.await(
+        fixture.cluster.sendLabels(
+            "n1", new LabelBatch("customer", 1, List.of(label), null), TIMEOUT_MILLIS),
+        TIMEOUT_MILLIS);
+    fixture.traffic.stopPayments();
+    fixture.simulator.runForMillis(DAY / SPEED);
+    List<Example> examples = new ArrayList<>();
+    long cut = fixture.reader.flush();
+    fixture.reader.readExampleChanges(0, cut, examples::add);
+    assertThat(waitForJob(startErasure()).state()).isEqualTo(ErasureProtocol.State.DONE);
+
+    fixture.runAdminCommand(ModelAdmin::resume);
+    fixture.waitForVersions(1, TrainingFixture.TIMEOUT_MILLIS);
+
+    var windows = fixture.reader.getManifests(0).getLast().windows();
+    assertThat(examples).allMatch(example -> example.revision() == 1);
+    assertThat(windows.stream().mapToLong(ModelManifest.WindowSummary::exampleCount).sum())
+        .isEqualTo(examples.size());
+    assertThat(windows.stream().mapToLong(ModelManifest.WindowSummary::positiveCount).sum())
+        .isEqualTo(examples.stream().mapToLong(example -> example.outcome().label()).sum());
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,6 +23,7 @@ import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.JoinReader.TrainingQuery;
+import labeljoin.core.join.Outcome;
 import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Alias;
@@ -32,7 +35,6 @@ import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures among random splits and restarts, with and without a bucket. */
 class ErasedPredictionsTest {
@@ -178,29 +180,54 @@ class ErasedPredictionsTest {
         .containsExactly("id1");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "record-6: an erased row is subtracted also from the cuts before its erasure",
-      withExceptions = AssertionError.class)
-  void theCountOfEmittedExamplesDoesNotDependOnTheTimeOfARound() {
+  /** Rounds of any length give the counts of the change feed, as it was read after each cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void theCountsOfExamplesAndPositivesDoNotDependOnTheTimesOfTheRounds(int seed) {
+    random = new SplittableRandom(seed);
     fixture.advanceTime(fixture.time + HOUR);
-    fixture.applyCut(
-        List.of(
-            fixture.createRecord("erased", fixture.time, 0, 1),
-            fixture.createRecord("kept", fixture.time, 0, 1)));
-    fixture.advanceTime(fixture.time + 2 * HOUR);
-    long emissionCut = fixture.cut;
-    fixture.applyCut(List.of(new StoreFixture.Erasure("erased")));
-    long countOfTwoRounds = countExamples(0, emissionCut) + countExamples(emissionCut, fixture.cut);
+    Map<String, Integer> labelsByKey = new HashMap<>();
+    for (int step = 0; step < 120; step++) {
+      long afterCut = fixture.cut;
+      String requestId = "id" + random.nextInt(1 + step / 3);
+      switch (random.nextInt(8)) {
+        case 0 -> fixture.applyCut(List.of(new StoreFixture.Erasure(requestId)));
+        case 1, 2 -> fixture.advanceTime(fixture.time + random.nextLong(DAY / 4));
+        case 3, 4 -> fixture.applyCut(List.of(createLabel(requestId, random.nextInt(4))));
+        default ->
+            fixture.applyCut(
+                List.of(fixture.createRecord("id" + step / 3, fixture.time - HOUR / 2, 0, 1)));
+      }
+      for (Example change : fixture.readChanges(fixture.stores.getFirst(), afterCut, fixture.cut)) {
+        labelsByKey.put(formatKeys(List.of(change)).getFirst(), change.outcome().label());
+      }
+    }
 
-    assertThat(countExamples(0, fixture.cut)).isEqualTo(countOfTwoRounds);
+    long exampleCount = 0;
+    long positiveCount = 0;
+    for (long afterCut = 0, cut; afterCut < fixture.cut; afterCut = cut) {
+      cut = Math.min(fixture.cut, afterCut + 1 + random.nextInt(15 * (1 + seed)));
+      exampleCount += countExamples(afterCut, cut);
+      for (TrainingChange change : readTrainingChanges(afterCut, cut)) {
+        for (int window = 0; window < change.after().length; window++) {
+          Outcome before = change.before()[window];
+          Outcome after = change.after()[window];
+          exampleCount += change.isErasure() && before == null && after != null ? 1 : 0;
+          positiveCount +=
+              (after == null ? 0 : after.label()) - (before == null ? 0 : before.label());
+        }
+      }
+    }
+
+    assertThat(exampleCount).isEqualTo(labelsByKey.size());
+    assertThat(positiveCount)
+        .isEqualTo(labelsByKey.values().stream().mapToLong(label -> label).sum());
   }
 
   private long countExamples(long afterCut, long cut) {
-    return fixture
-        .readAll(store -> store.readActivity(afterCut, cut))
-        .getFirst()
-        .exampleCounts()[0];
+    return fixture.readAll(store -> store.readActivity(afterCut, cut)).stream()
+        .flatMapToLong(activity -> Arrays.stream(activity.exampleCounts()))
+        .sum();
   }
 
   private List<TrainingChange> readTrainingChanges(long afterCut, long cut) {

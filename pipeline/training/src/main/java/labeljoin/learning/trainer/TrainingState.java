@@ -159,6 +159,7 @@ final class TrainingState {
     if (!erasedIdHashes.isEmpty()) {
       learner.removeRecords(erasedIdHashes);
       gate.removeRecords(erasedIdHashes);
+      changes.stream().filter(TrainingChange::isErasure).forEach(this::countErasedExamples);
       chunk = changes.stream().filter(change -> !change.isErasure()).toList();
     }
     List<TrainingChange> trainedChunk =
@@ -173,6 +174,16 @@ final class TrainingState {
     }
     roundChangedExamples = true;
     learner.train(trainedChunk);
+  }
+
+  /** The round's activity omits them, since nothing is trained on them. */
+  private void countErasedExamples(TrainingChange erasure) {
+    for (int window = 0; window < erasure.after().length; window++) {
+      Outcome before = erasure.before()[window];
+      Outcome after = erasure.after()[window];
+      exampleCounts[window] += before == null && after != null ? 1 : 0;
+      positiveCounts[window] += getLabel(after) - getLabel(before);
+    }
   }
 
   Result finishRound(TrainingRound round, Schema schema) {

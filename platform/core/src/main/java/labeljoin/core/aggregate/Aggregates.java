@@ -41,7 +41,9 @@ public interface Aggregates {
   /** Returns a future that completes on any thread after {@code delayMillis}. */
   CompletableFuture<?> createDelay(long delayMillis);
 
-  /** Returns how many ticks of the log a busy scorer collects requests for, before it sends them. */
+  /**
+   * Returns how many ticks of the log a busy scorer collects requests for, before it sends them.
+   */
   default int getTicksPerRound() {
     return 1;
   }

@@ -26,10 +26,13 @@ public record TrainingChange(
     byte @Nullable [] previousRecord,
     @Nullable Outcome[] before,
     @Nullable Outcome[] after) {
-  /** Returns the change that removes an erased prediction from the samples. It has no example. */
-  public static TrainingChange createErasure(long idHash, long eventTime) {
-    return new TrainingChange(
-        idHash, eventTime, 0, new byte[0], null, new Outcome[0], new Outcome[0]);
+  /**
+   * Returns the change that removes an erased prediction from the samples. It has no record, and
+   * {@code after} is as of the cut before the erasure. Only the manifests' counts use its outcomes.
+   */
+  public static TrainingChange createErasure(
+      long idHash, long eventTime, @Nullable Outcome[] before, @Nullable Outcome[] after) {
+    return new TrainingChange(idHash, eventTime, 0, new byte[0], null, before, after);
   }
 
   /** Returns this change with weight 0 in each outcome whose record's decision is a decline. */

@@ -3,11 +3,13 @@ package labeljoin.join.store.query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.join.store.Cursor;
 import labeljoin.join.store.block.BlockInfo;
+import labeljoin.join.store.block.RowIds;
 import labeljoin.join.store.state.ErasedRow;
 import labeljoin.join.store.state.RevisionHistory;
 import labeljoin.join.store.state.StoreState;
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The net change between two cuts of each flagged or sampled prediction. */
 public final class TrainingCursor implements Cursor<TrainingChange> {
+  private final StoreState state;
   private final TrainingQuery query;
   private final CutRange range;
   private final ChangeScanner scanner;
   private @Nullable Cursor<ErasedRow> erasedRows;
 
   public TrainingCursor(StoreState state, MiniblockExtents miniblocks, TrainingQuery query) {
+    this.state = state;
     this.query = query;
     erasedRows = state.erasures.isEmpty() ? null : state.erasures.readRows();
     range = new CutRange(state, query.afterCut(), query.cut());
@@ -35,9 +39,7 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     if (erasedRows != null) {
       List<ErasedRow> page = new ArrayList<>();
       erasedRows = erasedRows.readPage(page) ? erasedRows : null;
-      page.stream()
-          .filter(this::isErasedInRange)
-          .forEach(row -> output.add(TrainingChange.createErasure(row.idHash(), row.eventTime())));
+      page.stream().filter(this::isErasedInRange).forEach(row -> addErasure(row, output));
       return true;
     }
     boolean remaining = scanner.scanPage(row -> addChange(row, output));
@@ -46,13 +48,36 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
     return remaining;
   }
 
-  /** An earlier round may have sampled any row, whatever this one's shift. */
   private boolean isErasedInRange(ErasedRow row) {
     return row.cut() > range.afterCut
         && row.cut() <= range.cut
-        && row.arrivalCut() <= range.afterCut
+        && row.arrivalCut() < row.cut()
         && row.eventTime() >= Math.max(query.fromTime(), range.startExpiryTime)
         && row.eventTime() < query.toTime();
+  }
+
+  /** It reads no block, which may be in the bucket. */
+  private void addErasure(ErasedRow row, List<TrainingChange> output) {
+    CutRange live = new CutRange(state, range.afterCut, row.cut() - 1);
+    int rowIndex = RowIds.getRowIndex(row.rowId());
+    state.blockDeltas.loadRows(RowIds.getBlockId(row.rowId()), rowIndex, rowIndex + 1);
+    RevisionHistory history = state.blockDeltas.createRevisionHistory(rowIndex, row.eventTime());
+    RevisionHistory.Snapshot start = history.getSnapshot(live.afterCut);
+    RevisionHistory.Snapshot end = history.getSnapshot(live.cut);
+    @Nullable Outcome[] before = new Outcome[range.windowCount];
+    @Nullable Outcome[] after = new Outcome[range.windowCount];
+    for (int window = 0; window < live.windowCount; window++) {
+      if (live.wasEmittedBefore(window, row.eventTime(), row.arrivalCut())) {
+        before[window] = start.outcomes()[window];
+        after[window] = end.outcomes()[window];
+      } else if (live.emitsExample(window, row.eventTime(), row.arrivalCut())) {
+        after[window] = end.outcomes()[window];
+      }
+    }
+    // An earlier round may have sampled any row, whatever this one's shift.
+    if (row.arrivalCut() <= range.afterCut || Arrays.stream(after).anyMatch(Objects::nonNull)) {
+      output.add(TrainingChange.createErasure(row.idHash(), row.eventTime(), before, after));
+    }
   }
 
   private void checkRowsAreKept() {
