@@ -15,7 +15,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 
 - [old-requests](decisions/old-requests.md): a score is a function of its request, at any age.
 - [model-schedule](decisions/model-schedule.md): how a scorer knows the current version without a coordinator.
-- [scoring-by-column](decisions/scoring-by-column.md): forests are evaluated as heaps or bit masks.
+- [scoring-by-column](decisions/scoring-by-column.md), [scoring-by-lane](decisions/scoring-by-lane.md): forests are evaluated as heaps or bit masks.
 - [api-protocols](decisions/api-protocols.md): the cost of HTTP and gRPC, and their fast paths.
 - [grpc-on-frames](decisions/grpc-on-frames.md): the gRPC server works directly on HTTP/2 frames.
 - [client-threads](decisions/client-threads.md): connections move between as few threads as the load needs.

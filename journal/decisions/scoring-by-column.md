@@ -1,6 +1,6 @@
 # Scoring forests
 
-The first three sections describe the bit masks of 0.3. They now serve only large batches of small trees, and [heaps](#heaps) the rest.
+The first three sections describe the bit masks of 0.3. They now serve only large batches of small trees, and [heaps](#heaps) the rest. Since 0.4.1, [all rows descend a heap at once](scoring-by-lane.md), without the prefetch.
 
 ## Problem
 
@@ -117,7 +117,7 @@ Three alternating runs of commit 4ee20148 and the final code, on one core each; 
 
 Loading the 500 trees takes 0.5 to 0.8 s of CPU in a new JVM, where it took 0.3 to 0.5.
 
-### What stands in the way now
+### What stood in the way in 0.4.0
 
 Of 10.5 µs with warm caches, a profile gives 5.3 to the descent, 1.0 to the sum, 1.7 to the ranks and 2.2 to reading the record. That is twice the floor. The descent has about ten instructions a step where C has four: Java has no add
 with carry, checks a bound, and shifts for the sets. In small batches memory latency dominates instead: nodes at 10,000/s still spent 22 to 29 µs a row. The Vector API was not tried; a step would need two gathers.
