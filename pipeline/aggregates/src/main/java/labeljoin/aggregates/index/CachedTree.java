@@ -68,8 +68,7 @@ final class CachedTree {
       return false;
     } else if (isFromJoin
         && requestOffset >= pendingOffset
-        && storage.changeMatcher.confirmsPart(
-            source, offset, length, pendingParts.getArray(), requestOffset, size - requestOffset)) {
+        && Parts.confirmsChange(source, offset, pendingParts.getArray(), requestOffset)) {
       pendingParts.truncate(requestOffset);
     }
     addPendingParts(source, offset, length);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts distinct hashes of 48 bits: exactly while there are few, and then with a sketch. */
 final class DistinctCounter {
   /** Above this, a request's own value is under 0.4% of the count, and is taken for unique. */
-  private static final int MAX_EXACT_COUNT = 256;
+  static final int MAX_EXACT_COUNT = 256;
 
   /** The standard error is 0.86%, so the promised 5% is almost six of them. */
   private static final int PRECISION = 13;
@@ -133,6 +133,10 @@ final class DistinctCounter {
     }
     addHash(ownHash);
     return countOthers(ownHash);
+  }
+
+  boolean hasSketch() {
+    return sketch != null;
   }
 
   /** See {@link SeriesTree#prefetchAnswer}. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DistinctView {
   final Series.Output output;
-  final DistinctCounter counter = new DistinctCounter();
+  final DistinctCounter counter;
   long fromTime = Long.MIN_VALUE;
   long toTime = Long.MIN_VALUE;
 
@@ -21,7 +21,8 @@ final class DistinctView {
 
   private long maxByteCount;
 
-  DistinctView(Series.Output output) {
+  DistinctView(Series.Output output, DistinctCounter counter) {
+    this.counter = counter;
     this.output = output;
   }
 

@@ -15,6 +15,7 @@ final class DistinctViews {
 
   private final Series series;
   private final long slackMillis;
+  private final TreePool pool;
 
   /** By output, the first of a list. */
   private final @Nullable DistinctView[] firstViews;
@@ -25,7 +26,8 @@ final class DistinctViews {
   /** No view or snapshot has ended later, so most new rows need visit none. */
   private long maxToTime = Long.MIN_VALUE;
 
-  DistinctViews(Series series, long slackMillis) {
+  DistinctViews(Series series, long slackMillis, TreePool pool) {
+    this.pool = pool;
     this.series = series;
     this.slackMillis = slackMillis;
     firstViews = new DistinctView[series.getOutputs().size()];
@@ -72,7 +74,7 @@ final class DistinctViews {
       if (count >= 0) {
         return count;
       }
-      view = resetView(outputIndex, output, fromTime, time);
+      view = resetView(outputIndex, output, fromTime, time, query.getRowCount(output));
     }
     view.idleCount = 0;
     maxToTime = Math.max(maxToTime, time);
@@ -142,7 +144,7 @@ final class DistinctViews {
    * Reuses the view of the requests before this one, unless others that arrive out of order may
    * still need it. Otherwise it adds or replaces one.
    */
-  private DistinctView resetView(int outputIndex, Series.Output output, long fromTime, long time) {
+  private DistinctView resetView(int outputIndex, Series.Output output, long fromTime, long time, long rowCount) {
     DistinctView latest = null;
     DistinctView idlest = null;
     int viewCount = 0;
@@ -159,13 +161,14 @@ final class DistinctViews {
       view = latest;
     }
     if (view == null) {
-      view = new DistinctView(output);
+      boolean mayNeedSketch = rowCount > DistinctCounter.MAX_EXACT_COUNT;
+      view = new DistinctView(output, mayNeedSketch ? pool.acquireCounter() : new DistinctCounter());
       view.next = firstViews[outputIndex];
       firstViews[outputIndex] = view;
     }
     view.fromTime = fromTime;
     view.toTime = view.fromTime;
-    view.counter.clear(view.counter.countOthers(Series.MISSING));
+    view.counter.clear(view.counter.hasSketch() ? rowCount : view.counter.countOthers(Series.MISSING));
     return view;
   }
 
@@ -185,13 +188,19 @@ final class DistinctViews {
     dropViews(view -> view.idleCount > MAX_VIEW_COUNT_PER_OUTPUT);
   }
 
+  void dropAllViews() {
+    dropViews(_ -> true);
+  }
+
   private void dropViews(Predicate<DistinctView> isDropped) {
     for (int index = 0; index < firstViews.length; index++) {
       DistinctView view = firstViews[index];
       firstViews[index] = null;
       while (view != null) {
         DistinctView next = view.next;
-        if (!isDropped.test(view)) {
+        if (isDropped.test(view)) {
+          pool.releaseCounter(view.counter);
+        } else {
           view.next = firstViews[index];
           firstViews[index] = view;
         }

@@ -150,7 +150,7 @@ final class Page {
    *
    * @return whether this page is such a page, and keeps no child
    */
-  boolean trimChildren(Series series, LeafPool pool) {
+  boolean trimChildren(Series series, TreePool pool) {
     boolean isIdle = !isDirty && !isReferenced;
     isReferenced = false;
     for (int index = 0; index < children.length; index++) {
@@ -166,7 +166,7 @@ final class Page {
   }
 
   /** Gives the rows of the subtree's leaves to {@code pool}. Nothing may use it afterwards. */
-  void releaseLeaves(Series series, LeafPool pool) {
+  void releaseLeaves(Series series, TreePool pool) {
     if (isLeaf()) {
       pool.releaseRows(series, rows);
     }
@@ -200,7 +200,7 @@ final class Page {
   }
 
   /** It overwrites {@code scratch}. A leaf gets its rows from {@code pool}, if there is one. */
-  static Page readPart(ByteReader reader, Series series, Rows scratch, @Nullable LeafPool pool) {
+  static Page readPart(ByteReader reader, Series series, Rows scratch, @Nullable TreePool pool) {
     reader.skip(1);
     Varints.readUnsigned(reader);
     long number = Varints.readUnsigned(reader);

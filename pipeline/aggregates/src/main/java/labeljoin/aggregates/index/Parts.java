@@ -1,5 +1,6 @@
 package labeljoin.aggregates.index;
 
+import labeljoin.aggregates.store.PartMatcher;
 import labeljoin.aggregates.store.ValueBuffer;
 import labeljoin.core.aggregate.RowCodec;
 import labeljoin.core.aggregate.Rows;
@@ -53,8 +54,9 @@ final class Parts {
 
   static int countParts(ValueBuffer value) {
     int count = 0;
-    for (ByteReader reader = openValue(value); reader.getRemaining() > 0; count++) {
-      skipPart(reader);
+    int end = value.getOffset() + value.getLength();
+    for (int offset = value.getOffset(); offset < end; count++) {
+      offset = RowCodec.findEnd(value.getArray(), offset + 1);
     }
     return count;
   }
@@ -71,8 +73,13 @@ final class Parts {
     return tag & ((1 << SERIES_BITS) - 1);
   }
 
-  static void skipPart(ByteReader reader) {
-    reader.skip(1);
-    RowCodec.skipRows(reader);
+  /**
+   * A {@link PartMatcher} that finds a scorer's row which the join has repeated. It can be dropped,
+   * since a copy that has missed it ends with the same rows.
+   */
+  static boolean confirmsChange(
+      byte[] added, int addedOffset, byte[] provisional, int provisionalOffset) {
+    return added[addedOffset] == provisional[provisionalOffset]
+        && RowCodec.confirmsRows(added, addedOffset + 1, provisional, provisionalOffset + 1);
   }
 }

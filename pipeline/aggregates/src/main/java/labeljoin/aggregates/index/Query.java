@@ -87,6 +87,15 @@ final class Query {
         && Math.abs(series.getEventTime(rows, row) - getTime()) <= dedupeWindowMillis;
   }
 
+  /** Returns the row count of the totals of an output's window. */
+  long getRowCount(Series.Output output) {
+    int windowIndex = 0;
+    while (series.getWindowMillis(windowIndex) != output.windowMillis()) {
+      windowIndex++;
+    }
+    return totalsByWindow[windowIndex].rowCount;
+  }
+
   /** Sets {@link #values} from {@link #totalsByWindow}. */
   void computeValues(DistinctSource distinctSource) {
     int windowIndex = 0;

@@ -71,19 +71,13 @@ final class RowPositions {
 
   /** A {@link PartMatcher}: whether the positions of two payments have one series and time. */
   static boolean confirmsPart(
-      byte[] added,
-      int addedOffset,
-      int addedLength,
-      byte[] provisional,
-      int provisionalOffset,
-      int provisionalLength) {
+      byte[] added, int addedOffset, byte[] provisional, int provisionalOffset) {
     return added[addedOffset] == provisional[provisionalOffset]
-        && readTime(added, addedOffset, addedLength)
-            == readTime(provisional, provisionalOffset, provisionalLength);
+        && readTime(added, addedOffset) == readTime(provisional, provisionalOffset);
   }
 
-  private static long readTime(byte[] part, int offset, int length) {
-    ByteReader reader = new ByteReader(part, offset + 1, length - 1);
+  private static long readTime(byte[] part, int offset) {
+    ByteReader reader = new ByteReader(part, offset + 1, part.length - offset - 1);
     Varints.readUnsigned(reader);
     return Varints.readSigned(reader) >> 1;
   }

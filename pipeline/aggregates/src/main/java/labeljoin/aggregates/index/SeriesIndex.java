@@ -37,7 +37,7 @@ public final class SeriesIndex {
   /** A read writes a list in place of more parts than this. */
   private static final int MAX_PART_COUNT = 16;
 
-  private static final int LEAF_POOL_MEMORY_DIVISOR = 128;
+  private static final int POOL_MEMORY_DIVISOR = 64;
   private static final int MIN_ROW_BYTES = 8;
   private static final int TYPICAL_ROW_BYTES = 24;
   private static final int EXPIRED_LEAVES_PER_VISIT = 32;
@@ -135,8 +135,7 @@ public final class SeriesIndex {
     return queries[requests[offset]].series.isFraud()
         || (cached != null
             && cached.tree.firstLargeTime
-                <= RowCodec.readFirstTime(
-                    new ByteReader(requests, offset + 1, requests.length - offset - 1)));
+                <= RowCodec.readFirstTime(requests, offset + 1));
   }
 
   /** Stores requests that need no answer. */
@@ -285,14 +284,14 @@ public final class SeriesIndex {
       long high = ByteReader.getLong(batch, start);
       long low = ByteReader.getLong(batch, start + Long.BYTES);
       if (!isFromJoin) {
-        long time = RowCodec.readFirstTime(new ByteReader(batch, offset + 1, end - offset - 1));
+        long time = RowCodec.readFirstTime(batch, offset + 1);
         storage.minRequestRowTime = Math.min(storage.minRequestRowTime, time);
       }
       CachedTree cached = trees.findTree(high, low);
       int length = end - offset;
       int partCount =
           isFromJoin
-              ? store.appendConfirmedBytes(high, low, batch, offset, length, storage.changeMatcher)
+              ? store.appendConfirmedBytes(high, low, batch, offset, length, Parts::confirmsChange)
               : store.appendProvisionalBytes(high, low, batch, offset, length);
       if (cached != null && mayDefer && cached.tryDeferPart(batch, offset, length, isFromJoin)) {
         trees.markUsed(cached);
@@ -322,7 +321,7 @@ public final class SeriesIndex {
 
   void finishOperation() {
     long treeBytes = Math.max(maxMemoryBytes - store.getMemoryBytes(), maxMemoryBytes / 4);
-    trees.enforceLimit(treeBytes - maxMemoryBytes / LEAF_POOL_MEMORY_DIVISOR);
+    trees.enforceLimit(treeBytes - maxMemoryBytes / POOL_MEMORY_DIVISOR);
     store.endWriteGroup();
   }
 
@@ -412,12 +411,12 @@ public final class SeriesIndex {
   /** The store may take up to 3/5, and the trees get the rest. */
   public void setMaxMemoryBytes(long byteCount) {
     maxMemoryBytes = byteCount;
-    storage.leafPool.setMaxBytes(byteCount / LEAF_POOL_MEMORY_DIVISOR);
+    storage.pool.setMaxBytes(byteCount / POOL_MEMORY_DIVISOR);
     store.setMaxMemoryBytes(byteCount / 5 * 3);
     finishOperation();
   }
 
   public long getMemoryBytes() {
-    return trees.getByteCount() + storage.leafPool.getByteCount() + store.getMemoryBytes();
+    return trees.getByteCount() + storage.pool.getByteCount() + store.getMemoryBytes();
   }
 }

@@ -46,7 +46,7 @@ final class SeriesTree extends RowTable {
     this.root = root;
     pageByteCount = root.computeByteCount();
     totalsViews = new TotalsViews(series);
-    distinctViews = new DistinctViews(series, rules.slackMillis());
+    distinctViews = new DistinctViews(series, rules.slackMillis(), storage.pool);
   }
 
   Page getRoot() {
@@ -63,7 +63,7 @@ final class SeriesTree extends RowTable {
 
   /** Releases the written pages that were not used since the last call. */
   void trimPages() {
-    root.trimChildren(series, storage.leafPool);
+    root.trimChildren(series, storage.pool);
     hasColdPages = false;
     pageByteCount = root.computeByteCount();
     hasGrown = true;
@@ -128,7 +128,7 @@ final class SeriesTree extends RowTable {
 
   /**
    * Adds the values of a distinct input in {@code (fromTime, toTime]} to {@code counter}. It does
-   * not cache the pages that it covers: they would displace other trees before their next use.
+   * not cache the pages that it reads: they would displace other trees before their next use.
    */
   void addValues(int input, long fromTime, long toTime, DistinctCounter counter) {
     try {
@@ -155,27 +155,36 @@ final class SeriesTree extends RowTable {
         storage.prefetchChildren(
             key, page, index, Math.min(page.getSize(), index + PREFETCHED_PAGE_COUNT));
       }
-      if (maxTime > fromTime
-          && !(minTime > fromTime && maxTime <= toTime && addChild(page, index, input, counter))) {
-        addValues(getChild(page, index), input, fromTime, toTime, counter);
+      if (maxTime > fromTime) {
+        boolean isCovered = minTime > fromTime && maxTime <= toTime;
+        addChildValues(page, index, isCovered, input, fromTime, toTime, counter);
       }
     }
   }
 
-  /** Returns false if the caller must descend into the child. */
-  private boolean addChild(Page parent, int index, int input, DistinctCounter counter) {
+  /** {@code isCovered} tells whether all rows of the child are in the range. */
+  private void addChildValues(
+      Page parent,
+      int index,
+      boolean isCovered,
+      int input,
+      long fromTime,
+      long toTime,
+      DistinctCounter counter) {
+    long number = parent.getChildNumber(index);
     if (parent.children[index] != null || hasColdPages) {
-      DistinctCounter[] counters = getChild(parent, index).counters;
-      if (counters.length > 0) {
-        counter.addCounter(counters[input]);
+      Page child = getChild(parent, index);
+      if (isCovered && child.counters.length > 0) {
+        counter.addCounter(child.counters[input]);
+      } else {
+        addValues(child, input, fromTime, toTime, counter);
       }
-      return counters.length > 0;
-    } else if (parent.level > 1) {
-      return storage.addStoredCounter(key, parent.getChildNumber(index), input, counter);
+    } else if (parent.level == 1) {
+      addValues(storage.scanRows(key, number), input, fromTime, toTime, counter);
+    } else if (!isCovered || !storage.addStoredCounter(key, number, input, counter)) {
+      Page child = storage.scanInnerPage(key, number, parent.level - 1);
+      addValues(child, input, fromTime, toTime, counter);
     }
-    Rows rows = storage.scanLeaf(key, parent.getChildNumber(index));
-    addValues(rows, input, Long.MIN_VALUE, Long.MAX_VALUE, counter);
-    return true;
   }
 
   private void addValues(
@@ -368,7 +377,7 @@ final class SeriesTree extends RowTable {
   private void splitChild(Page parent, int index, Page left, boolean isLast) {
     long previousByteCount = parent.computeOwnByteCount() + left.computeOwnByteCount();
     Rows rightRows =
-        left.isLeaf() ? storage.leafPool.acquireRows(series) : new Rows(left.rows.getValueCount());
+        left.isLeaf() ? storage.pool.acquireRows(series) : new Rows(left.rows.getValueCount());
     Page right =
         left.splitOff(
             isLast ? left.getSize() * 3 / 4 : left.getSize() / 2, ++root.number, rightRows);

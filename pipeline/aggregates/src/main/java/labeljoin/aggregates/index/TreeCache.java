@@ -99,7 +99,8 @@ final class TreeCache {
           && cached.tryApplyDeferredParts()) {
         cached.writePages();
       }
-      cached.tree.getRoot().releaseLeaves(cached.tree.series, storage.leafPool);
+      cached.tree.getRoot().releaseLeaves(cached.tree.series, storage.pool);
+      cached.tree.distinctViews.dropAllViews();
     }
   }
 

@@ -47,9 +47,8 @@ final class TreeStorage {
   final Rows foundRows = new Rows(0);
   final RowPositions position = new RowPositions();
 
-  final ChangeMatcher changeMatcher = new ChangeMatcher();
   final KeyPrefetch keyPrefetch;
-  final LeafPool leafPool;
+  final TreePool pool;
 
   private final Totals[] totalsBySeries;
   private final Rows pageRows = new Rows(0);
@@ -63,7 +62,7 @@ final class TreeStorage {
     this.rules = rules;
     this.store = store;
     keyPrefetch = new KeyPrefetch(store);
-    leafPool = new LeafPool(rules);
+    pool = new TreePool(rules);
     minRequestRowTime = store.getEntryCount() == 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
     totalsBySeries = rules.allSeries().stream().map(Totals::new).toArray(Totals[]::new);
   }
@@ -77,11 +76,11 @@ final class TreeStorage {
   }
 
   Page readRoot(Series series, ByteReader value) {
-    return Page.readPart(value, series, pageRows, leafPool);
+    return Page.readPart(value, series, pageRows, pool);
   }
 
   Page readChild(SeriesKey key, Series series, long number) {
-    return Page.readPart(Parts.openValue(readChildValue(key, number)), series, pageRows, leafPool);
+    return Page.readPart(Parts.openValue(readChildValue(key, number)), series, pageRows, pool);
   }
 
   /** Prefetches the stored children of {@code parent} in {@code [fromIndex, toIndex)}. */
@@ -94,12 +93,18 @@ final class TreeStorage {
     keyPrefetch.prefetchKeys();
   }
 
-  /** Returns the rows of a leaf, which are valid until the next call. */
-  Rows scanLeaf(SeriesKey key, long number) {
+  /** Returns the rows of a page, which are valid until the next call. */
+  Rows scanRows(SeriesKey key, long number) {
     ByteReader reader = Parts.openValue(readChildValue(key, number));
     Page.skipHeader(reader);
     RowCodec.readRows(reader, scannedRows);
     return scannedRows;
+  }
+
+  /** Returns an inner page without its counters, which the caller does not cache. */
+  Page scanInnerPage(SeriesKey key, long number, int level) {
+    Rows rows = scanRows(key, number);
+    return new Page(number, level, rows.copyRows(0, rows.getCount()));
   }
 
   /** Adds a stored page's counter of {@code input} to {@code target}, or returns false if none. */

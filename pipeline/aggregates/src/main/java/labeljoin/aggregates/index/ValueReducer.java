@@ -40,9 +40,9 @@ final class ValueReducer implements Reducer {
   public boolean reduceValue(
       long high, long low, ValueBuffer value, Scope scope, ByteWriter output) {
     int tag = value.getArray()[value.getOffset()];
-    ByteReader firstPart = Parts.openValue(value);
-    Parts.skipPart(firstPart);
-    boolean isSinglePart = firstPart.getRemaining() == 0;
+    boolean isSinglePart =
+        RowCodec.findEnd(value.getArray(), value.getOffset() + 1)
+            == value.getOffset() + value.getLength();
     int kind = Parts.getKind(tag);
     if (kind == Parts.CHILD || (isSinglePart && scope != Scope.WHOLE_STORE)) {
       return false;
@@ -77,9 +77,7 @@ final class ValueReducer implements Reducer {
   }
 
   private boolean mayHaveExpiredRows(Series series, ValueBuffer list) {
-    ByteReader reader = Parts.openValue(list);
-    reader.skip(1);
-    long firstTime = RowCodec.readFirstTime(reader);
+    long firstTime = RowCodec.readFirstTime(list.getArray(), list.getOffset() + 1);
     return series.isFraud() || bounds.isExpired(series, firstTime, firstTime);
   }
 
@@ -92,8 +90,8 @@ final class ValueReducer implements Reducer {
   }
 
   /**
-   * Writes the changes as one, without the rows that {@link ChangeMatcher} would drop. Returns
-   * false if there are too many.
+   * Writes the changes as one, without each scorer's row that the join has repeated: a copy that
+   * has missed the first ends with the same rows. Returns false if there are too many.
    */
   private boolean combineChanges(Series series, ValueBuffer value, ByteWriter output) {
     Rows rows = changeRows;
@@ -121,7 +119,9 @@ final class ValueReducer implements Reducer {
   private static boolean isRepeated(Rows rows, int row) {
     for (int later = row + 1; later < rows.getCount(); later++) {
       if (rows.getId(later) == rows.getId(row)) {
-        return ChangeMatcher.repeatsRow(rows, later, rows, row);
+        return rows.getTime(later) == rows.getTime(row)
+            && rows.getAttempt(later) == rows.getAttempt(row)
+            && rows.hasSameContent(later, rows, row);
       }
     }
     return false;

@@ -108,7 +108,7 @@ final class Memtable {
     int oldLength = ByteReader.getInt(chunk, start + LENGTH);
     if ((state & IS_PROVISIONAL) == 0
         || length > oldLength + SPARE_BYTES
-        || !matcher.confirmsPart(source, offset, length, chunk, start + HEADER_BYTES, oldLength)) {
+        || !matcher.confirmsPart(source, offset, chunk, start + HEADER_BYTES)) {
       return false;
     }
     ByteWriter.setInt(chunk, start + LENGTH, length);

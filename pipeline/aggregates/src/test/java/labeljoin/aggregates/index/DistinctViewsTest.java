@@ -64,7 +64,7 @@ class DistinctViewsTest {
   @Test
   void everyRetryFindsASnapshotOfItsStep() {
     IndexFixture copy = new IndexFixture(SCHEMA, SeriesIndex.Shape.DEFAULT, 20, 64 << 20);
-    DistinctView view = new DistinctView(copy.series.getOutputs().getFirst());
+    DistinctView view = new DistinctView(copy.series.getOutputs().getFirst(), new DistinctCounter());
     CountSnapshots snapshots = new CountSnapshots(view.output, 20);
     for (int time = 3000; time < 6000; time += 3) {
       view.fromTime = (time - 3000) / 100 * 100L;

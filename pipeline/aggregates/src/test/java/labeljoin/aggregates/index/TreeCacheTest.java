@@ -82,7 +82,7 @@ class TreeCacheTest {
   }
 
   @Test
-  void aDistinctCountCachesOnlyThePagesAtTheEndsOfItsRange() {
+  void aDistinctCountCachesNoPage() {
     TreeStorage storage = createStorage(new SeriesIndex.Shape(8, 4, 8));
     CachedTree cached = storeAndOpenTree(storage, new TreeCache(storage));
     storage.mayBlock = true;
@@ -91,16 +91,7 @@ class TreeCacheTest {
     cached.tree.addValues(0, getTime(1000, 0), getTime(1250, 0), counter);
 
     assertThat(counter.countOthers(Series.MISSING)).isEqualTo(250);
-    assertThat(countLeaves(cached.tree.getRoot())).isLessThanOrEqualTo(2);
-  }
-
-  private static int countLeaves(Page page) {
-    return page.isLeaf()
-        ? 1
-        : Arrays.stream(page.children)
-            .filter(Objects::nonNull)
-            .mapToInt(TreeCacheTest::countLeaves)
-            .sum();
+    assertThat(cached.tree.getRoot().children).containsOnlyNulls();
   }
 
   private TreeStorage createStorage(SeriesIndex.Shape shape) {

@@ -315,7 +315,7 @@ class HashStoreTest {
     HashStore store = openStore(machine.start(), Runnable::run);
     store.setMaxMemoryBytes(64 << 20);
     PartMatcher hasSameFirstByte =
-        (added, addedOffset, _, provisional, provisionalOffset, _) ->
+        (added, addedOffset, provisional, provisionalOffset) ->
             added[addedOffset] == provisional[provisionalOffset];
     Map<Key, Integer> provisionalIndexes = new HashMap<>();
     for (int count = 1; count <= 20_000; count++) {

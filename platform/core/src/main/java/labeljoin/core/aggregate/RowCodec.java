@@ -80,10 +80,53 @@ public final class RowCodec {
     reader.skip(Varints.readUnsignedInt(reader));
   }
 
-  /** Returns the time of the first of the rows, of which there must be one. */
-  public static long readFirstTime(ByteReader reader) {
-    int position = skipHeader(reader) + 1;
-    byte[] array = reader.getArray();
+  /** Returns where the rows that start at {@code offset} end. They must have been validated. */
+  public static int findEnd(byte[] array, int offset) {
+    int contentOffset = skipVarint(array, offset);
+    int length = 0;
+    for (int position = contentOffset - 1; position >= offset; position--) {
+      length = length << 7 | (array[position] & 0x7F);
+    }
+    return contentOffset + length;
+  }
+
+  /**
+   * Returns whether the rows at {@code offset} are those at {@code requestOffset}, except that only
+   * the former have a cut. Both must have been validated.
+   */
+  public static boolean confirmsRows(byte[] array, int offset, byte[] request, int requestOffset) {
+    int end = findEnd(array, offset);
+    int requestEnd = findEnd(request, requestOffset);
+    int start = skipVarint(array, skipVarint(array, offset));
+    int requestStart = skipVarint(request, skipVarint(request, requestOffset));
+    if (start == end
+        || requestStart == requestEnd
+        || (request[requestStart] & HAS_NEW_CUT) != 0
+        || array[start] != (request[requestStart] | HAS_NEW_CUT)) {
+      return false;
+    }
+    int forms = array[start];
+    int cutOffset = start + 1 + getNumberBytes(array, start + 1);
+    cutOffset += (forms & HAS_LONG_ID) == 0 ? 6 : 8;
+    cutOffset += (forms & HAS_ATTEMPT) == 0 ? 0 : getNumberBytes(array, cutOffset);
+    int valuesOffset = cutOffset + getNumberBytes(array, cutOffset);
+    int requestValuesOffset = requestStart + cutOffset - start;
+    return end - valuesOffset == requestEnd - requestValuesOffset
+        && Arrays.equals(array, start + 1, cutOffset, request, requestStart + 1, requestValuesOffset)
+        && Arrays.equals(array, valuesOffset, end, request, requestValuesOffset, requestEnd);
+  }
+
+  private static int skipVarint(byte[] array, int offset) {
+    int position = offset;
+    while (array[position] < 0) {
+      position++;
+    }
+    return position + 1;
+  }
+
+  /** Returns the time of the first of the rows at {@code offset}, of which there must be one. */
+  public static long readFirstTime(byte[] array, int offset) {
+    int position = skipVarint(array, skipVarint(array, offset)) + 1;
     return position + MAX_NUMBER_BYTES <= array.length
         ? readNumber(array, position)
         : readNumber(Arrays.copyOfRange(array, position, position + MAX_NUMBER_BYTES), 0);

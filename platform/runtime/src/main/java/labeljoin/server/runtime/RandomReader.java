@@ -24,6 +24,7 @@ final class RandomReader {
   private static final int MAX_REQUIRED_HIT_COUNT = 1 << 22;
   private static final int READS_PER_TEST = 32;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final long UNLOADED_BYTES = 4 << 20;
 
   /** The CPU's prefetcher follows a longer range by itself. */
   private static final int MAX_PREFETCHED_BYTES = 1024;
@@ -84,6 +85,12 @@ final class RandomReader {
   }
 
   void close() {
+    // Unmapping many pages at once would hold the lock that every other mmap call needs.
+    MemorySegment segment = mapping;
+    mapping = null;
+    for (long offset = 0; segment != null && offset < segment.byteSize(); offset += UNLOADED_BYTES) {
+      segment.asSlice(offset, Math.min(UNLOADED_BYTES, segment.byteSize() - offset)).unload();
+    }
     arena.close();
     cacheReader.close();
   }
