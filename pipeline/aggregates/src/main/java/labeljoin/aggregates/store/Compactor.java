@@ -43,16 +43,16 @@ final class Compactor {
   static final long STEP_BYTES = 512 << 10;
   private static final int MAX_GRANTED_STEP_COUNT = 8;
 
-  /** From this many runs on, steps are twice as long, and again for each further two runs. */
-  private static final int URGENT_RUN_COUNT = 22;
+  /** From this many runs on, steps are twice as long, and again for each further three runs. */
+  private static final int URGENT_RUN_COUNT = 18;
 
   private static final int MAX_STEP_SHIFT = 4;
 
   /**
    * From this many runs on, bulk writes wait for merges, which then run at full speed. The limit is
-   * lower without requests, so that an import leaves them no backlog that is urgent.
+   * lower without requests, so that an import leaves them no backlog.
    */
-  private static final int OVERDUE_RUN_COUNT = 14;
+  private static final int OVERDUE_RUN_COUNT = 8;
 
   private static final int SERVING_OVERDUE_RUN_COUNT = 26;
 
@@ -222,7 +222,7 @@ final class Compactor {
   }
 
   private long getStepBytes() {
-    int shift = Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 2) + 1;
+    int shift = Math.floorDiv(getRuns().size() - URGENT_RUN_COUNT, 3) + 1;
     return STEP_BYTES << Math.clamp(shift, 0, MAX_STEP_SHIFT);
   }
 

@@ -1,6 +1,7 @@
 package labeljoin.join.store.block;
 
 import java.util.BitSet;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.ExampleColumnsWriter;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.column.MiniblockRows;
@@ -28,6 +29,11 @@ public interface Block {
    */
   default byte[] readRecord(int rowIndex, BitSet features) {
     return readRecord(rowIndex);
+  }
+
+  /** Like {@link #readRecord(int, BitSet)}, maybe without a copy. Read it before any append. */
+  default ByteReader openRecord(int rowIndex, BitSet features) {
+    return new ByteReader(readRecord(rowIndex, features));
   }
 
   /** Returns about an upper bound on the size of the row's record. */

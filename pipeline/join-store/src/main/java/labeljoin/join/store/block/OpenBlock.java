@@ -1,6 +1,8 @@
 package labeljoin.join.store.block;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.IdHasher;
 import labeljoin.join.store.HashRange;
@@ -97,6 +99,12 @@ final class OpenBlock implements Block {
   @Override
   public byte[] readRecord(int rowIndex) {
     return Arrays.copyOfRange(records.getArray(), offsets[rowIndex], offsets[rowIndex + 1]);
+  }
+
+  @Override
+  public ByteReader openRecord(int rowIndex, BitSet features) {
+    return new ByteReader(
+        records.getArray(), offsets[rowIndex], offsets[rowIndex + 1] - offsets[rowIndex]);
   }
 
   @Override

@@ -14,6 +14,7 @@ import labeljoin.core.aggregate.RequestEncoder;
 import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
+import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.join.JoinReader.AggregateQuery;
 import labeljoin.core.record.FeatureType;
@@ -87,7 +88,9 @@ final class SeriesChanges {
 
   /** Writes the rows of a new prediction that has one record and no label, as nearly all do. */
   private void writeOnlyRecord(ScannedRow row, ByteWriter output) {
-    decodeRecord(row.block.readRecord(row.getRowIndex(), usedFeatures));
+    ByteReader encoded = row.block.openRecord(row.getRowIndex(), usedFeatures);
+    byteCount += encoded.getRemaining();
+    record.decode(encoded);
     for (Series series : allSeries) {
       long position =
           encoder.prepareRow(series, record, row.eventTime, record.attempt, query.cut());
