@@ -32,9 +32,9 @@ abstract class BatchSender implements Aggregates {
   private static final long INTERVAL_MICROS_PER_CALL = 500;
 
   /**
-   * Every scorer calls every copy, so the calls of a round grow with the square of the cluster. From
-   * this many slots on, a round takes two ticks. journal/decisions/aggregates-rounds.md has the
-   * trade-off.
+   * Every scorer calls every copy, so the calls of a round grow with the square of the cluster.
+   * From this many slots on, a round takes two ticks. journal/decisions/aggregates-rounds.md has
+   * the trade-off.
    */
   private static final int MIN_SLOW_ROUND_SLOT_COUNT = 3;
 

@@ -29,6 +29,8 @@ final class DistinctCounter {
   private int slotCount = MIN_SLOT_COUNT;
 
   private int exactCount;
+
+  /** Null in sketch mode once {@link #estimator} has packed the registers. */
   private @Nullable UltraLogLog sketch;
 
   /** Null until the first count of a new or merged sketch. */
@@ -44,6 +46,7 @@ final class DistinctCounter {
       Arrays.fill(slots, 0, slotCount, 0);
     }
     exactCount = 0;
+    estimator = null;
   }
 
   void addHash(long hash) {
@@ -79,7 +82,7 @@ final class DistinctCounter {
 
   void addCounter(DistinctCounter other) {
     if (other.slotCount == 0) {
-      addRegisters(other.getSketch().getState(), 0);
+      addRegisters(other.getRegisters(), 0);
     }
     addSlots(other.slots, other.slotCount);
   }
@@ -103,6 +106,7 @@ final class DistinctCounter {
 
   private void addRegisters(byte[] source, int offset) {
     convertToSketch();
+    sketch = sketch == null ? UltraLogLog.wrap(getRegisters()) : sketch;
     SketchRegisters.mergeRegisters(source, offset, getSketch().getState());
     estimator = null;
   }
@@ -135,6 +139,17 @@ final class DistinctCounter {
     return countOthers(ownHash);
   }
 
+  /** Saves memory, at the cost of a new array when it next starts a sketch. Count it first. */
+  void packRegisters() {
+    if (slotCount == 0 && estimator != null && estimator.tryPackRegisters()) {
+      sketch = null;
+    }
+  }
+
+  private byte[] getRegisters() {
+    return estimator == null ? getSketch().getState() : estimator.getRegisters();
+  }
+
   boolean hasSketch() {
     return sketch != null;
   }
@@ -145,9 +160,12 @@ final class DistinctCounter {
   }
 
   int getByteCount() {
-    return 64
+    int registerBytes = sketch == null ? 0 : 1 << PRECISION;
+    return 128
         + Long.BYTES * slots.length
-        + (sketch == null ? 0 : 64 + SketchEstimator.BYTE_COUNT + (1 << PRECISION));
+        + (estimator == null
+            ? registerBytes
+            : SketchEstimator.BYTE_COUNT + estimator.getRegisterByteCount());
   }
 
   private int findSlot(long hash) {
@@ -185,7 +203,7 @@ final class DistinctCounter {
   void encode(ByteWriter writer) {
     writer.writeInt(slotCount == 0 ? -1 : exactCount);
     if (slotCount == 0) {
-      writer.writeBytes(getSketch().getState());
+      writer.writeBytes(getRegisters());
     }
     for (int slot = 0; slot < slotCount; slot++) {
       if (slots[slot] != 0) {

@@ -19,7 +19,7 @@ final class DistinctView {
   /** Another view of the same output. */
   @Nullable DistinctView next;
 
-  private long maxByteCount;
+  private long checkedByteCount;
 
   DistinctView(Series.Output output, DistinctCounter counter) {
     this.counter = counter;
@@ -36,11 +36,11 @@ final class DistinctView {
     }
   }
 
-  /** Returns whether it is larger than at any earlier call. */
-  boolean checkGrowth() {
-    long previous = maxByteCount;
-    maxByteCount = Math.max(previous, getByteCount());
-    return maxByteCount > previous;
+  /** Returns whether its size has changed since the last call. */
+  boolean checkResize() {
+    long previous = checkedByteCount;
+    checkedByteCount = getByteCount();
+    return checkedByteCount != previous;
   }
 
   long getByteCount() {

@@ -10,6 +10,9 @@ final class DistinctViews {
   /** Callers whose event times differ by more than the slack need a view each. */
   private static final int MAX_VIEW_COUNT_PER_OUTPUT = 4;
 
+  /** Views that are rebuilt more often keep their arrays. */
+  private static final int MIN_PACKED_STEP_IN_SLACKS = 20;
+
   private static final int MIN_REUSED_IDLE_COUNT = 8;
   private static final int MAX_IDLE_COUNT = 1024;
 
@@ -75,6 +78,7 @@ final class DistinctViews {
         return count;
       }
       view = resetView(outputIndex, output, fromTime, time, query.getRowCount(output));
+      startFromShorterView(tree, view, outputIndex, time);
     }
     view.idleCount = 0;
     maxToTime = Math.max(maxToTime, time);
@@ -103,8 +107,33 @@ final class DistinctViews {
       snapshots[outputIndex] = counts;
       tree.hasGrown |= counts.recordCount(view, count);
     }
-    tree.hasGrown |= view.checkGrowth();
+    if (getStepMillis(output) > MIN_PACKED_STEP_IN_SLACKS * slackMillis) {
+      view.counter.packRegisters();
+    }
+    tree.hasGrown |= view.checkResize();
     return count;
+  }
+
+  /** Fills an empty view from that of a shorter window up to {@code time}, if there is one. */
+  private void startFromShorterView(
+      SeriesTree tree, DistinctView view, int outputIndex, long time) {
+    long fromTime = view.fromTime;
+    for (int index = outputIndex - 1; index >= 0; index--) {
+      for (DistinctView shorter = firstViews[index]; shorter != null; shorter = shorter.next) {
+        if (shorter.output.column() == view.output.column()
+            && shorter.toTime == time
+            && shorter.fromTime >= fromTime) {
+          // If a read fails, the view suits no request.
+          view.fromTime = Long.MIN_VALUE;
+          view.counter.addCounter(shorter.counter);
+          int input = view.output.column() - series.getNumberCount();
+          tree.addValues(input, fromTime, shorter.fromTime, view.counter);
+          view.fromTime = fromTime;
+          view.toTime = time;
+          return;
+        }
+      }
+    }
   }
 
   /**
@@ -144,7 +173,8 @@ final class DistinctViews {
    * Reuses the view of the requests before this one, unless others that arrive out of order may
    * still need it. Otherwise it adds or replaces one.
    */
-  private DistinctView resetView(int outputIndex, Series.Output output, long fromTime, long time, long rowCount) {
+  private DistinctView resetView(
+      int outputIndex, Series.Output output, long fromTime, long time, long rowCount) {
     DistinctView latest = null;
     DistinctView idlest = null;
     int viewCount = 0;
@@ -162,13 +192,15 @@ final class DistinctViews {
     }
     if (view == null) {
       boolean mayNeedSketch = rowCount > DistinctCounter.MAX_EXACT_COUNT;
-      view = new DistinctView(output, mayNeedSketch ? pool.acquireCounter() : new DistinctCounter());
+      view =
+          new DistinctView(output, mayNeedSketch ? pool.acquireCounter() : new DistinctCounter());
       view.next = firstViews[outputIndex];
       firstViews[outputIndex] = view;
     }
     view.fromTime = fromTime;
     view.toTime = view.fromTime;
-    view.counter.clear(view.counter.hasSketch() ? rowCount : view.counter.countOthers(Series.MISSING));
+    view.counter.clear(
+        view.counter.hasSketch() ? rowCount : view.counter.countOthers(Series.MISSING));
     return view;
   }
 

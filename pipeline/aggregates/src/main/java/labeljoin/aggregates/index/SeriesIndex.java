@@ -134,8 +134,7 @@ public final class SeriesIndex {
             ByteReader.getLong(requests, start), ByteReader.getLong(requests, start + Long.BYTES));
     return queries[requests[offset]].series.isFraud()
         || (cached != null
-            && cached.tree.firstLargeTime
-                <= RowCodec.readFirstTime(requests, offset + 1));
+            && cached.tree.firstLargeTime <= RowCodec.readFirstTime(requests, offset + 1));
   }
 
   /** Stores requests that need no answer. */

@@ -2,6 +2,7 @@ package labeljoin.aggregates.index;
 
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import labeljoin.core.format.ByteReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The maximum-likelihood estimate of an {@link UltraLogLog}, which follows each insertion without
@@ -19,7 +20,18 @@ final class SketchEstimator {
 
   private static final double MAX_RELATIVE_STEP = 1e-4;
 
-  private final UltraLogLog sketch;
+  /** With more used registers than this part of all, packing saves too little. */
+  private static final int MAX_PACKED_DIVISOR = 3;
+
+  private static final byte[] NO_REGISTERS = {};
+
+  private final int precision;
+
+  /** Empty while {@link #packed} has them. */
+  private byte[] registers;
+
+  private @Nullable PackedRegisters packed;
+  private int usedCount;
 
   /** By rank, the registers in which it is known to have occurred. */
   private final int[] presentCounts = new int[Long.SIZE];
@@ -32,11 +44,10 @@ final class SketchEstimator {
 
   /** {@code sketch} must have a hash, and change only through {@link #addHash} from now on. */
   SketchEstimator(UltraLogLog sketch) {
-    this.sketch = sketch;
+    precision = sketch.getP();
     int[] countsByRegister = new int[1 << Byte.SIZE];
-    byte[] registers = sketch.getState();
+    registers = sketch.getState();
     countsByRegister[0] = registers.length;
-    int usedCount = 0;
     for (int index = 0; index < registers.length; index += Long.BYTES) {
       // Most registers of a small sketch are empty, and their increments would wait for each other.
       for (long word = ByteReader.getLong(registers, index); word != 0; usedCount++) {
@@ -53,20 +64,51 @@ final class SketchEstimator {
     }
   }
 
+  /** Releases the sketch's array if few registers are used, and returns whether it has. */
+  boolean tryPackRegisters() {
+    if (packed == null && usedCount <= registers.length / MAX_PACKED_DIVISOR) {
+      packed = new PackedRegisters(registers, usedCount);
+      registers = NO_REGISTERS;
+    }
+    return packed != null;
+  }
+
+  /** Returns the state of the sketch, which the caller must not change. */
+  byte[] getRegisters() {
+    return packed == null ? registers : packed.toArray();
+  }
+
+  int getRegisterByteCount() {
+    return packed == null ? registers.length : packed.getByteCount();
+  }
+
   void addHash(long hash) {
-    byte[] registers = sketch.getState();
-    int index = (int) (hash >>> (Long.SIZE - sketch.getP()));
-    byte previous = registers[index];
-    sketch.add(hash);
-    if (registers[index] != previous) {
+    int index = (int) (hash >>> (Long.SIZE - precision));
+    byte previous = packed == null ? registers[index] : packed.getRegister(index);
+    byte register = SketchRegisters.addHash(previous, hash, precision);
+    if (register != previous) {
+      usedCount += previous == 0 ? 1 : 0;
+      setRegister(index, register);
       addRegisters(previous & 0xFF, -1);
-      addRegisters(registers[index] & 0xFF, 1);
+      addRegisters(register & 0xFF, 1);
       count = -1;
     }
   }
 
+  private void setRegister(int index, byte register) {
+    if (packed != null && usedCount > (1 << precision) / 2) {
+      registers = packed.toArray();
+      packed = null;
+    }
+    if (packed == null) {
+      registers[index] = register;
+    } else {
+      packed.setRegister(index, register);
+    }
+  }
+
   private void addRegisters(int register, int registerCount) {
-    int maxRank = register == 0 ? -1 : (register >>> 2) - sketch.getP() + 1;
+    int maxRank = register == 0 ? -1 : (register >>> 2) - precision + 1;
     // The higher ranks together are as probable as the highest that has occurred.
     absentWeight += registerCount * getWeight(maxRank);
     for (int rank = maxRank; rank >= Math.max(0, maxRank - 2); rank--) {
@@ -84,12 +126,12 @@ final class SketchEstimator {
 
   /** See {@link SeriesTree#prefetchAnswer}. */
   int touchContent() {
-    return presentCounts[0] + sketch.getState().length;
+    return presentCounts[0] + getRegisterByteCount();
   }
 
   long getCount() {
     if (count < 0) {
-      count = Math.round(computeLoad() * sketch.getState().length);
+      count = Math.round(computeLoad() * (1 << precision));
     }
     return count;
   }

@@ -26,6 +26,12 @@ final class SketchRegisters {
     }
   }
 
+  /** Returns {@code register} once it has got {@code hash}, whose highest bits select it. */
+  static byte addHash(byte register, long hash, int precision) {
+    long rank = Long.numberOfLeadingZeros(~(~hash << precision));
+    return (byte) mergeWords(register & 0xFF, (rank + precision - 1) << 2);
+  }
+
   private static long mergeWords(long first, long second) {
     long isFirstHigher = expandLowBits(((getRanks(first) | LANES << 7) - getRanks(second)) >>> 7);
     long higher = selectLanes(isFirstHigher, first, second);

@@ -6,8 +6,8 @@ import labeljoin.core.aggregate.Rows;
 import labeljoin.core.aggregate.Series;
 
 /**
- * Reuses the leaves and sketches that have left the cache. A cached one outlives a young collection,
- * whose pause would otherwise copy every new one.
+ * Reuses the leaves and sketches that have left the cache. A cached one outlives a young
+ * collection, whose pause would otherwise copy every new one.
  */
 final class TreePool {
   private final List<ArrayDeque<Rows>> rowsBySeries;

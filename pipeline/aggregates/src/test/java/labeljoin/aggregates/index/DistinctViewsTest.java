@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import labeljoin.core.aggregate.KeyRows;
+import labeljoin.core.aggregate.Series;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -64,7 +65,8 @@ class DistinctViewsTest {
   @Test
   void everyRetryFindsASnapshotOfItsStep() {
     IndexFixture copy = new IndexFixture(SCHEMA, SeriesIndex.Shape.DEFAULT, 20, 64 << 20);
-    DistinctView view = new DistinctView(copy.series.getOutputs().getFirst(), new DistinctCounter());
+    DistinctView view =
+        new DistinctView(copy.series.getOutputs().getFirst(), new DistinctCounter());
     CountSnapshots snapshots = new CountSnapshots(view.output, 20);
     for (int time = 3000; time < 6000; time += 3) {
       view.fromTime = (time - 3000) / 100 * 100L;
@@ -77,6 +79,46 @@ class DistinctViewsTest {
           .isBetween((long) time, time + 20L);
     }
     assertThat(snapshots.getByteCount()).isLessThan(20_000);
+  }
+
+  /** The counts cross the limits at which a sketch starts, is packed and is unpacked. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aPackedCounterCountsAndMergesAsAnyOther(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    DistinctCounter packed = new DistinctCounter();
+    DistinctCounter expected = new DistinctCounter();
+    for (int count = 1; count <= 20_000; count++) {
+      long hash = 1L + random.nextInt(30_000);
+      expected.addHash(hash);
+      packed.addHash(hash);
+      assertThat(packed.countOthers(Series.MISSING))
+          .isEqualTo(expected.countOthers(Series.MISSING));
+      packed.packRegisters();
+      if (count == 1000) {
+        assertThat(packed.getByteCount()).isLessThan(expected.getByteCount() / 3);
+      }
+      if (count % 500 == 0) {
+        DistinctCounter merged = new DistinctCounter();
+        merged.addCounter(packed);
+        assertThat(merged.countOthers(Series.MISSING))
+            .isEqualTo(expected.countOthers(Series.MISSING));
+        packed.addCounter(merged);
+      }
+    }
+  }
+
+  @Test
+  void aRegisterGetsAHashAsInTheLibrary() {
+    SplittableRandom random = new SplittableRandom(1);
+    UltraLogLog sketch = UltraLogLog.create(13);
+    for (int count = 0; count < 100_000; count++) {
+      long hash =
+          random.nextLong() & ~((1L << 51) - (1L << (51 - random.nextInt(1 + count / 2000))));
+      int index = (int) (hash >>> 51);
+      byte register = SketchRegisters.addHash(sketch.getState()[index], hash, 13);
+      assertThat(register).isEqualTo(sketch.add(hash).getState()[index]);
+    }
   }
 
   @Test

@@ -112,7 +112,8 @@ public final class RowCodec {
     int valuesOffset = cutOffset + getNumberBytes(array, cutOffset);
     int requestValuesOffset = requestStart + cutOffset - start;
     return end - valuesOffset == requestEnd - requestValuesOffset
-        && Arrays.equals(array, start + 1, cutOffset, request, requestStart + 1, requestValuesOffset)
+        && Arrays.equals(
+            array, start + 1, cutOffset, request, requestStart + 1, requestValuesOffset)
         && Arrays.equals(array, valuesOffset, end, request, requestValuesOffset, requestEnd);
   }
 

@@ -88,7 +88,9 @@ final class RandomReader {
     // Unmapping many pages at once would hold the lock that every other mmap call needs.
     MemorySegment segment = mapping;
     mapping = null;
-    for (long offset = 0; segment != null && offset < segment.byteSize(); offset += UNLOADED_BYTES) {
+    for (long offset = 0;
+        segment != null && offset < segment.byteSize();
+        offset += UNLOADED_BYTES) {
       segment.asSlice(offset, Math.min(UNLOADED_BYTES, segment.byteSize() - offset)).unload();
     }
     arena.close();
