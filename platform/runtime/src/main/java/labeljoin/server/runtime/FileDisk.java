@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import labeljoin.core.runtime.Disk;
@@ -225,7 +224,11 @@ public final class FileDisk implements Disk {
     private final FileChannel channel;
     private final Runnable unpin;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final AtomicLong unsyncedBytes = new AtomicLong();
+
+    /** The run of consecutive writes that ends with the last one, less what has been synced. */
+    private volatile long unsyncedStart;
+
+    private volatile long unsyncedEnd;
     private volatile @Nullable RandomReader randomReader;
 
     OpenFile(String path, FileChannel channel, Runnable unpin) {
@@ -263,7 +266,10 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(long position, ByteBuffer source) {
-      unsyncedBytes.addAndGet(source.remaining());
+      if (position < unsyncedStart || position > unsyncedEnd) {
+        unsyncedStart = position;
+      }
+      unsyncedEnd = position + source.remaining();
       transfer(position, source, true);
     }
 
@@ -311,10 +317,16 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() {
+      long start = unsyncedStart;
+      long end = unsyncedEnd;
+      unsyncedStart = end;
       try {
         runScheduled(
-            unsyncedBytes.getAndSet(0),
+            end - start,
             () -> {
+              if (scheduler.isInBulkCall()) {
+                Posix.writeBackRange(resolve(path), start, end, BulkIoScheduler.SLICE_BYTES);
+              }
               channel.force(false);
               return true;
             });

@@ -9,9 +9,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The system calls that the JDK has no method for. They apply on Linux alone. */
@@ -24,6 +26,7 @@ public final class Posix {
   private static final int MADV_POPULATE_WRITE = 23;
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
   /** The C library has no wrapper of this system call before glibc 2.41. */
   private static final @Nullable Long SYS_SCHED_SETATTR =
@@ -32,6 +35,9 @@ public final class Posix {
   private static final int SCHED_ATTR_BYTES = 48;
   private static final int SCHED_NICE_OFFSET = 16;
   private static final int SCHED_RUNTIME_OFFSET = 24;
+
+  /** By function name. Each takes its arguments as one array. */
+  private static final Map<String, MethodHandle> FUNCTIONS = new ConcurrentHashMap<>();
 
   private Posix() {}
 
@@ -51,6 +57,21 @@ public final class Posix {
     closeDescriptor(descriptor);
     if (errorNumber != 0) {
       throw new IOException("posix_fadvise of " + path + " failed with errno " + errorNumber);
+    }
+  }
+
+  /**
+   * Sends the dirty pages of a range to the device, {@code sliceBytes} at a time. That makes
+   * nothing durable, and leaves any error to the sync that follows: Linux reports it to each
+   * descriptor.
+   */
+  static void writeBackRange(Path path, long startPosition, long endPosition, long sliceBytes) {
+    int descriptor = openForReading(path);
+    if (descriptor >= 0) {
+      for (long position = startPosition; position < endPosition; position += sliceBytes) {
+        call("sync_file_range", descriptor, position, sliceBytes, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+      }
+      closeDescriptor(descriptor);
     }
   }
 
@@ -101,18 +122,23 @@ public final class Posix {
     if (!IS_LINUX) {
       return 0;
     }
-    MemoryLayout[] layouts = new MemoryLayout[arguments.length];
-    Arrays.fill(layouts, JAVA_LONG);
-    Linker linker = Linker.nativeLinker();
     try {
       return (int)
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow(name),
-                  FunctionDescriptor.of(JAVA_INT, layouts))
-              .invokeWithArguments(Arrays.stream(arguments).boxed().toList());
+          FUNCTIONS
+              .computeIfAbsent(name, _ -> linkFunction(name, arguments.length))
+              .invokeExact(arguments);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call " + name, e);
     }
+  }
+
+  private static MethodHandle linkFunction(String name, int argumentCount) {
+    MemoryLayout[] layouts = new MemoryLayout[argumentCount];
+    Arrays.fill(layouts, JAVA_LONG);
+    Linker linker = Linker.nativeLinker();
+    return linker
+        .downcallHandle(
+            linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, layouts))
+        .asSpreader(long[].class, argumentCount);
   }
 }
