@@ -7,4 +7,4 @@
   A fault's multipliers apply to the level of a week before the earliest onset, since a later one rests on the labels that they explain. The [bound](../../decisions/gate-calibration.md#the-gate-starts-no-move-on-one-source) covers other noise.
 - **Tests.** Three of `UnevenDaysTest`, and `CalendarTrafficTest.aSurgeOfTheOnlySourceDoesNotReturnAsAFaultThreeWeeksLater`.
 - **Cost.** The outage of a source that has had backlogs is noticed later, by their length.
-- **Open.** Such batches still cause a false `feed_changed` on some days: 15 of 56 in seed 60, down from 29. A first model has no earlier level to bound it.
+- **Open.** Such batches still cause a false `feed_changed` on some days: 15 of 56 in seed 60, down from 29. A first model has no earlier level to bound it. `UnevenDaysTest.irregularBatchesOfTheOnlySourceCauseNoWarning` is expected to fail.

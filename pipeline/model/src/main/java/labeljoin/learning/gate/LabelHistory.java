@@ -22,13 +22,23 @@ final class LabelHistory {
    * @param firstEventDay earlier payments may be counted in part, so their labels are ignored
    * @param sources by source index: the counts by label day
    * @param firstLiveDay the labels of earlier days came before the first estimate, as those of an
-   *     import do; null until then
+   *     import do; null until then, and if a release before 0.4.1 made that estimate
+   * @param firstWeek null if {@code firstLiveDay} is
    */
   record State(
       int firstEventDay,
       TreeMap<Integer, Long> paymentCounts,
       List<TreeMap<Integer, LabelDay>> sources,
-      @Nullable Integer firstLiveDay) {}
+      @Nullable Integer firstLiveDay,
+      @Nullable FirstWeek firstWeek) {}
+
+  /**
+   * The retractions that arrived in the first live week, whatever the days of their labels.
+   *
+   * @param endDay the day of the last round that is counted
+   * @param retractedCounts by source index
+   */
+  record FirstWeek(int endDay, TreeMap<Integer, Long> retractedCounts) {}
 
   /**
    * One source's labels of one label day.
@@ -85,29 +95,51 @@ final class LabelHistory {
   }
 
   static State createState(int firstEventDay) {
-    return new State(firstEventDay, new TreeMap<>(), new ArrayList<>(), null);
+    return new State(firstEventDay, new TreeMap<>(), new ArrayList<>(), null, null);
   }
 
   State getState() {
     return state;
   }
 
-  /** Makes {@code today} the first live day, unless there is one. */
+  /** Makes {@code today} the first live day. */
   void markLoaded(int today) {
-    if (state.firstLiveDay() == null) {
-      state = new State(state.firstEventDay(), state.paymentCounts(), state.sources(), today);
+    setLivePeriod(today, new FirstWeek(today, new TreeMap<>()));
+  }
+
+  /** Ends a round. Once the first live week has passed, its counts are final. */
+  void finishRound(int today) {
+    FirstWeek week = findOpenWeek();
+    if (week != null) {
+      setLivePeriod(state.firstLiveDay(), new FirstWeek(today, week.retractedCounts()));
     }
+  }
+
+  private void setLivePeriod(@Nullable Integer firstLiveDay, FirstWeek week) {
+    state =
+        new State(
+            state.firstEventDay(), state.paymentCounts(), state.sources(), firstLiveDay, week);
+  }
+
+  private @Nullable FirstWeek findOpenWeek() {
+    Integer liveDay = state.firstLiveDay();
+    FirstWeek week = state.firstWeek();
+    return liveDay != null && week != null && week.endDay() < liveDay + DelayCurve.RECENT_DAY_COUNT
+        ? week
+        : null;
   }
 
   /**
    * Returns, by label day, the factor that makes the source's fraud labels comparable with the
    * imported ones. An import lacks the labels that were retracted before it, so the live days are
    * reduced by the share that is retracted only there. The retractions since the import show that
-   * share from the first day on, since they include those of the last imported labels.
+   * share from the first day on, since they include those of the last imported labels. So the first
+   * live week bounds it: retractions that begin later are a change of the feed.
    */
   IntToDoubleFunction estimateLiveShares(int sourceIndex) {
     Integer liveDay = state.firstLiveDay();
-    if (liveDay == null) {
+    FirstWeek week = state.firstWeek();
+    if (liveDay == null || week == null) {
       return _ -> 1;
     }
     int settledDay = liveDay - RETRACTION_DAY_COUNT;
@@ -120,10 +152,18 @@ final class LabelHistory {
             - (1 - settled.getKeptShare()) * (double) later.fraudCount();
     double liveCount =
         (double) sumRetractions(sourceIndex, liveDay, Integer.MAX_VALUE, floodDays).fraudCount();
+    double weekRetractedCount = (double) week.retractedCounts().getOrDefault(sourceIndex, 0L);
+    long weekFraudCount =
+        sumRetractions(sourceIndex, liveDay, Math.max(liveDay, week.endDay()), floodDays)
+            .fraudCount();
+    double maxOmittedShare =
+        (weekRetractedCount + 2 * Math.sqrt(weekRetractedCount + 1))
+            / (double) (1 + weekFraudCount);
     double share =
         settled.fraudCount() < Nowcast.MIN_FRAUD_COUNT
             ? 1
-            : Math.clamp(1 - addedCount / (1 + liveCount), MIN_LIVE_SHARE, 1);
+            : Math.clamp(
+                1 - Math.min(maxOmittedShare, addedCount / (1 + liveCount)), MIN_LIVE_SHARE, 1);
     return labelDay -> labelDay < liveDay ? 1 : share;
   }
 
@@ -163,6 +203,10 @@ final class LabelHistory {
       }
       case FRAUD_REMOVED -> {
         if (isCounted(key)) {
+          FirstWeek week = findOpenWeek();
+          if (week != null) {
+            week.retractedCounts().merge(key.sourceIndex(), count.count(), Long::sum);
+          }
           state
               .sources()
               .get(key.sourceIndex())

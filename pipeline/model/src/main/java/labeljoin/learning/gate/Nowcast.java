@@ -152,7 +152,9 @@ final class Nowcast {
         < MIN_FRAUD_COUNT) {
       return null;
     }
-    history.markLoaded(today);
+    if (levels.isEmpty()) {
+      history.markLoaded(today);
+    }
     curves.forEach(curve -> curve.dropPeriods(firstDay));
     changes =
         resolutions.isEmpty() ? changes : changes.withResolution(resolutions.getLast(), today);

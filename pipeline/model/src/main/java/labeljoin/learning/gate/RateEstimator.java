@@ -152,6 +152,7 @@ final class RateEstimator {
       List<Resolution> resolutions) {
     int previousDay = today;
     today = Arrays.stream(completeDays).max().orElseThrow();
+    history.finishRound(today);
     int firstDay = nowcast.getFirstDay(today);
     if (resolutions.stream().anyMatch(Resolution::acceptsLabels)) {
       firstBaselineDay = today + 1;

@@ -2,9 +2,13 @@ package labeljoin.learning.learner;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.StoppedPayments;
@@ -46,6 +50,12 @@ final class DeclinedOutcomes {
 
   /** A fit that is further from the retained scores has labels that contradict them. */
   private static final double MAX_SHRINKAGE_FACTOR = 1.15;
+
+  /** A lower share of measured rows in a leaf may be only those of its boundary bins. */
+  private static final double MIN_MEASURED_SHARE = 0.1;
+
+  /** Three standard errors. A false alarm only leaves declined rows out where labels exist. */
+  private static final double MIN_CONTRADICTION_CHI_SQUARED = 9;
 
   private static final TreeGrower.Options TREE_OPTIONS =
       new TreeGrower.Options(8, 1, 25, TreeGrower.RIDGE, false);
@@ -101,36 +111,149 @@ final class DeclinedOutcomes {
   }
 
   /**
-   * Passes a fit's scores of {@code rows} to {@link TrainingSample#retainScore}. Regularization
-   * lowers a high score by some percent, which would add up from one generation of rows to the
-   * next. So the scores are scaled by what the fit took from the scores that were retained before.
+   * Passes a fit's scores of {@code sampledRows} to {@link TrainingSample#retainScore}.
+   * Regularization lowers a high score by some percent, which would add up from one generation of
+   * rows to the next. So the scores are scaled by what the fit took from the retained scores that
+   * it drew labels from.
+   *
+   * @param imputedRows {@code sampledRows} with the drawn labels
    */
   static void retainScores(
-      TrainingSample sample, List<SampledRow> rows, IntToDoubleFunction getScore) {
+      TrainingSample sample,
+      List<SampledRow> sampledRows,
+      List<SampledRow> imputedRows,
+      IntToDoubleFunction getScore) {
     double retainedSum = Double.MIN_NORMAL;
     double fittedSum = Double.MIN_NORMAL;
-    for (int index = 0; index < rows.size(); index++) {
-      double retainedScore = rows.get(index).retainedScore();
+    for (int index = 0; index < imputedRows.size(); index++) {
+      SampledRow row = imputedRows.get(index);
+      double retainedScore = row.isDeclined() ? 0 : row.retainedScore();
       retainedSum += retainedScore * retainedScore;
       fittedSum += retainedScore * getScore.applyAsDouble(index);
     }
     double factor =
         Math.clamp(retainedSum / fittedSum, 1 / MAX_SHRINKAGE_FACTOR, MAX_SHRINKAGE_FACTOR);
-    for (int index = 0; index < rows.size(); index++) {
-      sample.retainScore(rows.get(index), Math.min(1, factor * getScore.applyAsDouble(index)));
+    for (int index = 0; index < sampledRows.size(); index++) {
+      sample.retainScore(
+          sampledRows.get(index), Math.min(1, factor * getScore.applyAsDouble(index)));
     }
   }
 
-  /** Draws a label for each of {@code rows} that is still unmeasured, and has a retained score. */
+  /**
+   * Draws a label for each of {@code rows} that is still unmeasured and has a retained score,
+   * unless the labels of similar rows contradict it. Their labels are current, while a retained
+   * score may rest on labels that have since been corrected.
+   */
   static void imputeRetainedScores(
-      Schema schema, TrainingSample sample, List<SampledRow> rows, double[] exposures) {
+      Schema schema,
+      TrainingSample sample,
+      List<SampledRow> rows,
+      List<Column> columns,
+      double[] exposures) {
+    Predicate<SampledRow> isImputable =
+        row -> row.retainedScore() > 0 && row.isUnmeasured() && sample.getWeight(row) > 0;
+    if (rows.stream().noneMatch(isImputable)) {
+      return;
+    }
     DeclinedOutcomes outcomes = new DeclinedOutcomes(schema, sample, rows, exposures);
-    for (int index = 0; index < rows.size(); index++) {
+    int[] indexes =
+        groupByPropensity(rows, columns).stream()
+            .flatMap(
+                group -> {
+                  List<Integer> imputable =
+                      group.stream().filter(index -> isImputable.test(rows.get(index))).toList();
+                  return imputable.isEmpty() || outcomes.contradictsScores(group, imputable)
+                      ? Stream.empty()
+                      : imputable.stream();
+                })
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .toArray();
+    for (int index : indexes) {
+      outcomes.drawLabel(index, rows.get(index).retainedScore());
+    }
+  }
+
+  /**
+   * Returns whether {@code group} has enough measured rows, and their fraud rate differs
+   * significantly from the mean retained score of its rows {@code imputable}. Revised labels must
+   * explain half of the difference.
+   */
+  private boolean contradictsScores(List<Integer> group, List<Integer> imputable) {
+    if (group.stream().filter(index -> !rows.get(index).isUnmeasured()).count()
+        < MIN_MEASURED_SHARE * group.size()) {
+      return false;
+    }
+    double scoreSum = 0;
+    double weightSum = 0;
+    for (int index : imputable) {
+      scoreSum += sample.getWeight(rows.get(index)) * rows.get(index).retainedScore();
+      weightSum += sample.getWeight(rows.get(index));
+    }
+    double excess = 0;
+    double variance = 0;
+    double revisedCount = 0;
+    for (int index : group) {
       SampledRow row = rows.get(index);
-      if (row.retainedScore() > 0 && row.isUnmeasured() && sample.getWeight(row) > 0) {
-        outcomes.drawLabel(index, row.retainedScore());
+      if (sample.isSampledAsFlagged(row)
+          && (row.isFraud() ? row.revisedToFraud() : row.reversedMask() != 0)) {
+        revisedCount += (row.isFraud() ? 1 : -1) / sample.getFlaggedProbability(row);
+      }
+      if (sample.isLabeled(row)) {
+        double weight = sample.getWeight(row);
+        double expectedCount = weight * exposures[index] * scoreSum / weightSum;
+        excess += (row.isFraud() ? weight : 0) - expectedCount;
+        variance += expectedCount / sample.getFlaggedProbability(row);
       }
     }
+    // The measured rows of a group may also differ because its declines are not random.
+    return excess * excess > MIN_CONTRADICTION_CHI_SQUARED * variance
+        && revisedCount / excess > 0.5;
+  }
+
+  /**
+   * Returns the row indexes of each leaf of a tree that predicts which rows are unmeasured. The
+   * tree also reads the served score, which separates all segments that a threshold has blocked in
+   * one split.
+   */
+  private static Collection<List<Integer>> groupByPropensity(
+      List<SampledRow> rows, List<Column> featureColumns) {
+    byte[] scoreBins = new byte[rows.size()];
+    for (int row = 0; row < rows.size(); row++) {
+      scoreBins[row] =
+          (byte) (1 + (Column.MAX_BIN_COUNT - 2) * Math.sqrt(rows.get(row).servedScore()));
+    }
+    List<Column> columns = new ArrayList<>(featureColumns);
+    columns.add(
+        new Column(
+            new Input(Input.Kind.IMPORTED_FEATURE, 0, null),
+            new long[Column.MAX_BIN_COUNT],
+            false,
+            scoreBins));
+    double[] leafValues = new double[rows.size()];
+    fitPropensityTrees(columns, rows, SampledRow::isUnmeasured).stream()
+        .limit(1)
+        .forEach(
+            tree -> tree.addValues(columns, IntStream.range(0, rows.size()).toArray(), leafValues));
+    return IntStream.range(0, rows.size())
+        .boxed()
+        .collect(Collectors.groupingBy(row -> leafValues[row]))
+        .values();
+  }
+
+  /** Returns a tree that predicts {@code condition}, and its refits; none without a split. */
+  private static List<TreeNode> fitPropensityTrees(
+      List<Column> columns, List<SampledRow> rows, Predicate<SampledRow> condition) {
+    Observations observations = new Observations(rows.size());
+    int matchCount = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      observations.labels[row] = condition.test(rows.get(row));
+      matchCount += observations.labels[row] ? 1 : 0;
+    }
+    Arrays.fill(observations.margins, Observations.computeLogit(matchCount / (rows.size() + 1.0)));
+    Booster booster = new Booster(columns, observations, TREE_OPTIONS);
+    booster.addTrees(Booster.Scope.ALL_COLUMNS, 1);
+    return booster.finishTrees();
   }
 
   /**
@@ -140,8 +263,7 @@ final class DeclinedOutcomes {
    */
   private static boolean dependsOnFeature(
       Schema schema, List<Integer> featureIndexes, List<SampledRow> rows) {
-    long declinedCount = rows.stream().filter(SampledRow::isDeclined).count();
-    if (declinedCount == 0) {
+    if (rows.stream().noneMatch(SampledRow::isDeclined)) {
       return false;
     }
     Schema servedSchema =
@@ -158,15 +280,8 @@ final class DeclinedOutcomes {
     ColumnBuilder.Result binned = ColumnBuilder.buildColumns(servedSchema, rows, null);
     List<Column> columns = new ArrayList<>(binned.orderedColumns());
     binned.strings().forEach(strings -> columns.add(strings.createCategoryColumn(_ -> false)));
-    Observations declines = new Observations(rows.size());
-    for (int row = 0; row < rows.size(); row++) {
-      declines.labels[row] = rows.get(row).isDeclined();
-    }
-    Arrays.fill(declines.margins, Observations.computeLogit(declinedCount / (rows.size() + 1.0)));
-    Booster booster = new Booster(columns, declines, TREE_OPTIONS);
-    booster.addTrees(Booster.Scope.ALL_COLUMNS, 1);
     List<Input> inputs =
-        booster.finishTrees().stream()
+        fitPropensityTrees(columns, rows, SampledRow::isDeclined).stream()
             .flatMap(TreeNode::streamSplits)
             .map(split -> columns.get(split.columnIndex()).input())
             .toList();

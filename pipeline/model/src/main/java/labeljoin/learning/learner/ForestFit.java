@@ -118,7 +118,7 @@ final class ForestFit {
     coverage.replaceExposures(factors, exposures);
     imputedEndTime = DeclinedOutcomes.imputeLabels(schema, sample, rows, exposures);
     List<SampledRow> rowsWithDeclines = List.copyOf(rows);
-    DeclinedOutcomes.imputeRetainedScores(schema, sample, rows, exposures);
+    DeclinedOutcomes.imputeRetainedScores(schema, sample, rows, columns, exposures);
     holdout = Holdout.choose(rows);
 
     int[] labeledRows = selectRows(sample::isLabeled);
@@ -179,7 +179,7 @@ final class ForestFit {
     refusalReason = QualityGate.findRefusalReason(forest, gateSet.observations(), intercept);
     if (refusalReason == null) {
       DeclinedOutcomes.retainScores(
-          sample, sampledRows, row -> Observations.computeSigmoid(margins[row] + shift));
+          sample, sampledRows, rows, row -> Observations.computeSigmoid(margins[row] + shift));
     }
     workCount +=
         maturity.getWorkCount()
@@ -212,6 +212,7 @@ final class ForestFit {
         new TreeNode.Leaf(
             (float)
                 observations.fitOffset(IntStream.range(0, observations.getCount()).toArray(), 0)));
+    List<TreeNode> emptyWindowTrees = EmptyWindows.fitTrees(schema, training);
     trees.addAll(ensemble.fitCorrections());
     trees.subList(firstIndex, trees.size()).forEach(base::addTree);
     NewCategories.addOffsets(trees, columns, training, base);
@@ -222,6 +223,9 @@ final class ForestFit {
       trees.add(tree);
       training.addTree(tree);
     }
+    // They are 0 in an outage, so the offsets above must not cancel them.
+    trees.addAll(emptyWindowTrees);
+    emptyWindowTrees.forEach(corrected::addTree);
     predictiveAbsences.addAll(corrected.listPredictiveAbsences(training));
     workCount += base.getWorkCount() + corrected.getWorkCount();
     return corrected.drawPayments();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.learner.tree.Column;
@@ -96,28 +97,35 @@ final class MissingValues {
   }
 
   /**
-   * Returns the names of the caller's features whose missing rows have significantly more or less
-   * fraud than the margins of {@code training} explain. The model ignores that, since a request
-   * cannot tell it from an outage.
+   * Returns the names of the features whose missing rows have significantly more or less fraud than
+   * the margins of {@code training} explain. The model ignores that, since a request cannot tell it
+   * from an outage.
    */
   List<String> listPredictiveAbsences(Dataset training) {
-    double[] gradients = new double[training.observations().getCount()];
-    double[] hessians = new double[gradients.length];
-    training.observations().computeGradients(gradients, hessians);
     Set<String> names = new LinkedHashSet<>();
     for (Column column : training.columns()) {
-      double gradient = 0;
-      double hessian = TreeGrower.RIDGE;
-      for (int row = 0; row < gradients.length; row++) {
-        gradient += column.bins()[row] == 0 ? gradients[row] : 0;
-        hessian += column.bins()[row] == 0 ? hessians[row] : 0;
-      }
-      if (gradient * gradient > TreeGrower.MIN_STRONG_GAIN * hessian
-          && listOrigins(column.input()).contains("caller")) {
+      if (column.input().kind() == Input.Kind.FEATURE
+          && hasStrongResidual(
+              training.observations(),
+              IntStream.range(0, column.bins().length)
+                  .filter(row -> column.bins()[row] == 0)
+                  .toArray())) {
         names.add(schema.features().get(column.input().index()).name());
       }
     }
     return List.copyOf(names);
+  }
+
+  /** Returns whether {@code rows} have significantly more or less fraud than their margins. */
+  static boolean hasStrongResidual(Observations observations, int[] rows) {
+    double gradient = 0;
+    double hessian = TreeGrower.RIDGE;
+    for (int row : rows) {
+      double probability = observations.computeProbability(row, observations.margins[row]);
+      gradient += (observations.labels[row] ? 1 : 0) - probability;
+      hessian += probability * (1 - probability);
+    }
+    return gradient * gradient > TreeGrower.MIN_STRONG_GAIN * hessian;
   }
 
   /**

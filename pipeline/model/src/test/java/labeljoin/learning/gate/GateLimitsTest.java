@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import labeljoin.learning.declaration.Resolution;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -150,16 +152,23 @@ class GateLimitsTest {
     assertThat(driver.getSegmentScore()).isLessThan(2 * GateDriver.FRAUD_RATE);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "check4-5: false retractions after an import are taken for those that it lacks",
-      withExceptions = AssertionError.class)
-  void falseRetractionsAfterAnImportKeepTheLevel() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 7, 9, 10, 11, 18, 40})
+  void falseRetractionsAfterAnImportKeepTheLevel(int honestDayCount) {
     GateDriver driver = createWithOneSource(1);
-    driver.playDays(18, 1, 1);
+    driver.playDays(honestDayCount, 1, 1);
     driver.retractedShare = 0.45;
     driver.playDays(28, 0.55, 1);
     assertThat(driver.getServedLevel()).isCloseTo(1, within(0.1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "check4-5b: retractions of the first live week are taken for those that the import lacks",
+      withExceptions = AssertionError.class)
+  void falseRetractionsFromTheEndOfTheFirstLiveWeekKeepTheLevel() {
+    falseRetractionsAfterAnImportKeepTheLevel(5);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Honest days with uneven labels. */
 class UnevenDaysTest {
@@ -76,6 +77,26 @@ class UnevenDaysTest {
   @Test
   void aBatchOfTheOnlySourceOnEveryThirdDayKeepsTheLevel() {
     assertSingleSourceLevelStays((_, _, labelDay) -> labelDay % 3 == 0 ? 2.8 : 0.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-19: batches that follow no weekday look like a change of the feed",
+      withExceptions = AssertionError.class)
+  void irregularBatchesOfTheOnlySourceCauseNoWarning() {
+    SplittableRandom random = new SplittableRandom(1);
+    double[] factors = new double[160];
+    double backlog = 0;
+    for (int day = 0; day < factors.length; day++) {
+      backlog += 1;
+      factors[day] = random.nextInt(3) == 0 ? backlog : 0.1;
+      backlog -= factors[day];
+    }
+    GateDriver driver = new GateDriver(1, 15_000, 0, 1, 0);
+    driver.labelFactor = (_, _, labelDay) -> factors[labelDay];
+    driver.playRound(100, 1, 1);
+
+    assertThat(driver.playDays(56, 1, 1)).flatExtracting(Verdict::warnings).isEmpty();
   }
 
   @ParameterizedTest

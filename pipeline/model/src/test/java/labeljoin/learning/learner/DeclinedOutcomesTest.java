@@ -169,25 +169,40 @@ class DeclinedOutcomesTest {
         .isBetween(0.12, 0.3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 80})
+  void correctedLabelsLeaveNoTraceInRetainedScores(int declinedPercent) {
+    assertThat(correctLabelsAndScore(declinedPercent, FRAUD_RATE, LearnerDriver.FRAUD))
+        .isLessThan(2 * FRAUD_RATE);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "check4-4: declined rows retain a score that rests on labels that were corrected",
-      withExceptions = AssertionError.class)
-  void correctedLabelsLeaveNoTraceInRetainedScores() {
+  void correctionsThatAddFraudLeaveNoTraceInRetainedScores() {
+    assertThat(correctLabelsAndScore(60, 0.4, new Outcome(0, 1, 0))).isBetween(0.35, 0.45);
+  }
+
+  /**
+   * Gives a third of the approved payments of {@code text0} the label {@code wrongOutcome} for one
+   * fit, and returns that segment's score after the correction.
+   */
+  private static double correctLabelsAndScore(
+      int declinedPercent, double segmentRate, Outcome wrongOutcome) {
     LearnerDriver driver = new LearnerDriver();
     PredictionRecord decoded = new PredictionRecord(driver.schema);
     List<TrainingChange> changes = new ArrayList<>();
     List<TrainingChange> corrections = new ArrayList<>();
     for (int day = 0; day < 150; day++) {
       driver.advanceTime(24 * LearnerDriver.HOUR);
-      for (TrainingChange change : driver.createChanges(200, _ -> FRAUD_RATE)) {
+      for (TrainingChange change :
+          driver.createChanges(
+              200, record -> record.getString(1).equals("text0") ? segmentRate : FRAUD_RATE)) {
         int percentile =
             decoded.decode(change.record()).getString(1).equals("text0")
                 ? driver.random.nextInt(100)
                 : 100;
-        if (percentile < 60) {
+        if (percentile < declinedPercent) {
           changes.add(declinePayment(change, decoded.score));
-        } else if (percentile < 73) {
+        } else if (percentile < declinedPercent + (100 - declinedPercent) / 3) {
           TrainingChange mislabeled =
               new TrainingChange(
                   change.idHash(),
@@ -196,7 +211,7 @@ class DeclinedOutcomesTest {
                   change.record(),
                   null,
                   change.before(),
-                  new Outcome[] {LearnerDriver.FRAUD});
+                  new Outcome[] {wrongOutcome});
           changes.add(mislabeled);
           corrections.add(LearnerDriver.reviseChange(mislabeled, change.after()[0]));
         } else {
@@ -206,9 +221,40 @@ class DeclinedOutcomesTest {
     }
     driver.trainRound(changes);
     driver.trainRound(driver.learner, corrections, 0);
+    return driver.computeMeanScore(record -> record.setString(1, "text0"));
+  }
 
-    assertThat(driver.computeMeanScore(record -> record.setString(1, "text0")))
-        .isLessThan(2 * FRAUD_RATE);
+  @Test
+  void manyBlockedSegmentsKeepTheirScoresBesideAPartlyDeclinedOne() {
+    LearnerDriver driver = new LearnerDriver();
+    PredictionRecord decoded = new PredictionRecord(driver.schema);
+    ToDoubleFunction<PredictionRecord> drawProbability =
+        record -> {
+          if (driver.random.nextInt(10) > 0) {
+            return 0.01;
+          }
+          record.setString(1, "risky" + driver.random.nextInt(12));
+          return 0.5;
+        };
+    driver.trainRound(driver.createChanges(10_000, drawProbability));
+    for (int day = 0; day < 300; day += 30) {
+      driver.advanceTime(30 * 24L * LearnerDriver.HOUR);
+      List<TrainingChange> changes = driver.createChanges(3000, drawProbability);
+      changes.replaceAll(
+          change ->
+              decoded.decode(change.record()).score > 0.15
+                      || (decoded.getString(1).equals("text0") && driver.random.nextBoolean())
+                  ? declinePayment(change, decoded.score)
+                  : change);
+      driver.trainRound(driver.learner, changes, 0);
+    }
+
+    for (int index = 0; index < 12; index++) {
+      String text = "risky" + index;
+      assertThat(driver.computeMeanScore(record -> record.setString(1, text)))
+          .as(text)
+          .isGreaterThan(0.25);
+    }
   }
 
   @Test

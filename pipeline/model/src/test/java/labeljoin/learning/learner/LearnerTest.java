@@ -468,7 +468,20 @@ class LearnerTest {
                 change ->
                     !everyHoldout.containsRow(
                         new SampledRow(
-                            0, change.idHash(), change.record(), 0, 1, 0, 0, 0, 0, 1, 1, 0, 0)))
+                            0,
+                            change.idHash(),
+                            change.record(),
+                            0,
+                            1,
+                            0,
+                            0,
+                            0,
+                            0,
+                            1,
+                            1,
+                            0,
+                            0,
+                            false)))
             .map(
                 change ->
                     LearnerDriver.reviseChange(

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
@@ -235,9 +237,9 @@ class MissingValuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "skew-12: an aggregate of no earlier payment is missing, as in an outage",
+      value = "skew-12b: without a count of its key, an empty window equals an outage",
       withExceptions = AssertionError.class)
-  void aCardsFirstPaymentIsScoredByItsOwnRiskOrReported() {
+  void aCardsFirstPaymentIsScoredByItsOwnRiskWithoutACount() {
     List<Schema.Feature> features = new ArrayList<>(driver.schema.features());
     features.add(
         Schema.Feature.createAggregate(
@@ -255,11 +257,55 @@ class MissingValuesTest {
                   return drawGuestRisk(record, 2);
                 }));
 
-    double firstPaymentScore = driver.computeMeanScore(record -> record.setMissing(2));
-    assertThat(result.notes())
-        .satisfiesAnyOf(
-            _ -> assertThat(firstPaymentScore).isCloseTo(0.4, within(0.08)),
-            notes -> assertThat(notes).containsEntry("predictive_absence", "card_mean"));
+    // A missing note would not be the expected failure.
+    Objects.requireNonNull(result.notes().get("predictive_absence"));
+    assertThat(driver.computeMeanScore(record -> record.setMissing(2)))
+        .isCloseTo(0.4, within(0.08));
+  }
+
+  /** The aggregates are added after {@code earlierCount} payments. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void aCountOfTheSameKeyTellsAFirstPaymentFromAnOutage(int earlierCount) {
+    List<Schema.Feature> features = new ArrayList<>(driver.schema.features());
+    features.add(
+        Schema.Feature.createAggregate(
+            "card_ratio",
+            FeatureType.FLOAT64,
+            new Aggregate(
+                TEXT, Aggregate.Function.RATIO_TO_MEAN, NUMBER, "30d", 720 * LearnerDriver.HOUR)));
+    features.add(
+        Schema.Feature.createAggregate(
+            "card_count",
+            FeatureType.INT64,
+            new Aggregate(
+                TEXT, Aggregate.Function.COUNT, Aggregate.NO_INPUT, "1h", LearnerDriver.HOUR)));
+    driver.schema = new Schema(features);
+    Consumer<PredictionRecord> setValues =
+        record -> {
+          record.setFloat64(2, driver.random.nextGaussian());
+          record.setBits(3, 0);
+        };
+    List<TrainingChange> changes = new ArrayList<>(driver.createChanges(earlierCount, _ -> 0.049));
+    driver.advanceTime(24 * LearnerDriver.HOUR);
+    changes.addAll(
+        driver.createChanges(
+            20_000,
+            record -> {
+              setValues.accept(record);
+              return drawGuestRisk(record, 2);
+            }));
+
+    assertThat(driver.trainRound(changes).notes()).doesNotContainKey("predictive_absence");
+    Consumer<PredictionRecord> clearRatio = setValues.andThen(record -> record.setMissing(2));
+    assertThat(driver.computeMeanScore(clearRatio)).isCloseTo(0.4, within(0.06));
+    assertThat(driver.computeMeanScore(setValues)).isCloseTo(0.01, within(0.004));
+    for (int failedFeature : new int[] {3, NUMBER}) {
+      assertThat(
+              driver.computeMeanScore(
+                  clearRatio.andThen(record -> record.setMissing(failedFeature))))
+          .isCloseTo(0.049, within(0.01));
+    }
   }
 
   private void addFeatures(FeatureType type, int count) {

@@ -18,6 +18,7 @@ import labeljoin.core.record.PredictionRecord;
  * @param firstSourceNumber 1 + the source index of its shortest window with label 1; 0 without one,
  *     and in a row of release 0.3.0
  * @param retainedScore see {@link TrainingSample#retainScore}; 0 without one
+ * @param revisedToFraud whether a revision has given label 1 to an example that had been emitted
  */
 public record SampledRow(
     long eventTime,
@@ -32,7 +33,8 @@ public record SampledRow(
     float flaggedImportance,
     float negativeImportance,
     int firstSourceNumber,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) float retainedScore) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) float retainedScore,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean revisedToFraud) {
   SampledRow withRetainedScore(float score) {
     return new SampledRow(
         eventTime,
@@ -47,7 +49,8 @@ public record SampledRow(
         flaggedImportance,
         negativeImportance,
         firstSourceNumber,
-        score);
+        score,
+        revisedToFraud);
   }
 
   SampledRow withImportances(double flagged, double negative) {
@@ -64,7 +67,8 @@ public record SampledRow(
         (float) flagged,
         (float) negative,
         firstSourceNumber,
-        retainedScore);
+        retainedScore,
+        revisedToFraud);
   }
 
   /** Returns this row with {@code fraud} as the label of every emitted window. */
@@ -82,7 +86,8 @@ public record SampledRow(
         flaggedImportance,
         negativeImportance,
         firstSourceNumber,
-        retainedScore);
+        retainedScore,
+        revisedToFraud);
   }
 
   /** Returns this row as stopped in every emitted window. */
@@ -100,7 +105,8 @@ public record SampledRow(
         flaggedImportance,
         negativeImportance,
         0,
-        retainedScore);
+        retainedScore,
+        revisedToFraud);
   }
 
   /** Returns the record's decision, packed by {@link Decisions}. */

@@ -162,7 +162,12 @@ public final class TrainingSample {
                     + Objects.requireNonNull(
                             change.after()[Integer.numberOfTrailingZeros(fraudMask)])
                         .sourceIndex(),
-            previous == null ? 0 : previous.retainedScore());
+            previous == null ? 0 : previous.retainedScore(),
+            (previous != null && previous.revisedToFraud())
+                || (fraudMask
+                        & OutcomeMasks.getEmittedMask(change.before())
+                        & ~OutcomeMasks.getFraudMask(change.before()))
+                    != 0);
     row = assignImportances(row, floors);
     if (row.emittedMask() == 0 || !(isSampledAsFlagged(row) || isSampledAsNegative(row))) {
       if (previous != null) {

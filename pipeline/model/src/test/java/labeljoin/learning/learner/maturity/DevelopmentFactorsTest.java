@@ -51,7 +51,8 @@ class DevelopmentFactorsTest {
                         1,
                         1,
                         0,
-                        0))
+                        0,
+                        false))
             .toList();
     return new DevelopmentFactors(rows, List.of(evidence)).earlyShares[0];
   }

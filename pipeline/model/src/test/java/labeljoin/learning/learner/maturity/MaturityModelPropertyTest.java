@@ -63,6 +63,6 @@ class MaturityModelPropertyTest {
   }
 
   private static SampledRow createRow(int emittedMask, int fraudMask) {
-    return new SampledRow(0, 0, new byte[0], 0, emittedMask, fraudMask, 0, 0, 0, 1, 1, 0, 0);
+    return new SampledRow(0, 0, new byte[0], 0, emittedMask, fraudMask, 0, 0, 0, 1, 1, 0, 0, false);
   }
 }

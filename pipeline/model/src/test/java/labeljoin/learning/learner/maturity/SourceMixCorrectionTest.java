@@ -60,11 +60,24 @@ class SourceMixCorrectionTest {
       for (int index = 0; index < fraudCounts[source]; index++) {
         rows.add(
             new SampledRow(
-                0, 0, new byte[0], 0, emittedMask, emittedMask, 0, 0, 0, 1, 1, source + 1, 0));
+                0,
+                0,
+                new byte[0],
+                0,
+                emittedMask,
+                emittedMask,
+                0,
+                0,
+                0,
+                1,
+                1,
+                source + 1,
+                0,
+                false));
       }
     }
     while (rows.size() < endRow) {
-      rows.add(new SampledRow(0, 0, new byte[0], 0, emittedMask, 0, 0, 0, 0, 1, 1, 0, 0));
+      rows.add(new SampledRow(0, 0, new byte[0], 0, emittedMask, 0, 0, 0, 0, 1, 1, 0, 0, false));
     }
   }
 }

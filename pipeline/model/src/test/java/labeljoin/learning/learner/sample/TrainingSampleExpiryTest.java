@@ -18,7 +18,7 @@ class TrainingSampleExpiryTest {
   void aRowExpiresAfterTheRetentionAndOneAndAHalfWindows(String retention, long maxAgeHours) {
     TrainingSample.State empty = TrainingSample.createState();
     byte[] record = new PredictionRecord(new Schema(List.of())).encode();
-    var row = new SampledRow(0, 1, record, 0.5f, 3, 0, 0, 0, 0, 1, 1, 0, 0);
+    var row = new SampledRow(0, 1, record, 0.5f, 3, 0, 0, 0, 0, 1, 1, 0, 0, false);
     var sample =
         new TrainingSample(
             ConfigParser.parse(
