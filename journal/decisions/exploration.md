@@ -57,7 +57,7 @@ A pinned or held version kept its threshold, so its rate followed the traffic. T
 | Which payments? | The trainer's sample | It has only payments behind a frontier, and the commonest hold stops the frontiers |
 | | Histograms from the scorers | Exact and free of scans, but a failover loses them, and they add work to the scoring path |
 | | The report's sample of the join | Chosen. It needs no label, and has up to 250,000 rows a day |
-| During a pause? | Publish too | A pause promises that only a command commits a version, so it keeps its threshold |
+| During a pause? | Publish too | Chosen in 0.4.1, since every rollback pauses. The model stays the same. Release 0.4.0 kept the threshold, and the rate drifted |
 
 `DeclineRateRuns` has a pinned model whose rate rises by about a tenth a day. Each row has 10 days of two seeds, at 100,000 payments a day with R = 2% and at 30,000 with 5%.
 
@@ -108,6 +108,7 @@ Dropping it in the scorers by version was rejected by reasoning: it would have p
 ## The rules of release 0.4.0
 
 Before a version is published, the trainer scores a sample of the last one to seven days with it, and takes the threshold that comes closest to R. The manifest shows it as `threshold`.
+Release 0.4.1 [reads the join instead](../bugs/0.4.1/skew-4-threshold-fits-old-payments.md) if that sample is out of date, or the model is imported.
 R counts the declines, so explored payments are not part of it. Payments without merchant features, such as imported history, get them from the version's tables.
 
 A version that has served for 3 hours is checked every 3 hours, on the newest payments of the join, which need no label or watermark. If another threshold is closer to R by over 3% of it, and by more than chance,

@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule.VersionThreshold;
@@ -22,7 +24,6 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A version that no round replaces keeps its decline rate. */
 class DeclineRateTest {
@@ -61,9 +62,6 @@ class DeclineRateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "policy-1: paused training publishes no new threshold",
-      withExceptions = AssertionError.class)
   void followsADriftOfTheScoresWhileTrainingIsPaused() {
     TrainingFixture fixture = startWithStoppedFeeds();
     fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
@@ -74,14 +72,25 @@ class DeclineRateTest {
   }
 
   @Test
+  void aRollbackGetsAThresholdWhileTheJoinIsDown() {
+    TrainingFixture fixture = new TrainingFixture(1, 9);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
+    Manifest imported = fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
+    setDeclineRate(fixture);
+    fixture.traffic.stopPayments();
+    fixture.getNodeIds(Role.JOINER).forEach(id -> fixture.simulator.getMachine(id).kill());
+
+    Manifest restored = fixture.runAdminCommand(admin -> admin.rollback(imported.version()));
+
+    assertThat(Objects.requireNonNull(restored.threshold()).score()).isLessThan(1);
+  }
+
+  @Test
   void theLearnersVersionsFollowADrift() {
     assertThat(measureRateOfLearner("[1h, 12h]", 1)).isBetween(0.8 * RATE, 1.2 * RATE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "skew-4: a round's threshold fits the sample, which ends at the newest frontier",
-      withExceptions = AssertionError.class)
   void theLearnersVersionsFollowADriftWhileTheNewestFrontierLags() {
     assertThat(measureRateOfLearner("[3d]", 4)).isBetween(0.8 * RATE, 1.2 * RATE);
   }
@@ -92,9 +101,6 @@ class DeclineRateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "workflow-6: a threshold needs the trainer's sample, which is empty until a round",
-      withExceptions = AssertionError.class)
   void aFirstImportGetsAThresholdBeforeTheNextRound() {
     assertThat(findFirstThreshold("1d")).isLessThan(1);
   }
@@ -105,9 +111,6 @@ class DeclineRateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "skew-6: the threshold fits earlier records, which lack the new feature",
-      withExceptions = AssertionError.class)
   void anImportedModelOfANewFeatureKeepsTheRate() {
     assertThat(measureRateAfterImport(List.of("amount", "risk"))).isBetween(0.7 * RATE, 1.3 * RATE);
   }

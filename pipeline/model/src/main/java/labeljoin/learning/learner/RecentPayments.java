@@ -62,6 +62,11 @@ public final class RecentPayments {
     return fit.getThreshold();
   }
 
+  /** Returns whether a payment has an event time of at least {@code time}. */
+  public boolean hasPaymentSince(long time) {
+    return !payments.isEmpty() && payments.getFirst().row().eventTime() >= time;
+  }
+
   /** Returns whether over 1% of the payments were logged without derived features. */
   public boolean lacksDerivedFeatures(Schema schema) {
     PredictionRecord record = new PredictionRecord(schema);

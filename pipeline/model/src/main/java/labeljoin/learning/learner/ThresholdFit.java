@@ -16,9 +16,13 @@ import labeljoin.learning.model.RetiredFeatures;
  * Finds the threshold at which a policy would have declined the share of some payments that is its
  * rate, had a model scored them. It takes whole days from the newest back, since traffic varies by
  * the hour, and as few as give a stable result. It uses no day that the newest contradicts, so that
- * it follows an attack. Not thread-safe.
+ * it follows an attack. Nor does it use the payments before a new feature, if the later ones
+ * contradict them. Not thread-safe.
  */
 public final class ThresholdFit {
+  /** A threshold is checked once the payments that it was fitted to are this old. */
+  public static final long MAX_AGE_MILLIS = 3 * 3_600_000;
+
   static final int MAX_DAY_COUNT = 7;
 
   /** The standard error, as a share of the rate, from which no older day is added. */
@@ -26,6 +30,9 @@ public final class ThresholdFit {
 
   /** In standard errors. */
   private static final double MAX_NEWEST_DAY_DEVIATION = 2.5;
+
+  /** Three standard errors, since every feature is tested. */
+  private static final double MIN_NEW_FEATURE_CHI_SQUARED = 9;
 
   /** With fewer, there is no threshold, and every payment is approved. */
   private static final int MIN_DECLINED_ROW_COUNT = 10;
@@ -41,7 +48,8 @@ public final class ThresholdFit {
   /** Half of the time until a drift has made the next revision due. */
   private static final double MEAN_SERVING_DAYS = 0.25;
 
-  private record ScoredPayment(float score, double weight, double declineProbability) {}
+  private record ScoredPayment(
+      float score, double weight, double declineProbability, long eventTime) {}
 
   /** The declines beyond the rate, as a share of it. */
   private record Deviation(double value, double standardError) {}
@@ -50,6 +58,10 @@ public final class ThresholdFit {
   private final Model model;
   private final Schema schema;
   private final PredictionRecord record;
+
+  /** By feature: the event time of the earliest payment that has it. */
+  private final long[] firstPresenceTimes;
+
   private final List<ScoredPayment> scored = new ArrayList<>();
   private final List<List<ScoredPayment>> days = new ArrayList<>();
   private List<ScoredPayment> openDay = new ArrayList<>();
@@ -70,6 +82,8 @@ public final class ThresholdFit {
     this.model = model;
     this.schema = schema;
     record = new PredictionRecord(schema);
+    firstPresenceTimes = new long[schema.features().size()];
+    Arrays.fill(firstPresenceTimes, Long.MAX_VALUE);
   }
 
   /** Returns how many days the payments that are added next precede the newest one. */
@@ -83,8 +97,17 @@ public final class ThresholdFit {
     if (DerivedFeatures.areMissing(record)) {
       model.deriveFeatures(record);
     }
+    for (int index = 0; index < firstPresenceTimes.length; index++) {
+      if (record.eventTime < firstPresenceTimes[index] && record.isPresent(index)) {
+        firstPresenceTimes[index] = record.eventTime;
+      }
+    }
     openDay.add(
-        new ScoredPayment(model.score(record), weight, 1 - policy.getExploreProbability(record)));
+        new ScoredPayment(
+            model.score(record),
+            weight,
+            1 - policy.getExploreProbability(record),
+            record.eventTime));
   }
 
   /** Returns whether {@link #getThreshold} needs the day before too. */
@@ -162,6 +185,14 @@ public final class ThresholdFit {
         < MIN_DECLINED_ROW_COUNT) {
       return true;
     }
+    List<ScoredPayment> latest = findPaymentsWithNewFeature(candidate);
+    if (!latest.isEmpty()) {
+      threshold = fitThreshold(latest, policy.declineRate());
+      lowestError = measureDeviation(latest, threshold, policy.declineRate()).standardError();
+      fitted = latest;
+      fittedDayCount = days.size() - 1;
+      return false;
+    }
     Deviation newest = measureDeviation(days.getFirst(), candidate, policy.declineRate());
     if (!threshold.equals(Threshold.NONE)
         && Math.abs(newest.value()) > MAX_NEWEST_DAY_DEVIATION * newest.standardError()) {
@@ -178,15 +209,49 @@ public final class ThresholdFit {
     return lowestError > SUFFICIENT_ERROR;
   }
 
+  /**
+   * Returns the payments since some feature first appeared, if they contradict {@code candidate}.
+   * Otherwise returns none.
+   */
+  private List<ScoredPayment> findPaymentsWithNewFeature(Threshold candidate) {
+    List<ScoredPayment> byTime =
+        scored.stream()
+            .sorted(Comparator.comparingLong(ScoredPayment::eventTime).reversed())
+            .toList();
+    long[] startTimes = Arrays.stream(firstPresenceTimes).sorted().toArray();
+    double excess = 0;
+    double observedVariance = 0;
+    double expectedVariance = 0;
+    for (ScoredPayment payment : byTime) {
+      double term = computeExcess(payment, candidate, policy.declineRate());
+      excess += term;
+      observedVariance += term * term;
+      expectedVariance += payment.weight() * payment.weight() * policy.declineRate();
+      if (excess * excess
+              > MIN_NEW_FEATURE_CHI_SQUARED * Math.max(observedVariance, expectedVariance)
+          && Arrays.binarySearch(startTimes, payment.eventTime()) >= 0) {
+        List<ScoredPayment> later =
+            scored.stream().filter(other -> other.eventTime() >= payment.eventTime()).toList();
+        return later.size() < scored.size() ? later : List.of();
+      }
+    }
+    return List.of();
+  }
+
+  private static double computeExcess(
+      ScoredPayment payment, Threshold threshold, double declineRate) {
+    double declineProbability =
+        threshold.isReachedBy(payment.score()) ? payment.declineProbability() : 0;
+    return payment.weight() * (declineProbability - declineRate);
+  }
+
   private static Deviation measureDeviation(
       List<ScoredPayment> scored, Threshold threshold, double declineRate) {
     double expected = 0;
     double excess = 0;
     double variance = 0;
     for (ScoredPayment payment : scored) {
-      double declineProbability =
-          threshold.isReachedBy(payment.score()) ? payment.declineProbability() : 0;
-      double term = payment.weight() * (declineProbability - declineRate);
+      double term = computeExcess(payment, threshold, declineRate);
       expected += payment.weight() * declineRate;
       excess += term;
       variance += term * term;

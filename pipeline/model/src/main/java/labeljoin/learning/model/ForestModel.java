@@ -85,6 +85,12 @@ final class ForestModel implements Model {
   }
 
   @Override
+  public boolean readsImportedFeatures() {
+    return forest.getForest().inputs().stream()
+        .anyMatch(input -> input.kind() == Input.Kind.IMPORTED_FEATURE);
+  }
+
+  @Override
   public Explanation explainScore(PredictionRecord record, Schema schema) {
     return ScoreExplainer.explainScore(forest.getForest(), record, schema);
   }

@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import labeljoin.core.model.Model;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThresholdFitTest {
   private static final Schema SCHEMA = new Schema(List.of());
@@ -38,6 +44,60 @@ class ThresholdFitTest {
   void revisesOnlyAThresholdThatIsClearlyOff() {
     assertThat(fitPayments(0.795f).reviseThreshold().score()).isEqualTo(0.795f);
     assertThat(fitPayments(0.79f).reviseThreshold().score()).isBetween(0.799f, 0.801f);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "policy-1b: one threshold cannot divide the payments that have one score",
+      withExceptions = AssertionError.class)
+  void aModelWithFourScoresDeclinesTheRate() {
+    ThresholdFit fit =
+        new ThresholdFit(new Policy(Policy.NO_THRESHOLD, 0.05, 0, null), MODEL, SCHEMA);
+    PredictionRecord record = new PredictionRecord(SCHEMA);
+    float[] scores = new float[PAYMENT_COUNT];
+    for (int index = 0; index < PAYMENT_COUNT; index++) {
+      scores[index] = index < 360 ? 0.9f : 0.1f * (1 + index % 3);
+      Arrays.fill(record.derivedFeatures, scores[index]);
+      fit.addPayment(record.encode(), 1);
+    }
+    fit.finishDay();
+
+    assertThat(
+            IntStream.range(0, PAYMENT_COUNT)
+                .filter(index -> fit.getThreshold().isReachedBy(scores[index]))
+                .count())
+        .isBetween(750L, 1250L);
+  }
+
+  /** The score is the feature {@code risk}, or 0 without it. */
+  @ParameterizedTest
+  @CsvSource({"1, 0.1, 1", "2, 0.03, 1", "3, 0.5, 0.5", "4, 1, 0.2"})
+  void fitsOnlyThePaymentsSinceANewFeature(long seed, double laterShare, double presentShare) {
+    Schema schema = new Schema(List.of(new Schema.Feature("risk", FeatureType.FLOAT32, false)));
+    Model model =
+        new Model() {
+          @Override
+          public void deriveFeatures(PredictionRecord record) {}
+
+          @Override
+          public float score(PredictionRecord record) {
+            return record.isPresent(0) ? (float) record.getNumber(0) : 0;
+          }
+        };
+    ThresholdFit fit =
+        new ThresholdFit(new Policy(Policy.NO_THRESHOLD, 0.02, 0, null), model, schema);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int index = 0; index < PAYMENT_COUNT; index++) {
+      PredictionRecord record = new PredictionRecord(schema);
+      record.eventTime = index;
+      if (index >= (1 - laterShare) * PAYMENT_COUNT && random.nextDouble() < presentShare) {
+        record.setFloat32(0, random.nextFloat());
+      }
+      fit.addPayment(record.encode(), 1);
+    }
+    fit.finishDay();
+
+    assertThat(presentShare * (1 - fit.getThreshold().score())).isBetween(0.01, 0.03);
   }
 
   private static ThresholdFit fitPayments(float currentThreshold) {

@@ -309,7 +309,11 @@ public final class ModelAdmin {
   /** Returns {@code policy} with the newest version's threshold, if it has a decline rate. */
   public CompletableFuture<Policy> addThreshold(Policy policy) {
     return policy.hasDeclineRate()
-        ? runOnLoop(() -> scope.callController(TrainingProtocol.FIND_THRESHOLD, policy))
+        ? runOnLoop(
+                () ->
+                    scope.retry(
+                        "fit the threshold",
+                        () -> scope.callController(TrainingProtocol.FIND_THRESHOLD, policy)))
             .thenApply(policy::withThreshold)
         : CompletableFuture.completedFuture(policy);
   }

@@ -3,6 +3,7 @@ package labeljoin.learning.trainer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.PipelineConfig;
@@ -22,6 +23,7 @@ import labeljoin.learning.report.QualityReader;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.serving.VersionReader;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.ThresholdQuery;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the thresholds of a decline rate, on the trainer's node. Thread-safe. */
 final class ThresholdFitter {
@@ -32,17 +34,38 @@ final class ThresholdFitter {
 
   private final VersionReader versions;
 
+  /** The last fit of a new version to the join's payments. Used on {@link #loop}. */
+  private @Nullable ThresholdQuery scannedQuery;
+
+  private CompletableFuture<Threshold> scan = CompletableFuture.completedFuture(Threshold.NONE);
+
   ThresholdFitter(TrainerServices services) {
     this.services = services;
     loop = services.context().createLoop(Loop.THRESHOLDS);
     versions = new VersionReader(services.state(), services.archive(), loop);
   }
 
-  /** Fits a new version to the trainer's sample, which takes no scan. */
+  /**
+   * Fits a new version. The trainer's sample takes no scan, but ends at the newest frontier. So the
+   * join's payments are read if it is out of date, or may lack an imported model's features. The
+   * sample remains the fallback, since a rollback must work while the join is down.
+   */
   CompletableFuture<Threshold> computeThreshold(ThresholdQuery query, RecentPayments payments) {
     Schema schema = services.state().getSchema();
+    long minTime =
+        services.context().getClusterClock().getEventTime() - ThresholdFit.MAX_AGE_MILLIS;
     return loadModel(query.files(), () -> payments.lacksDerivedFeatures(schema))
-        .thenApplyAsync(model -> payments.findThreshold(query.policy(), model, schema), loop);
+        .thenComposeAsync(
+            model -> {
+              Threshold sampled = payments.findThreshold(query.policy(), model, schema);
+              return !sampled.equals(Threshold.NONE)
+                      && payments.hasPaymentSince(minTime)
+                      && !model.readsImportedFeatures()
+                  ? CompletableFuture.completedFuture(sampled)
+                  : fitToJoinOnce(query)
+                      .thenApply(joined -> joined.equals(Threshold.NONE) ? sampled : joined);
+            },
+            loop);
   }
 
   /**
@@ -50,9 +73,32 @@ final class ThresholdFitter {
    * not wait for a frontier.
    */
   CompletableFuture<Threshold> reviseThreshold(ThresholdQuery query) {
+    return fitToJoin(query, ThresholdFit::finishRevisionDay)
+        .thenApplyAsync(ThresholdFit::reviseThreshold, loop);
+  }
+
+  /**
+   * Returns no threshold if the join fails. A scan can outlast the controller's call, so a repeated
+   * call waits for the one in progress.
+   */
+  private CompletableFuture<Threshold> fitToJoinOnce(ThresholdQuery query) {
+    if (!query.equals(scannedQuery) || scan.isDone()) {
+      scannedQuery = query;
+      scan =
+          fitToJoin(query, ThresholdFit::finishDay)
+              .handleAsync(
+                  (fit, failure) -> failure == null ? fit.getThreshold() : Threshold.NONE, loop);
+    }
+    return scan;
+  }
+
+  /** {@code finishDay} returns whether the fit needs the day before too. */
+  private CompletableFuture<ThresholdFit> fitToJoin(
+      ThresholdQuery query, Predicate<ThresholdFit> finishDay) {
     JoinProgress join = services.state().get(StateKeys.JOIN_PROGRESS);
     if (join == null) {
-      throw ServiceException.unavailable("the join's progress has not arrived");
+      return CompletableFuture.failedFuture(
+          ServiceException.unavailable("the join's progress has not arrived"));
     }
     return services
         .cuts()
@@ -73,13 +119,14 @@ final class ThresholdFitter {
                                   Declarations.NONE,
                                   loop),
                               cut.time(),
-                              new ThresholdFit(query.policy(), model, schema));
+                              new ThresholdFit(query.policy(), model, schema),
+                              finishDay);
                         },
                         loop));
   }
 
-  private CompletableFuture<Threshold> fitDays(
-      QualityReader reader, long toTime, ThresholdFit fit) {
+  private CompletableFuture<ThresholdFit> fitDays(
+      QualityReader reader, long toTime, ThresholdFit fit, Predicate<ThresholdFit> finishDay) {
     long fromTime = toTime - DailyCount.DAY_MILLIS;
     return reader
         .readPredictions(
@@ -90,9 +137,9 @@ final class ThresholdFitter {
                     prediction -> fit.addPayment(prediction.record(), prediction.weight())))
         .thenComposeAsync(
             _ ->
-                fit.finishRevisionDay()
-                    ? fitDays(reader, fromTime, fit)
-                    : CompletableFuture.completedFuture(fit.reviseThreshold()),
+                finishDay.test(fit)
+                    ? fitDays(reader, fromTime, fit, finishDay)
+                    : CompletableFuture.completedFuture(fit),
             loop);
   }
 

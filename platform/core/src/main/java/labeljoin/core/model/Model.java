@@ -31,6 +31,13 @@ public interface Model {
     return false;
   }
 
+  /**
+   * Returns whether another library's trees read features, which the learner may never have seen.
+   */
+  default boolean readsImportedFeatures() {
+    return false;
+  }
+
   /** Returns the number of tree nodes, to which the heap of a loaded model is proportional. */
   default int getNodeCount() {
     return 0;

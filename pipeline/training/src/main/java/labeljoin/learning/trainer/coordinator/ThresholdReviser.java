@@ -10,16 +10,16 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.PolicySchedule.VersionThreshold;
 import labeljoin.core.record.Threshold;
+import labeljoin.learning.learner.ThresholdFit;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
 
 /**
- * Keeps the decline rate of a version that no round replaces, as during a pin or a hold. A version
- * has one threshold, so that retries keep their decisions. So its model is published again when its
- * scores have drifted. Use it on the term's loop.
+ * Keeps the decline rate of a version that no round replaces, as during a pin, a pause or a hold. A
+ * version has one threshold, so that retries keep their decisions. So its model is published again
+ * when its scores have drifted. Use it on the term's loop.
  */
 final class ThresholdReviser {
-  private static final long CHECK_INTERVAL_MILLIS = 3 * 3_600_000;
   private static final long MIN_CHECK_INTERVAL_WALL_MILLIS = 2000;
 
   private final ControllerTerm term;
@@ -53,7 +53,7 @@ final class ThresholdReviser {
     Policy policy = entry.resolvePolicy(newest.manifest().threshold());
     long intervalMillis =
         Math.max(
-            CHECK_INTERVAL_MILLIS,
+            ThresholdFit.MAX_AGE_MILLIS,
             term.getContext().getClusterClock().toEventDuration(MIN_CHECK_INTERVAL_WALL_MILLIS));
     long now = term.getEventTime();
     if (policy == null

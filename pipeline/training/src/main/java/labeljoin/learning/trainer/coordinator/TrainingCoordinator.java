@@ -239,7 +239,7 @@ public final class TrainingCoordinator implements ControllerModule {
 
     /** Returns whether the newest model may get a further version without a command. */
     private boolean mayPublishAgain() {
-      return !assignment.getLatest().paused() && publisher.isIdle() && !commands.isCommandRunning();
+      return publisher.isIdle() && !commands.isCommandRunning();
     }
 
     private CompletableFuture<PublishedVersion> publishTables(PublishTables request) {
