@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import labeljoin.adminclient.OperatorClient;
+import labeljoin.cli.common.UsageException;
+import labeljoin.core.cluster.ProtocolVersions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -167,6 +169,13 @@ public final class SourcesCommand {
             Map.of());
         output.println("Source " + name + " does not wait for topic " + retiredTopic + ".");
         return;
+      }
+      // A scorer of release 0.4.0 would ignore the parameter.
+      if (rejectedCount != null
+          && client.getJson("/v1/status").path("protocol_version").asInt()
+              < ProtocolVersions.RELEASE_0_4_1) {
+        throw new UsageException(
+            "--rejected-count needs `labeljoin upgrade finalize`; until then, stop the source's connectors before you read the rejected messages, and omit it");
       }
       String countParameter = rejectedCount == null ? "" : "&rejected_count=" + rejectedCount;
       client.postJson(

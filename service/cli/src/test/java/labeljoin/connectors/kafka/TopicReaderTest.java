@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -53,6 +55,39 @@ class TopicReaderTest {
   private Map<Integer, Long> acceptedStartOffsets = Map.of();
   private @Nullable String acceptedTopicId;
   private boolean skipsRejected;
+  private TopicWatcher.MetadataReader metadataReader = (_, _, _) -> FakeTopic.PARTITIONS.size();
+
+  @Test
+  void aWatermarkWaitsForAPartitionThatOnlyAReplicaKnows() throws Exception {
+    appendWatermarks(TIME);
+    runReader();
+    metadataReader = (_, _, _) -> FakeTopic.PARTITIONS.size() + 1;
+    appendWatermarks(LATER_TIME);
+    runReader();
+    // The added partition shares the first one's watermark.
+    assertThat(cluster.getWatermarks()).containsExactly(TIME, LATER_TIME);
+  }
+
+  @Test
+  void aWatermarkWaitsUntilAReplicaAnswers() throws Exception {
+    AtomicBoolean answers = new AtomicBoolean();
+    metadataReader =
+        (_, _, _) -> {
+          if (!answers.get()) {
+            throw new IOException("timeout");
+          }
+          return FakeTopic.PARTITIONS.size();
+        };
+    appendLabels(0, 2);
+    appendWatermarks(TIME);
+    runReader(
+        () -> {
+          assertThat(cluster.getWatermarks()).containsOnly(NONE);
+          answers.set(true);
+        });
+    assertThat(cluster.getWatermarks()).containsOnly(TIME);
+    assertThat(cluster.getLabelIds()).hasSize(2);
+  }
 
   @Test
   void aRejectedMessageHoldsOnlyTheLaterWatermarksOfItsPartition() throws Exception {
@@ -494,7 +529,7 @@ class TopicReaderTest {
     new TopicReader(
             createSettings(),
             target,
-            new TopicWatcher(topic.createAdmin(), FakeTopic.NAME),
+            new TopicWatcher(topic.createAdmin(), metadataReader, FakeTopic.NAME),
             consumerFactory.apply(beforePoll),
             new RejectedMessages("rejected", rejectedTopic),
             null,

@@ -10,7 +10,6 @@ import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopicWatcherTest {
   private final Admin currentBroker = new FakeTopic().createAdmin();
@@ -18,11 +17,8 @@ class TopicWatcherTest {
 
   /** A watermark is sent with this count, and passes the labels of every further partition. */
   @Test
-  @ExpectedToFail(
-      value = "ingest-5: the partition count comes from whichever broker the admin client uses",
-      withExceptions = AssertionError.class)
   void aStaleBrokerDoesNotHideAnAddedPartition() throws Exception {
-    TopicWatcher watcher = new TopicWatcher(createAdmin(), FakeTopic.NAME);
+    TopicWatcher watcher = new TopicWatcher(createAdmin(), (_, _, _) -> 0, FakeTopic.NAME);
     isBrokerStale = true;
 
     watcher.refresh();

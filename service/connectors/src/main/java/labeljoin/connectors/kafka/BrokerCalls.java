@@ -12,6 +12,7 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
@@ -63,6 +64,14 @@ final class BrokerCalls implements AutoCloseable {
   MetadataResponse readMetadata(Node broker, String topic) throws IOException {
     return (MetadataResponse)
         call(broker, MetadataRequest.Builder.forTopicNames(List.of(topic), false));
+  }
+
+  /** See {@link TopicWatcher.MetadataReader}. */
+  int readPartitionCount(Node broker, String topic, Uuid topicId) throws IOException {
+    return readMetadata(broker, topic).topicMetadata().stream()
+        .filter(metadata -> metadata.topicId().equals(topicId))
+        .mapToInt(metadata -> metadata.partitionMetadata().size())
+        .sum();
   }
 
   /**

@@ -153,9 +153,9 @@ public final class KafkaConnector {
 
     announceTopic(/* isWithdrawn= */ false);
     Admin admin = null;
-    try {
+    try (BrokerCalls brokers = new BrokerCalls(kafkaProperties)) {
       admin = Admin.create(kafkaProperties);
-      TopicWatcher topic = new TopicWatcher(admin, settings.topic);
+      TopicWatcher topic = new TopicWatcher(admin, brokers::readPartitionCount, settings.topic);
       try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(kafkaProperties);
           RejectedMessages rejected =
               RejectedMessages.open(

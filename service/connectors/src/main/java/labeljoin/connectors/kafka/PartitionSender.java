@@ -87,6 +87,7 @@ final class PartitionSender {
     this.target = target;
     this.rejected = rejected;
     this.isStopped = isStopped;
+    topic.addPartition(partition);
     nextOffset = startOffset;
     nextLeaderEpoch = startLeaderEpoch;
   }
@@ -122,6 +123,13 @@ final class PartitionSender {
       BooleanSupplier isCommitDue)
       throws StoppedException {
     List<Message> messages = records.stream().map(this::parseMessage).toList();
+    if (messages.stream()
+            .anyMatch(message -> message.content != null && message.content.watermark() != null)
+        && !topic.confirmPartitionCount()) {
+      LOG.warn("no replica of topic {} gives its partition count; retrying", topic.getName());
+      return new Rewind(
+          records.getFirst().offset(), Optional.empty(), Duration.ZERO, /* isGap= */ false);
+    }
     // A range with a rejected message is held whole, but the watermarks before that one count.
     int validCount = (int) messages.stream().takeWhile(message -> message.content != null).count();
     return validCount > 0 && validCount < messages.size()

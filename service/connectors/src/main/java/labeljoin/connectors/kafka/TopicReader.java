@@ -143,8 +143,8 @@ final class TopicReader implements ConsumerRebalanceListener {
     if (records.isEmpty() && !isCommitDue) {
       return;
     }
-    // This follows the poll, so it sees every partition that existed before a watermark message
-    // did.
+    // This follows the poll, so the confirmed count has every partition that existed before a
+    // watermark message did.
     if (!topic.refresh() || !createSenders()) {
       LOG.warn("the brokers are unavailable; retrying");
       records

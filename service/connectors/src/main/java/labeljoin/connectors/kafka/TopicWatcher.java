@@ -1,5 +1,6 @@
 package labeljoin.connectors.kafka;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -25,16 +26,30 @@ final class TopicWatcher {
   private static final int START_TIMEOUT_MILLIS = 60_000;
   private static final int TIMEOUT_MILLIS = 5000;
 
+  /** Asks one broker for its own metadata. */
+  interface MetadataReader {
+    /** Returns 0 if {@code broker} knows no topic with {@code topicId}. */
+    int readPartitionCount(Node broker, String name, Uuid topicId) throws IOException;
+  }
+
   private final Admin admin;
+  private final MetadataReader metadataReader;
   private final String name;
   private volatile TopicDescription description;
 
+  /** The highest that any broker has given, since a topic never shrinks. */
+  private int partitionCount;
+
+  private boolean isCountConfirmed;
   private int minInSyncReplicaCount = Integer.MAX_VALUE;
 
-  TopicWatcher(Admin admin, String name) throws InterruptedException, ExecutionException {
+  TopicWatcher(Admin admin, MetadataReader metadataReader, String name)
+      throws InterruptedException, ExecutionException {
     this.admin = admin;
+    this.metadataReader = metadataReader;
     this.name = name;
     description = describeTopic(START_TIMEOUT_MILLIS, "does not exist");
+    partitionCount = description.partitions().size();
     String cleanupPolicy = readSetting(TopicConfig.CLEANUP_POLICY_CONFIG);
     if (cleanupPolicy != null && cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
       throw new ConnectorException(
@@ -90,7 +105,34 @@ final class TopicWatcher {
   }
 
   int getPartitionCount() {
-    return description.partitions().size();
+    return partitionCount;
+  }
+
+  /** Counts {@code partition}, which the consumer has learned of from some broker. */
+  void addPartition(int partition) {
+    partitionCount = Math.max(partitionCount, partition + 1);
+  }
+
+  /**
+   * Asks every replica for the partition count, once after each {@link #refresh}. The admin client
+   * may use a broker that is cut off from Kafka's controller, and such a broker keeps answering.
+   * Returns false if no replica answers.
+   */
+  boolean confirmPartitionCount() {
+    if (isCountConfirmed) {
+      return true;
+    }
+    for (Node broker : getReplicas()) {
+      try {
+        int count = metadataReader.readPartitionCount(broker, name, getId());
+        partitionCount = Math.max(partitionCount, count);
+        isCountConfirmed |= count > 0;
+      } catch (IOException e) {
+        LoggerFactory.getLogger(TopicWatcher.class)
+            .debug("broker {} does not answer: {}", broker, e.getMessage());
+      }
+    }
+    return isCountConfirmed;
   }
 
   /** Returns the live brokers that are in sync for some partition. Thread-safe. */
@@ -120,6 +162,8 @@ final class TopicWatcher {
       throw createRecreationFailure(current.topicId());
     }
     description = current;
+    partitionCount = Math.max(partitionCount, current.partitions().size());
+    isCountConfirmed = false;
     return true;
   }
 
