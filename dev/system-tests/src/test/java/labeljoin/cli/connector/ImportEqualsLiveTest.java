@@ -264,6 +264,29 @@ class ImportEqualsLiveTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRetryOfAnExpiredPaymentCountsAsExpired(boolean hasAggregates) throws Exception {
+    Instant limit = ORIGIN.minus(Duration.ofDays(30));
+    String config =
+        (hasAggregates ? CONFIG + AGGREGATES : CONFIG)
+                .replaceAll("dedupe_window: \\w+", "dedupe_window: 24h")
+            + "retention: 30d\n";
+    try (TestCluster cluster = TestCluster.start(config, 3)) {
+      Path file =
+          Files.write(
+              directory.resolve("payments.csv"),
+              List.of(
+                  HEADER + ",number,card",
+                  "retried,%s,m,,,1,c".formatted(limit.minus(Duration.ofHours(3))),
+                  "retried,%s,m,,,1,c".formatted(limit.plus(Duration.ofHours(3))),
+                  "other,%s,m,,,1,c".formatted(limit.plus(Duration.ofHours(3)))));
+
+      assertThat(runCommand(cluster, "payments", "import", file.toString(), "--skip-expired"))
+          .contains("Imported 1 payment");
+    }
+  }
+
   @Test
   void aPaymentKeepsALabelWhoseDateBeganBeforeTheRetention() throws Exception {
     Instant time = ORIGIN.minus(Duration.ofDays(30)).plus(Duration.ofHours(2));
@@ -511,14 +534,15 @@ class ImportEqualsLiveTest {
     return Instant.parse(object.get(name).asText());
   }
 
-  private static void runCommand(TestCluster cluster, String... arguments) {
+  private static String runCommand(TestCluster cluster, String... arguments) {
     String[] all =
         Stream.concat(
                 Stream.of(arguments),
                 Stream.of("--source=issuer", "--url=" + cluster.get().getScorerUrls().getFirst()))
             .toArray(String[]::new);
     var commands = arguments[0].equals("replay") ? ToolsMain.SUBCOMMANDS : Main.SUBCOMMANDS;
-    CommandOutput.capture(errors -> Main.createCommandLine(commands).setErr(errors).execute(all))
+    return CommandOutput.capture(
+            errors -> Main.createCommandLine(commands).setErr(errors).execute(all))
         .getText(UsageException::new);
   }
 }

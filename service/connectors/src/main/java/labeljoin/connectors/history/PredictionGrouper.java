@@ -153,8 +153,15 @@ final class PredictionGrouper {
     if (rowIndex >= 0 && time - predictionTime <= dedupeWindowMillis) {
       values.addSkippedRow(index);
     } else {
+      boolean followsAttempt = rowIndex >= 0 && time - record.eventTime <= dedupeWindowMillis;
       finishPrediction();
       record.decode(reader);
+      if (followsAttempt) {
+        // The previous row stands for an earlier prediction of the cluster. With an equal id and so
+        // near a time, the index would take both rows for one prediction.
+        record.setRequestId(
+            HASHER.hashBytesToLong(record.requestId, 0, record.requestIdLength) + "@" + time);
+      }
       rowIndex = index;
       predictionTime = lastClusterTime >= time - dedupeWindowMillis ? lastClusterTime : time;
     }

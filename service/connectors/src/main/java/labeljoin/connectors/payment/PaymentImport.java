@@ -9,14 +9,12 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.FeatureKind;
 import labeljoin.api.v1.Label;
@@ -148,17 +146,18 @@ public final class PaymentImport implements Closeable {
     PaymentSender sender =
         new PaymentSender(
             client, labels, predictionTimes.openCursor(), sourceNames, mapping.times(), range);
+    PredictionTimes.Cursor cursor = predictionTimes.openCursor();
+    AtomicLong endRowIndex = new AtomicLong();
     if (cluster.getAggregatesCount() == 0) {
-      PredictionTimes.Cursor cursor = predictionTimes.openCursor();
-      AtomicLong endRowIndex = new AtomicLong();
       sendChunks(
           rowCount -> {
-            Set<Long> retries = cursor.readRetries(endRowIndex.addAndGet(rowCount));
+            Map<Long, Long> retries = cursor.readRetries(endRowIndex.addAndGet(rowCount));
             return chunk ->
                 sendChunk(
                     sender,
                     chunk,
-                    row -> retries.isEmpty() || !retries.contains(chunk.firstRowIndex() + row),
+                    retries,
+                    row -> retries.isEmpty() || !retries.containsKey(chunk.firstRowIndex() + row),
                     (_, _) -> {});
           },
           onProgress);
@@ -169,11 +168,13 @@ public final class PaymentImport implements Closeable {
       sendChunks(
           rowCount -> {
             RowValues values = aggregates.readValues(rowCount);
+            Map<Long, Long> retries = cursor.readRetries(endRowIndex.addAndGet(rowCount));
             // Of the rows of one prediction, only the one that the aggregates have counted is sent.
             return chunk ->
                 sendChunk(
                     sender,
                     chunk,
+                    retries,
                     row -> !values.isSkipped(row),
                     (rows, batch) -> aggregates.writeColumns(values, rows, batch));
           },
@@ -238,10 +239,11 @@ public final class PaymentImport implements Closeable {
   private Counts sendChunk(
       PaymentSender sender,
       Chunk chunk,
+      Map<Long, Long> retries,
       IntPredicate isSent,
       BiConsumer<int[], PaymentBatchWriter> writeAggregates) {
     int rowCount = chunk.payments().size();
-    int[] liveRows = sender.selectLiveRows(chunk, IntStream.range(0, rowCount).toArray());
+    int[] liveRows = sender.selectLiveRows(chunk, retries);
     int[] sentRows = Arrays.stream(liveRows).filter(isSent).toArray();
     int durableCount =
         sender.sendRows(

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.ImportReceipt;
 import labeljoin.api.v1.Label;
@@ -114,9 +115,22 @@ final class PaymentSender {
     }
   }
 
-  /** Returns those of {@code rows} that are not known to have expired. */
-  int[] selectLiveRows(Chunk chunk, int[] rows) {
-    return selectLiveRows(chunk, rows, minTime.get());
+  /**
+   * Returns the rows whose prediction is not known to have expired.
+   *
+   * @param retries see {@link PredictionTimes.Cursor#readRetries}
+   */
+  int[] selectLiveRows(Chunk chunk, Map<Long, Long> retries) {
+    long time = minTime.get();
+    return selectLiveRows(
+        chunk,
+        IntStream.range(0, chunk.payments().size())
+            .filter(
+                row ->
+                    retries.isEmpty()
+                        || retries.getOrDefault(chunk.firstRowIndex() + row, time) >= time)
+            .toArray(),
+        time);
   }
 
   private static int[] selectLiveRows(Chunk chunk, int[] rows, long minTime) {

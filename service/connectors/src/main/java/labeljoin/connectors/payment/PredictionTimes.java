@@ -7,9 +7,9 @@ import com.google.common.collect.PeekingIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -195,16 +195,17 @@ final class PredictionTimes implements AutoCloseable {
 
     /**
      * Returns the unread rows before {@code endRowIndex} whose prediction has a row with an earlier
-     * time. They must not be sent, since the first logged record would fix the prediction's time.
+     * time, each with the prediction's time. They must not be sent, since the first logged record
+     * would fix that time.
      */
-    Set<Long> readRetries(long endRowIndex) {
-      Set<Long> rowIndexes = new HashSet<>();
+    Map<Long, Long> readRetries(long endRowIndex) {
+      Map<Long, Long> timesByRow = new HashMap<>();
       for (Entry entry; (entry = readBefore(endRowIndex)) != null; ) {
         if (entry.value()[Long.BYTES] == 1) {
-          rowIndexes.add(getRowIndex(entry));
+          timesByRow.put(getRowIndex(entry), ByteReader.getLong(entry.value(), 0));
         }
       }
-      return rowIndexes;
+      return timesByRow;
     }
 
     private @Nullable Entry readBefore(long endRowIndex) {

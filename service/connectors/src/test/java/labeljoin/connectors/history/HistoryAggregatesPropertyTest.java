@@ -66,6 +66,7 @@ class HistoryAggregatesPropertyTest {
     Random random = new Random(seed);
     List<Payment> payments = new ArrayList<>();
     List<Row> rows = new ArrayList<>();
+    Map<String, Long> clusterTimes = new HashMap<>();
     for (int index = 0; index < PAYMENT_COUNT; index++) {
       Payment payment = createPayment(random, index);
       payments.add(payment);
@@ -75,18 +76,45 @@ class HistoryAggregatesPropertyTest {
               payment.time,
               payment.fraudTime == NEVER ? null : LabelValue.FRAUD,
               payment.fraudTime));
+      long lastRowTime = payment.time;
+      boolean hasRetry = payment.reversalTime == NEVER && random.nextInt(10) == 0;
+      if (hasRetry) {
+        lastRowTime += random.nextInt(2) * DEDUPE_WINDOW_MILLIS;
+      }
+      // An interrupted import has stored these, or a live attempt.
+      if (random.nextInt(hasRetry ? 2 : 25) == 0) {
+        clusterTimes.put(
+            payment.id,
+            (random.nextBoolean() ? payment.time : lastRowTime)
+                + random.nextInt(-1, 2) * DEDUPE_WINDOW_MILLIS);
+      }
       if (payment.reversalTime != NEVER) {
         rows.add(new Row(payment, payment.time, LabelValue.LEGIT, payment.reversalTime));
-      } else if (random.nextInt(10) == 0) {
-        rows.add(
-            new Row(payment, payment.time + random.nextInt(2) * DEDUPE_WINDOW_MILLIS, null, 0));
+      } else if (lastRowTime - clusterTimes.getOrDefault(payment.id, lastRowTime)
+          > DEDUPE_WINDOW_MILLIS) {
+        // By rule 3, a row two windows after the cluster's prediction is another one.
+        Payment nextUse =
+            new Payment(
+                payment.id,
+                lastRowTime,
+                payment.merchantId,
+                payment.card,
+                payment.amount,
+                NEVER,
+                NEVER);
+        payments.add(nextUse);
+        rows.add(new Row(nextUse, lastRowTime, null, 0));
+      } else if (hasRetry) {
+        rows.add(new Row(payment, lastRowTime, null, 0));
       }
     }
+    assertThat(payments).hasSizeGreaterThan(PAYMENT_COUNT);
     long otherTime = 10L * random.nextInt(-600, 600);
-    Map<Payment, Map<String, Double>> values = computeHistory(rows, otherTime, 1 << 20, random);
+    Map<Payment, Map<String, Double>> values =
+        computeHistory(rows, clusterTimes, otherTime, 1 << 20, random);
 
     // With this memory, the large key fits into its buffer.
-    assertThat(computeHistory(rows, otherTime, 256 << 20, random)).isEqualTo(values);
+    assertThat(computeHistory(rows, clusterTimes, otherTime, 256 << 20, random)).isEqualTo(values);
     for (Payment payment : payments) {
       Map<String, Double> actual = Objects.requireNonNull(values.get(payment));
       Map<String, Double> expected = computeExpected(payments, payment, otherTime);
@@ -118,12 +146,16 @@ class HistoryAggregatesPropertyTest {
 
   /** Also checks that exactly one row of each payment, at its earliest time, is not skipped. */
   private static Map<Payment, Map<String, Double>> computeHistory(
-      List<Row> rows, long otherTime, long memoryBytes, Random random) {
+      List<Row> rows,
+      Map<String, Long> clusterTimes,
+      long otherTime,
+      long memoryBytes,
+      Random random) {
     Collections.shuffle(rows, random);
     try (HistoryAggregates history =
         new HistoryAggregates(
             SCHEMA, DEDUPE_WINDOW_MILLIS, _ -> SimulatedDisk.createStandalone(), memoryBytes)) {
-      history.addRows(writer -> addRows(rows, otherTime, writer));
+      history.addRows(writer -> addRows(rows, clusterTimes, otherTime, writer));
       history.computeValues();
       Map<Payment, Map<String, Double>> valuesByPayment = new HashMap<>();
       for (List<Row> chunk : Lists.partition(rows, 1 + random.nextInt(100))) {
@@ -140,7 +172,11 @@ class HistoryAggregatesPropertyTest {
     }
   }
 
-  private static void addRows(List<Row> rows, long otherTime, HistoryAggregates.RowWriter writer) {
+  private static void addRows(
+      List<Row> rows,
+      Map<String, Long> clusterTimes,
+      long otherTime,
+      HistoryAggregates.RowWriter writer) {
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index);
       writer.addPayment(
@@ -151,16 +187,9 @@ class HistoryAggregatesPropertyTest {
               : FileAggregates.createLabelEvent(
                   row.payment.id, row.labelTime, row.label, 0, false));
     }
-    // An interrupted import has stored these, or a live attempt. The last is another use of an id.
-    for (int index = 0; index < 100; index++) {
-      Payment payment = rows.get(index).payment;
-      // By rule 3, a row two windows after the cluster's prediction would be another one.
-      boolean hasLaterRow =
-          rows.stream().anyMatch(row -> row.payment.equals(payment) && row.time > payment.time);
-      writer.addClusterPrediction(
-          payment.id.getBytes(StandardCharsets.UTF_8),
-          payment.time + (hasLaterRow ? index % 2 : index % 3 - 1) * DEDUPE_WINDOW_MILLIS);
-    }
+    clusterTimes.forEach(
+        (id, time) -> writer.addClusterPrediction(id.getBytes(StandardCharsets.UTF_8), time));
+    // This one is another use of an id.
     Payment reused =
         rows.stream()
             .map(Row::payment)
@@ -188,9 +217,7 @@ class HistoryAggregatesPropertyTest {
       return values;
     }
     List<Payment> others =
-        payments.stream()
-            .filter(item -> own.card.equals(item.card) && !item.id.equals(own.id))
-            .toList();
+        payments.stream().filter(item -> own.card.equals(item.card) && !item.equals(own)).toList();
     if (!isInWindow(otherTime, own, 1000)) {
       values.put(
           "short_count",
