@@ -23,7 +23,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.Keys;
@@ -158,20 +157,17 @@ class StatusPageTest {
     browser.driver.get(url + "/model?to=2025-06-01T00:00");
     browser.waitForText("summary", "The period has no payment");
 
-    browser.driver.executeScript(
+    updateWithChangedReply(
+        "v1/status",
         """
-        return import(document.querySelector('script').src).then(page => page.renderNowcast({
-          fraud_rate_nowcast: {estimate: 0.02, low: 0.01, high: 0.04, prior_share: 0.5},
-          training_warnings: [], training_suggestions: ['calendar_undeclared: <b>issuer</b>']}));
+        {fraud_rate_nowcast: {estimate: 0.02, low: 0.01, high: 0.04, prior_share: 0.5},
+         training_warnings: [], training_suggestions: ['calendar_undeclared: <b>issuer</b>']}
         """);
     browser.waitForText("nowcast", "(?s)2%.*1% to 4%.*50%");
     browser.waitForText("suggestions", "Suggested declaration: calendar_undeclared: <b>issuer</b>");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-13: the model page does not read the status's stale flag",
-      withExceptions = AssertionError.class)
   void modelPageSaysThatItsStatusIsStale() {
     openModelPage("");
 
@@ -182,9 +178,6 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-15: a feature's state depends on its drift alone",
-      withExceptions = AssertionError.class)
   void modelPageFlagsAFeatureThatHasBeenMissingForWeeks() {
     openModelPage("");
 
@@ -196,9 +189,6 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-16: every training warning except cold_start is attributed to the labels",
-      withExceptions = AssertionError.class)
   void doesNotAttributeAMissingFeatureToTheLabels() {
     String change = "status.training_warnings = ['feature_missing: amount is missing'];";
 
@@ -206,23 +196,61 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-18: the error of an invalid date is reported as the scorer's",
-      withExceptions = AssertionError.class)
   void modelPageDoesNotAttributeAnInvalidDateToTheScorer() {
     openModelPage("?from=20266-01-01T00:00");
 
     assertThat(browser.findElement("banner").getText()).doesNotContain("does not answer");
+    browser.waitForText("summary", "\"from\" must be a time .* 20266-01-01T00:00");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-19: a datetime-local input discards a time that has a zone",
-      withExceptions = AssertionError.class)
   void modelPageAcceptsALinkWithAUtcTime() {
     openModelPage("?from=2026-01-01T00:00:00Z");
 
     assertThat(browser.findElement("from").getDomProperty("value")).startsWith("2026-01-01T00:00");
+  }
+
+  @Test
+  void modelPageSaysThatItsScorerHasStoppedAnswering() {
+    openModelPage("");
+
+    browser.driver.executeScript(
+        "window.fetch = () => Promise.reject(new DOMException('signal timed out', 'TimeoutError'))");
+
+    browser.waitForText("banner", "does not answer .* the figures are old");
+  }
+
+  @Test
+  void modelPageAcceptsAVersionAsTheStatusPageWritesIt() {
+    openModelPage("?compare=v0");
+
+    assertThat(browser.waitForText("summary", "payments|could not be loaded")).contains("payments");
+  }
+
+  @Test
+  void modelPageListsANewCandidateAfterAnUpdate() {
+    openModelPage("");
+
+    updateWithChangedReply("v1/candidates", "{candidates: [{name: 'staged'}]}");
+
+    ApiCaller.waitUntil(
+        "the candidate is listed",
+        () -> !browser.driver.findElements(By.cssSelector("option[value=staged]")).isEmpty());
+  }
+
+  @Test
+  void modelPageOrdersTheRangesOfANumber() {
+    openModelPage("");
+
+    updateWithChangedReply(
+        "v1/quality",
+        """
+        {segments: ['[10.0, inf)', null, '[-1.5, 2.0)', '[2.0, 10.0)'].map(value =>
+          ({value, models: [{model: 'served', thresholds: Array(7).fill({})}]}))}
+        """);
+
+    assertThat(browser.waitForText("segments", "inf"))
+        .containsSubsequence("[-1.5, 2.0)", "[2.0, 10.0)", "[10.0, inf)", "missing");
   }
 
   private void openModelPage(String query) {

@@ -97,8 +97,30 @@ public final class QualityEstimator {
 
   private QualityReport createReport(QualitySample sample) {
     List<Payment> period = sample.period();
+    fitScenarios(sample, new Segments(List.of()));
+    List<Ranking> rankings = rankPayments(period);
+    for (Ranking ranking : rankings) {
+      thresholds.add(options.declineRates().stream().map(ranking::findThreshold).toList());
+    }
+    Figures total = estimateFigures(period, rankings, /* hasCalibration= */ true);
+    Cohort.Weights weights = scenarios.getFirst();
     Segments segments = new Segments(options.hasSegments() ? period : List.of());
+    List<Segment> segmentFigures = null;
+    if (options.hasSegments()) {
+      fitScenarios(sample, segments);
+      segmentFigures = estimateSegments(period, segments);
+    }
+    return new QualityReport(
+        total,
+        segmentFigures,
+        QualityNotes.listNotes(period, weights, total, segmentFigures, segments.getOmittedCount()));
+  }
+
+  /** Replaces the scenarios by those in which each of {@code segments} has its own delays. */
+  private void fitScenarios(QualitySample sample, Segments segments) {
+    List<Payment> period = sample.period();
     DelayCorrection delays = new DelayCorrection(sample, segments, 1);
+    scenarios.clear();
     scenarios.add(Cohort.Weights.create(period, delays));
     if (delays.isDue() && delays.getAssumedShare() >= MIN_ASSUMED_SHARE) {
       PRIOR_SCALES.stream()
@@ -106,18 +128,6 @@ public final class QualityEstimator {
           .filter(Cohort.Weights::hasLabels)
           .forEach(scenarios::add);
     }
-    List<Ranking> rankings = rankPayments(period);
-    for (Ranking ranking : rankings) {
-      thresholds.add(options.declineRates().stream().map(ranking::findThreshold).toList());
-    }
-    Figures total = estimateFigures(period, rankings, /* hasCalibration= */ true);
-    List<Segment> segmentFigures =
-        options.hasSegments() ? estimateSegments(period, segments) : null;
-    return new QualityReport(
-        total,
-        segmentFigures,
-        QualityNotes.listNotes(
-            period, scenarios.getFirst(), total, segmentFigures, segments.getOmittedCount()));
   }
 
   private List<Segment> estimateSegments(List<Payment> period, Segments segments) {

@@ -52,9 +52,6 @@ class DelayMisfitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-17: the segments are inputs of the delay fit of the whole period",
-      withExceptions = AssertionError.class)
   void segmentsDoNotChangeTheFiguresOfTheWholePeriod() {
     addChargebackPayments(20_000, HISTORY_DAY_COUNT, 0.02, "first");
     addChargebackPayments(20_000, HISTORY_DAY_COUNT, 0.05, "second");

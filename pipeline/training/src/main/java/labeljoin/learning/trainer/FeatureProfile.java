@@ -24,6 +24,9 @@ record FeatureProfile(Schema schema, List<Slice> slices) {
   /** Keeps the index finite if a bin is empty. */
   private static final double MIN_BIN_SHARE = 1e-4;
 
+  /** Of a share that is a sum of the sampled rows' shares. */
+  private static final double MAX_ROUNDING_ERROR = 1e-9;
+
   /** The payments of one scan: exact counts of missing values, and a uniform sample of the rows. */
   static final class Slice {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -154,6 +157,8 @@ record FeatureProfile(Schema schema, List<Slice> slices) {
   private static double computeTerm(double share, double referenceShare) {
     double first = Math.max(MIN_BIN_SHARE, share);
     double second = Math.max(MIN_BIN_SHARE, referenceShare);
-    return (first - second) * StrictMath.log(first / second);
+    return Math.abs(first - second) < MAX_ROUNDING_ERROR
+        ? 0
+        : (first - second) * StrictMath.log(first / second);
   }
 }

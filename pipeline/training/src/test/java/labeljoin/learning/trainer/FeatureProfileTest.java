@@ -209,9 +209,6 @@ class FeatureProfileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-20: a drift of 0 is reported with its rounding error",
-      withExceptions = AssertionError.class)
   void aStableIdHasNoDrift() {
     Consumer<PredictionRecord> setId = record -> record.setString(COUNTRY, "id" + nextTime);
     FeatureProfile week = addPayments(7000, setId);

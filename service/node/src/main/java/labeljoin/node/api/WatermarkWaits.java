@@ -45,12 +45,8 @@ public final class WatermarkWaits {
   /** Returns the partitions of a source that hold back a window, slowest first. */
   public static List<Integer> listBlockingPartitions(
       PipelineConfig config, SourceStates sources, CutSummary cut, int sourceIndex) {
-    if (listHeldWindows(config, cut, sourceIndex).isEmpty()) {
-      return List.of();
-    }
-    long oldestCurrentTime = cut.time() - getNormalLagMillis(config);
     return IntStream.range(0, sources.getSource(sourceIndex).getPartitionCount())
-        .filter(partition -> cut.getWatermark(config, sourceIndex, partition) < oldestCurrentTime)
+        .filter(partition -> !listHeldWindows(config, cut, sourceIndex, partition).isEmpty())
         .boxed()
         .sorted(
             Comparator.comparingLong(partition -> cut.getWatermark(config, sourceIndex, partition)))
@@ -62,9 +58,9 @@ public final class WatermarkWaits {
     List<WaitReason> reasons = new ArrayList<>();
     for (int sourceIndex = 0; sourceIndex < config.labelSources().size(); sourceIndex++) {
       String name = config.labelSources().get(sourceIndex).name();
-      String windows = formatWindows(listHeldWindows(config, cut, sourceIndex));
       List<Integer> partitions = listBlockingPartitions(config, sources, cut, sourceIndex);
       for (int partition : partitions.stream().limit(MAX_NAMED_PARTITION_COUNT).toList()) {
+        String windows = formatWindows(listHeldWindows(config, cut, sourceIndex, partition));
         long watermark = cut.getWatermark(config, sourceIndex, partition);
         reasons.add(
             watermark == Times.NONE
@@ -89,12 +85,27 @@ public final class WatermarkWaits {
     return reasons;
   }
 
-  /** Returns the names of the windows that a source counts for and whose frontier lags. */
+  /**
+   * Returns the names of the lagging windows that a partition counts for, and whose lag it explains
+   * at least half of. A watermark that is far ahead of a frontier does not hold it back.
+   */
   private static List<String> listHeldWindows(
-      PipelineConfig config, CutSummary cut, int sourceIndex) {
+      PipelineConfig config, CutSummary cut, int sourceIndex, int partition) {
+    long watermark = cut.getWatermark(config, sourceIndex, partition);
+    if (watermark >= cut.time() - getNormalLagMillis(config)) {
+      return List.of();
+    }
     long minDelayMillis = config.labelSources().get(sourceIndex).minDelayMillis();
     return listLaggingWindows(
-        config, cut, index -> minDelayMillis < config.windows().get(index).lengthMillis());
+        config,
+        cut,
+        index -> {
+          long lengthMillis = config.windows().get(index).lengthMillis();
+          long frontier = cut.frontiers()[index];
+          return minDelayMillis < lengthMillis
+              && (frontier == Times.NONE
+                  || watermark <= (frontier + lengthMillis + cut.time()) / 2);
+        });
   }
 
   private static List<String> listLaggingWindows(

@@ -14,7 +14,6 @@ import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.SourceProgress;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatermarkWaitsTest {
   private static final long HOUR = 3_600_000;
@@ -81,9 +80,6 @@ class WatermarkWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-14: every old partition is named once any window of its source lags",
-      withExceptions = AssertionError.class)
   void omitsASourceWhoseWatermarksAreAheadOfTheSilentPartition() {
     long[] frontiers = {49 * HOUR, 40 * HOUR, 30 * HOUR};
 

@@ -2,11 +2,10 @@
 
 import { fetchJson } from "./api.js";
 import { getElement, setChildren } from "./dom.js";
-import { initializeShell, needsToken, showTokenForm } from "./shell.js";
+import { initializeShell, needsToken, pollUntilSignedOut, showTokenForm, showUnreachable } from "./shell.js";
 import { renderHealth, renderModels, renderStatus } from "./status.js";
 import { renderTraffic } from "./traffic.js";
 
-const POLL_INTERVAL_MILLIS = 2000;
 const MODEL_COUNT = 8;
 let listedModelVersion = null;
 let isLoadingModels = false;
@@ -42,15 +41,8 @@ function reportStatusError(error) {
     renderHealth("Signed out", "muted");
     showTokenForm(error);
   } else {
-    getElement("dashboard").classList.add("outdated");
-    renderHealth("Unreachable", "bad", `This scorer does not answer (${error.message}), so the figures are old. Any other scorer serves this page too.`);
-  }
-}
-
-async function pollUntilSignedOut(refresh, reportError) {
-  while (getElement("token-form").hidden) {
-    await refresh().catch(reportError);
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+    renderHealth("Unreachable", "bad");
+    showUnreachable(error);
   }
 }
 

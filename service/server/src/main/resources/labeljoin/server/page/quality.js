@@ -89,8 +89,21 @@ function createThresholdTable({ models }, hasAmounts) {
   return createTable(["Decline rate", "Model", "Threshold", "Declined", "Precision", "Recall", ...(hasAmounts ? ["Fraud amount stopped"] : [])], rows);
 }
 
+/** Returns a number, or the start of a range such as "[1.5, 3)"; else NaN. */
+function parseLowerBound({ value }) {
+  return typeof value === "number" ? value : Number(/^\[([^,]+), [^,]+\)$/.exec(value)?.[1]);
+}
+
+/** Numbers ascend, with the missing ones last. Other values stay in the order of their size. */
+function sortSegments(segments) {
+  const present = segments.filter(({ value }) => value !== null);
+  return present.some((segment) => Number.isNaN(parseLowerBound(segment)))
+    ? segments
+    : [...present.sort((a, b) => parseLowerBound(a) - parseLowerBound(b)), ...segments.filter(({ value }) => value === null)];
+}
+
 function createSegmentTable({ segments }) {
-  const rows = segments.flatMap((segment) =>
+  const rows = sortSegments(segments).flatMap((segment) =>
     segment.models.map((model, index) => {
       const row = model.thresholds[DECLINE_RATES.indexOf(SEGMENT_DECLINE_RATE)];
       return [

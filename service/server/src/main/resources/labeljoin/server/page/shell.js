@@ -1,8 +1,17 @@
-// What both pages have: the token form and the search.
+// What both pages have: the token form, the search and the polling of the status.
 
 import { getToken, setToken } from "./api.js";
 import { getElement, setChildren } from "./dom.js";
 import { searchRequest } from "./search.js";
+
+const POLL_INTERVAL_MILLIS = 2000;
+
+export async function pollUntilSignedOut(refresh, reportError) {
+  while (getElement("token-form").hidden) {
+    await refresh().catch(reportError);
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+  }
+}
 
 export function handleSubmit(formId, handle) {
   getElement(formId).addEventListener("submit", (event) => {
@@ -14,6 +23,11 @@ export function handleSubmit(formId, handle) {
 export function showBanner(text) {
   setChildren("banner", text);
   getElement("banner").hidden = !text;
+}
+
+export function showUnreachable(error) {
+  getElement("dashboard").classList.add("outdated");
+  showBanner(`This scorer does not answer (${error.message}), so the figures are old. Any other scorer serves this page too.`);
 }
 
 export function needsToken(error) {

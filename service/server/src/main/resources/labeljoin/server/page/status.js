@@ -41,8 +41,11 @@ function describeHealth(status) {
   } else if (status.wait_reasons.length > 0) {
     return ["Partly blocked", "warning"];
   }
-  const hasLabelWarning = status.training_warnings.some((warning) => !warning.startsWith("cold_start"));
-  return hasLabelWarning ? ["Check the labels", "warning"] : ["Healthy", "good"];
+  const warnings = status.training_warnings.filter((warning) => !warning.startsWith("cold_start"));
+  if (warnings.length === 0) {
+    return ["Healthy", "good"];
+  }
+  return [warnings.every((warning) => warning.startsWith("feature_")) ? "Check the features" : "Check the labels", "warning"];
 }
 
 function getLagMillis(status, time) {
