@@ -13,6 +13,9 @@ public final class ServiceException extends RuntimeException {
   /** The reason for an import's batch that was not stored because the join lags. */
   public static final String JOIN_BEHIND = "join_behind";
 
+  /** The reason for a request that a bucket has answered with {@code AccessDenied}. */
+  public static final String BUCKET_ACCESS_DENIED = "bucket_access_denied";
+
   private static final int MAX_QUOTED_CHARS = 128;
   private static final long serialVersionUID = 1;
   private final ErrorCode code;

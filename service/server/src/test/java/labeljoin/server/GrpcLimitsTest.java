@@ -42,7 +42,8 @@ import labeljoin.server.security.Authorizer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The node-wide limits on gRPC messages that arrive slowly, and on connections. */
 @Timeout(60)
@@ -110,12 +111,10 @@ class GrpcLimitsTest {
     assertThat(scoreWithMetadata(4000)).isEqualTo(Status.Code.OK);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "outside-10: a header block over Netty's default limit ends the connection",
-      withExceptions = AssertionError.class)
-  void largeMetadataEndsAtMostItsOwnCall() {
-    assertThat(scoreWithMetadata(12_000)).isIn(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
+  @ParameterizedTest
+  @ValueSource(ints = {9000, 12_000, 60_000})
+  void acceptsLargeMetadata(int valueBytes) {
+    assertThat(scoreWithMetadata(valueBytes)).isEqualTo(Status.Code.OK);
   }
 
   private Status.Code scoreWithMetadata(int valueBytes) {

@@ -158,7 +158,7 @@ public final class S3BlobStore implements BlobStore, AutoCloseable {
                 .exceptionallyCompose(
                     // Amazon S3 answers 204 for an absent key, and Google Cloud Storage 404.
                     failure ->
-                        isAbsentKey(ServiceException.unwrap(failure))
+                        hasErrorCode(ServiceException.unwrap(failure), "NoSuchKey")
                             ? CompletableFuture.completedFuture(
                                 DeleteObjectResponse.builder().build())
                             : CompletableFuture.failedFuture(failure)));
@@ -207,16 +207,17 @@ public final class S3BlobStore implements BlobStore, AutoCloseable {
                       ? "no response within " + timeoutMillis + " ms"
                       : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
               throw new ServiceException(
-                  isAbsentKey(cause) ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE,
+                  hasErrorCode(cause, "NoSuchKey") ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE,
+                  hasErrorCode(cause, "AccessDenied") ? ServiceException.BUCKET_ACCESS_DENIED : "",
                   "cannot " + verb + " " + location.url() + "/" + key + ": " + reason);
             });
   }
 
-  /** The SDK has a class for this code only in the operations for which Amazon S3 returns it. */
-  private static boolean isAbsentKey(Throwable failure) {
+  /** The SDK has a class for a code only in the operations for which Amazon S3 returns it. */
+  private static boolean hasErrorCode(Throwable failure, String code) {
     return failure instanceof S3Exception refusal
         && refusal.awsErrorDetails() != null
-        && "NoSuchKey".equals(refusal.awsErrorDetails().errorCode());
+        && code.equals(refusal.awsErrorDetails().errorCode());
   }
 
   private static long computeAttemptTimeoutMillis(int byteCount) {

@@ -93,15 +93,42 @@ final class BlockingBlobStore implements AutoCloseable {
     return size == 0 ? new byte[0] : callWithRetries(() -> blobs.readRange(key, 0, size));
   }
 
+  /** Some buckets deny the read of an absent key, so a denied key that is not listed is absent. */
   byte @Nullable [] readIfPresent(String key, int size) {
     try {
-      return read(key, size);
+      return size == 0
+          ? new byte[0]
+          : callWithRetries(
+              () ->
+                  blobs
+                      .readRange(key, 0, size)
+                      .exceptionallyCompose(failure -> classifyDenial(key, failure)));
     } catch (ServiceException failure) {
       if (failure.getCode() == ErrorCode.NOT_FOUND) {
         return null;
       }
       throw failure;
     }
+  }
+
+  /**
+   * Fails with {@code NOT_FOUND} if {@code key} is denied and not listed, else with {@code
+   * failure}.
+   */
+  private CompletableFuture<byte[]> classifyDenial(String key, Throwable failure) {
+    if (!(ServiceException.unwrap(failure) instanceof ServiceException denial)
+        || !denial.getReason().equals(ServiceException.BUCKET_ACCESS_DENIED)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    // A key sorts before every other that it is a prefix of, so the first page has it.
+    return blobs
+        .list(key, null)
+        .thenCompose(
+            page ->
+                CompletableFuture.failedFuture(
+                    page.entries().stream().anyMatch(entry -> entry.key().equals(key))
+                        ? denial
+                        : new ServiceException(ErrorCode.NOT_FOUND, denial.getMessage())));
   }
 
   /** Returns {@code keyPrefix} as a listing of the location shows it. */

@@ -1,6 +1,5 @@
 package labeljoin.server.grpc;
 
-import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.AsciiString;
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * do. While the fields that route a call stay the same, it returns the same object.
  */
 final class CallHeadersDecoder {
-  static final int MAX_HEADER_LIST_BYTES = (int) Http2CodecUtil.DEFAULT_HEADER_LIST_SIZE;
-
   private static final int INDEXED = 0x80;
   private static final int LITERAL_WITH_INDEXING = 0x40;
   private static final int SIZE_UPDATE = 0x20;
@@ -113,7 +110,6 @@ final class CallHeadersDecoder {
       table.setCapacity(input.readInteger(SIZE_UPDATE - 1));
     }
     @Nullable AsciiString[] values = new AsciiString[HeaderTable.AUTHORIZATION + 1];
-    long byteCount = 0;
     boolean hasRegularField = false;
     boolean isMalformed = false;
     while (input.position < input.end) {
@@ -122,14 +118,10 @@ final class CallHeadersDecoder {
       boolean isPseudoHeader = HeaderTable.isPseudoHeader(entry);
       isMalformed |= HeaderTable.isInvalid(entry) || (isPseudoHeader && hasRegularField);
       hasRegularField |= !isPseudoHeader;
-      byteCount += HeaderTable.getByteCount(entry);
     }
-    if (isMalformed || byteCount > MAX_HEADER_LIST_BYTES) {
+    if (isMalformed) {
       throw Http2Exception.streamError(
-          streamId,
-          Http2Error.PROTOCOL_ERROR,
-          "the header fields are malformed, or exceed %d bytes",
-          MAX_HEADER_LIST_BYTES);
+          streamId, Http2Error.PROTOCOL_ERROR, "the header fields are malformed");
     }
     return toHeaders(values);
   }

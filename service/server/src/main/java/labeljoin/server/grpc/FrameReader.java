@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  * connection, and malformed ones. Use it on the connection's event loop.
  */
 abstract class FrameReader extends Http2FrameAdapter {
+  /**
+   * Netty buffers a block of up to 1.25 times this. A larger one ends the connection, since the
+   * HPACK table depends on all of it. Unused fields are skipped, so their decoded size needs no
+   * limit.
+   */
+  static final int MAX_HEADER_BLOCK_BYTES = 64 << 10;
+
   private static final int HEADER_BYTES = Http2CodecUtil.FRAME_HEADER_LENGTH;
   private static final byte[] PREFACE = ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf());
 
@@ -56,6 +63,10 @@ abstract class FrameReader extends Http2FrameAdapter {
 
   /** Decodes the header blocks that Netty has assembled. */
   private final class BlockDecoder extends DefaultHttp2HeadersDecoder {
+    BlockDecoder() {
+      super(/* validateHeaders= */ true, MAX_HEADER_BLOCK_BYTES);
+    }
+
     @Override
     public Http2Headers decodeHeaders(int streamId, ByteBuf block) throws Http2Exception {
       byte[] bytes = ByteBufUtil.getBytes(block);
@@ -145,10 +156,7 @@ abstract class FrameReader extends Http2FrameAdapter {
     boolean isUsual = streamId > 0 && !expectsContinuation;
     if (isUsual && type == Http2FrameTypes.DATA && flags == 0) {
       onData(streamId, array, offset, length, 0, endsStream);
-    } else if (isUsual
-        && type == Http2FrameTypes.HEADERS
-        && flags == Http2Flags.END_HEADERS
-        && length <= CallHeadersDecoder.MAX_HEADER_LIST_BYTES) {
+    } else if (isUsual && type == Http2FrameTypes.HEADERS && flags == Http2Flags.END_HEADERS) {
       onHeaders(streamId, headersDecoder.decodeBlock(streamId, array, offset, length), endsStream);
     } else {
       readUnusualFrame(context, array, position, length);

@@ -100,6 +100,7 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter implements LoopB
   public void channelActive(ChannelHandlerContext context) {
     writer.writeSettings(
         Http2Settings.defaultSettings()
+            .maxHeaderListSize(FrameReader.MAX_HEADER_BLOCK_BYTES)
             .maxConcurrentStreams(MAX_STREAM_COUNT)
             .initialWindowSize(RECEIVE_WINDOW_BYTES));
     writer.writeWindowUpdate(0, RECEIVE_WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);

@@ -10,13 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.runtime.BlobStore;
 import labeljoin.server.identity.IdentityDirectory;
 import labeljoin.storage.FileRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupFilesTest {
   @TempDir private Path backups;
@@ -93,9 +93,6 @@ class BackupFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "outside-6: the catalog reads an index that is not listed, and needs a 404 for it",
-      withExceptions = AssertionError.class)
   void anEmptyBucketThatDeniesReadsOfAbsentKeysHasNoManifests() {
     BlobStore bucket =
         (BlobStore)
@@ -106,7 +103,10 @@ class BackupFilesTest {
                     method.getName().equals("list")
                         ? CompletableFuture.completedFuture(new BlobStore.Page(List.of(), null))
                         : CompletableFuture.failedFuture(
-                            ServiceException.unavailable("AccessDenied")));
+                            new ServiceException(
+                                ErrorCode.UNAVAILABLE,
+                                ServiceException.BUCKET_ACCESS_DENIED,
+                                "AccessDenied")));
 
     try (BlockingBlobStore store = new BlockingBlobStore(getLocation(), bucket)) {
       assertThatCode(() -> new BackupCatalog(store, "cluster").listManifests())

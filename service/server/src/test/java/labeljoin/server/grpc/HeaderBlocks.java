@@ -30,6 +30,10 @@ final class HeaderBlocks {
 
   /** Netty's decoder, which also refuses the pseudo-headers that no request has. */
   static final class ReferenceDecoder extends DefaultHttp2HeadersDecoder {
+    ReferenceDecoder() {
+      super(/* validateHeaders= */ true, FrameReader.MAX_HEADER_BLOCK_BYTES);
+    }
+
     @Override
     protected Http2Headers newHeaders() {
       return new DefaultHttp2Headers(/* validate= */ false) {
