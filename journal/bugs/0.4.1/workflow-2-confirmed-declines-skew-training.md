@@ -8,4 +8,5 @@
   `PartitionStorePropertyTest`, since a prediction with many labels keeps only the decisive events. The rule now reads only those.
 - **Tests.** `HiddenLabelsTest`, `StoppedPaymentsTest`, `PartitionStorePropertyTest` and `ExampleFileWriterTest`. With half of the declined frauds reported, the matrix's ratio was up to 1.70, and is now 0.98 to 1.03.
 - **Cost.** A caller that sets a policy and ignores it trains on 5% of the high scores. No format changes: the encoding of an outcome already had a bit for each of label and weight.
-- **Open.** Without a policy, the export still has weight 1 for a `declined` that another label overrides. It needs a new field in the API. `TrainingExportTest.aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZero` is expected to fail (workflow-2b).
+- **workflow-2b.** Without a policy, the export had weight 1 for a `declined` that another label overrides. `--for-training` now sets `omit_stopped_weights` in `ExamplesRequest`, from `upgrade finalize` on, and the join applies training's rule.
+  The change feed keeps the examples' weights, since such a `declined` is no revision. The test is `TrainingExportTest.aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZeroForTraining`.

@@ -17,7 +17,8 @@ import labeljoin.connectors.parquet.ParquetTable;
 import labeljoin.connectors.table.RowReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrainingExportTest {
   private static final Instant ORIGIN = Instant.parse("2026-03-01T00:00:00Z");
@@ -70,12 +71,10 @@ class TrainingExportTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "workflow-2b: without a policy, an overridden declined label is exported with weight 1",
-      withExceptions = AssertionError.class)
-  void aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZero(@TempDir Path directory)
+  @ParameterizedTest
+  @CsvSource({"1h, --for-training, 0", "newest, --for-training, 0", "1h, --shard-count=1, 1"})
+  void aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZeroForTraining(
+      String window, String option, String expectedWeight, @TempDir Path directory)
       throws Exception {
     Path output = directory.resolve("examples.parquet");
     Instant eventTime = ORIGIN.minus(Duration.ofDays(1));
@@ -89,13 +88,13 @@ class TrainingExportTest {
       api.sendWatermark("decision", ORIGIN);
       api.sendWatermark("issuer", ORIGIN);
       api.flush();
-      runCommand(
-          cluster, "examples", "export", "--window=1h", "--for-training", "--output=" + output);
+      runCommand(cluster, "examples", "export", "--window=" + window, option, "--output=" + output);
     }
 
     try (ParquetTable table = new ParquetTable(output);
         RowReader rows = table.openRows(List.of())) {
-      assertThat(Objects.requireNonNull(rows.readRow()).getCell("weight").text()).isEqualTo("0");
+      assertThat(Objects.requireNonNull(rows.readRow()).getCell("weight").text())
+          .isEqualTo(expectedWeight);
     }
   }
 

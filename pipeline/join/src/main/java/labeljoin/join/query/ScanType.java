@@ -203,7 +203,8 @@ public record ScanType<T>(
         query.cut(),
         fromTime,
         Math.max(fromTime, query.toTime()),
-        query.shard());
+        query.shard(),
+        query.omitsStoppedWeights());
   }
 
   private static <T> ScanType<T> createForRows(

@@ -1,5 +1,6 @@
 package labeljoin.core.join;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
@@ -94,13 +95,28 @@ public interface JoinReader {
    */
   record ErasedIds(List<String> requestIds, boolean hasErasures) {}
 
-  /** Selects examples. */
-  record ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {
+  /**
+   * Selects examples.
+   *
+   * @param omitsStoppedWeights whether a {@code declined} that another label overrides gives weight
+   *     0. Release 0.4.0 ignores it
+   */
+  record ExampleQuery(
+      int windowIndex,
+      long cut,
+      long fromTime,
+      long toTime,
+      Shard shard,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitsStoppedWeights) {
     /**
      * In place of a window: selects each prediction in the cut, whatever the frontiers. Only the
      * records are meaningful.
      */
     public static final int ALL_PREDICTIONS = -1;
+
+    public ExampleQuery(int windowIndex, long cut, long fromTime, long toTime, Shard shard) {
+      this(windowIndex, cut, fromTime, toTime, shard, false);
+    }
   }
 
   /**

@@ -17,8 +17,10 @@ import labeljoin.cli.common.UsageException;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.connectors.label.LabelSink;
 import labeljoin.connectors.parquet.ParquetExport;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.Times;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -45,7 +47,7 @@ final class ExportExamplesCommand extends ConnectorCommand {
   @Option(
       names = "--for-training",
       description =
-          "Leaves out the log-only and the retired features, and gives weight 0 to each payment whose decision is decline.")
+          "Leaves out the log-only and the retired features, and gives weight 0 to each payment whose decision is decline, or, except in the change feed, that any source labels declined.")
   private boolean forTraining;
 
   @Option(
@@ -131,7 +133,20 @@ final class ExportExamplesCommand extends ConnectorCommand {
     if (toTime != null) {
       request.setToTimeMs(Times.parseTime("--to", toTime));
     }
-    return client -> client.readExamples(request.build());
+    return client ->
+        client.readExamples(
+            request.setOmitStoppedWeights(forTraining && isUpgradeFinalized(client)).build());
+  }
+
+  private static boolean isUpgradeFinalized(LabeljoinClient client) {
+    boolean isFinalized =
+        LabelSink.await(client.getStatus()).getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
+    if (!isFinalized) {
+      LoggerFactory.getLogger(ExportExamplesCommand.class)
+          .warn(
+              "until `labeljoin upgrade finalize`, a `declined` that another label overrides has weight 1");
+    }
+    return isFinalized;
   }
 
   private Function<LabeljoinClient, Iterator<ExampleBatch>> createChangeQuery(long firstCut) {

@@ -49,7 +49,9 @@ public final class NewestExamples implements Pages<ExampleColumns> {
           boolean extendsLast =
               last != null && last.windowIndex() == index && last.toTime() == start;
           long from = extendsLast ? queries.removeLast().fromTime() : start;
-          queries.add(new ExampleQuery(index, cut.number(), from, end, filter.shard()));
+          queries.add(
+              new ExampleQuery(
+                  index, cut.number(), from, end, filter.shard(), filter.omitsStoppedWeights()));
           break;
         }
       }

@@ -54,7 +54,17 @@ public final class ReadService {
    * every prediction.
    */
   public record ExampleFilter(
-      @Nullable String window, @Nullable Long cut, long fromTime, long toTime, Shard shard) {}
+      @Nullable String window,
+      @Nullable Long cut,
+      long fromTime,
+      long toTime,
+      Shard shard,
+      boolean omitsStoppedWeights) {
+    public ExampleFilter(
+        @Nullable String window, @Nullable Long cut, long fromTime, long toTime, Shard shard) {
+      this(window, cut, fromTime, toTime, shard, false);
+    }
+  }
 
   private final NodeContext context;
 
@@ -153,7 +163,8 @@ public final class ReadService {
                             cut.number(),
                             filter.fromTime(),
                             Math.max(filter.fromTime(), filter.toTime()),
-                            filter.shard()),
+                            filter.shard(),
+                            filter.omitsStoppedWeights()),
                         omitFeatures)));
   }
 

@@ -34,6 +34,9 @@ import labeljoin.api.v1.QualityReply;
 import labeljoin.api.v1.QualityRequest;
 import labeljoin.api.v1.StatusRequest;
 import labeljoin.control.source.SourceProtocol;
+import labeljoin.core.ErrorCode;
+import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.Shard;
 import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
@@ -158,13 +161,19 @@ final class LabeljoinService extends LabeljoinGrpc.LabeljoinImplBase {
         () -> api.readExamples(toFilter(request), request.getOmitFeatures()));
   }
 
-  private static ReadService.ExampleFilter toFilter(ExamplesRequest request) {
+  private ReadService.ExampleFilter toFilter(ExamplesRequest request) {
+    if (request.getOmitStoppedWeights()
+        && api.services.state().getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT, "omit_stopped_weights needs `labeljoin upgrade finalize`");
+    }
     return new ReadService.ExampleFilter(
         request.getAllPredictions() ? null : request.getWindow(),
         request.hasCut() ? request.getCut() : null,
         request.hasFromTimeMs() ? request.getFromTimeMs() : Long.MIN_VALUE,
         request.hasToTimeMs() ? request.getToTimeMs() : Long.MAX_VALUE,
-        toShard(request.getShard(), request.getShardCount()));
+        toShard(request.getShard(), request.getShardCount()),
+        request.getOmitStoppedWeights());
   }
 
   private static Shard toShard(int index, int count) {

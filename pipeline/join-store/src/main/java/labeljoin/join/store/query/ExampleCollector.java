@@ -46,12 +46,40 @@ final class ExampleCollector {
 
   /** Adds the row's example of {@code window}, as of {@code cut}. */
   void addExample(ScannedRow row, RevisionHistory history, int window, long emissionCut, long cut) {
+    addExample(
+        row,
+        history,
+        history.createExample(DEFERRED_RECORD, row.eventTime, window, emissionCut, cut),
+        cut);
+  }
+
+  /** Like {@link #addExample}, with the weight of {@link RevisionHistory#removeStoppedWeights}. */
+  void addTrainingExample(
+      ScannedRow row, RevisionHistory history, int window, long emissionCut, long cut) {
+    Example example =
+        history.createExample(DEFERRED_RECORD, row.eventTime, window, emissionCut, cut);
+    Outcome[] outcomes = new Outcome[window + 1];
+    outcomes[window] = example.outcome();
+    history.removeStoppedWeights(outcomes, cut);
+    addExample(
+        row,
+        history,
+        new Example(
+            DEFERRED_RECORD,
+            row.eventTime,
+            window,
+            outcomes[window],
+            example.revision(),
+            example.cut()),
+        cut);
+  }
+
+  private void addExample(ScannedRow row, RevisionHistory history, Example example, long cut) {
     byte[] attemptRecord = state.readAttemptRecord(history.getSnapshot(cut));
     if (attemptRecord != null) {
       copyDeferredRows();
     }
-    writer.addOutcome(
-        history.createExample(DEFERRED_RECORD, row.eventTime, window, emissionCut, cut));
+    writer.addOutcome(example);
     if (attemptRecord != null) {
       writer.addRecord(attemptRecord);
       updateSize();

@@ -78,6 +78,11 @@ public final class ExampleCursor implements Cursor<ExampleColumns> {
       return;
     }
     long emissionCut = state.cuts.findEmissionCut(window, row.eventTime, row.arrivalCut);
-    collector.addExample(row, row.createRevisionHistory(), window, emissionCut, query.cut());
+    if (query.omitsStoppedWeights()) {
+      collector.addTrainingExample(
+          row, row.createRevisionHistory(), window, emissionCut, query.cut());
+    } else {
+      collector.addExample(row, row.createRevisionHistory(), window, emissionCut, query.cut());
+    }
   }
 }
