@@ -28,10 +28,11 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check4-1: a later fraud label revived a withdrawn `declined`](0.4.1/check4-1-fraud-revives-a-withdrawn-decline.md)
 - [check4-2: withdrawing a false `declined` restored the legitimate payments, but not the frauds](0.4.1/check4-2-withdrawn-decline-leaves-frauds-stopped.md)
 - [check4-3: an imported model's declines made the history's declines train as legitimate](0.4.1/check4-3-imported-declines-train-as-legitimate.md)
-- [check4-4: retained scores keep the effect of corrected labels (open)](0.4.1/check4-4-retained-scores-keep-corrected-labels.md)
-- [check4-5: after an import, false retractions lower the level that the gate holds (open)](0.4.1/check4-5-false-retractions-lower-the-held-level.md)
+- [check4-4: retained scores kept the effect of corrected labels](0.4.1/check4-4-retained-scores-keep-corrected-labels.md)
+- [check4-5: after an import, false retractions lowered the level that the gate holds (partly open)](0.4.1/check4-5-false-retractions-lower-the-held-level.md)
 - [check5-1: a restore expired held labels by the backup's retention](0.4.1/check5-1-restore-expires-held-labels.md)
 - [check5-2: `payments import` dropped a new prediction as a retry](0.4.1/check5-2-import-drops-a-row-as-a-retry.md)
+- [check5-3: a scorer of 0.4.0 ignored `--rejected-count`](0.4.1/check5-3-old-scorer-ignores-the-rejected-count.md)
 - [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
 - [core2-2: with TLS, a machine whose clock is far behind never rejoins (open)](0.4.1/core2-2-tls-with-a-wrong-clock.md)
@@ -61,6 +62,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ingest-2: `labels import` dropped `label_id` and `event_time`](0.4.1/ingest-2-import-drops-label-id.md)
 - [ingest-3: `payments import` gave a row's label to another use of its id](0.4.1/ingest-3-label-moves-to-reused-id.md)
 - [ingest-4: an import mixed two versions of a file](0.4.1/ingest-4-import-mixes-two-versions.md)
+- [ingest-5: a stale broker hid an added partition from the watermark](0.4.1/ingest-5-stale-broker-hides-a-partition.md)
 - [ingest-6: `exposure` ignored `date_only`](0.4.1/ingest-6-exposure-ignores-dates.md)
 - [ingest-7: Parquet's empty string was stored as missing](0.4.1/ingest-7-empty-string-becomes-missing.md)
 - [ingest-8: `--for-training` kept a retiring feature](0.4.1/ingest-8-export-keeps-retiring-feature.md)
@@ -75,8 +77,11 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ops-3: `declare-data-lost` ignored a lost object that no committed checkpoint names](0.4.1/ops-3-declare-data-lost-ignores-a-new-object.md)
 - [ops-4: with TLS, a host with an underscore was accepted, and no peer could connect to it](0.4.1/ops-4-host-with-underscore.md)
 - [ops-5: a restore deleted predictions before a longer retention could be repeated](0.4.1/ops-5-restore-expires-by-the-earlier-retention.md)
+- [outside-10: large gRPC metadata failed its call, or ended the connection](0.4.1/outside-10-large-metadata-ends-the-connection.md)
 - [outside-14: epoch seconds as a Parquet DOUBLE were refused](0.4.1/outside-14-epoch-seconds-as-double.md)
+- [outside-6: no first backup in a bucket that answers 403 for an absent key](0.4.1/outside-6-bucket-denies-absent-keys.md)
 - [peak-1: a late witness omitted a key that was small at the request's time](0.4.1/peak-1-late-witness-omits-small-key.md)
+- [policy-1: the decline rate drifted while training was paused (partly open)](0.4.1/policy-1-pause-keeps-the-threshold.md)
 - [public-2: a slice of an XGBoost 3.2 model was served with wrong scores](0.4.1/public-2-xgboost-slice-loses-categories.md)
 - [public-3: an import logged aggregates that contained erased payments](0.4.1/public-3-import-counts-erased-rows.md)
 - [public-5: explanations of deep trees were off by up to 1e10](0.4.1/public-5-deep-tree-explanations.md)
@@ -85,6 +90,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [record-2: a policy took effect without the scorers](0.4.1/record-2-policy-takes-effect-without-scorers.md)
 - [record-3: an old request got the previous version](0.4.1/record-3-old-request-gets-previous-version.md)
 - [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
+- [record-5: the first label of an expired payment goes to the next use of its id (open)](0.4.1/record-5-label-of-an-expired-payment.md)
 - [record-6: manifests omitted some erased examples](0.4.1/record-6-manifests-omit-erased-examples.md)
 - [replica-1: a destroyed block of ZooKeeper's log stopped the cluster](0.4.1/replica-1-destroyed-block-of-zookeeper-log.md)
 - [replica-2: a torn group commit of ZooKeeper counted as damage](0.4.1/replica-2-torn-group-commit-counts-as-damage.md)
@@ -101,14 +107,25 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [restore-5: a backup under a held clock was pruned within `--keep`](0.4.1/restore-5-backup-under-a-held-clock.md)
 - [seals-1: a version that scorers had served was postponed](0.4.1/seals-1-served-version-is-postponed.md)
 - [skew-1: one busy hour made an established merchant new, and halved its scores](0.4.1/skew-1-established-merchant-taken-for-new.md)
+- [skew-12: a card's first payment was scored as the average (partly open)](0.4.1/skew-12-first-payment-is-an-outage.md)
 - [skew-2: a segment without exploration was approved in full after `retention`](0.4.1/skew-2-unmeasured-segment-is-forgotten.md)
 - [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)
+- [skew-4: `--decline-rate 0.02` declined 19% while the newest frontier lagged](0.4.1/skew-4-threshold-fits-old-payments.md)
 - [skew-5: a rollback published a model that reads a retired feature](0.4.1/skew-5-rollback-reads-retired-feature.md)
+- [skew-6: a model of a new feature declined 30% instead of 2%](0.4.1/skew-6-threshold-ignores-a-new-feature.md)
 - [skew-7: a decline rate got the threshold of another model](0.4.1/skew-7-decline-rate-races-with-a-version.md)
 - [skew-8: `policy clear` stopped publishing with `feed_silent`](0.4.1/skew-8-policy-clear-stops-publishing.md)
 - [skew-9: history with reversals caused a `feed_changed` that never ended](0.4.1/skew-9-imported-reversals-cause-feed-changed.md)
 - [skew-10: a promotion or a refused import left a pin](0.4.1/skew-10-failed-command-leaves-a-pin.md)
 - [skew-11: blocked merchants were approved again during their attack](0.4.1/skew-11-blocked-merchants-are-approved-again.md)
+- [status-13: the model page showed stale figures as current](0.4.1/status-13-model-page-shows-stale-figures.md)
+- [status-14: the status named a batched source beside a silent partition](0.4.1/status-14-status-names-healthy-partitions.md)
+- [status-15: the model page called a feature stable that had been missing for 12 days](0.4.1/status-15-missing-feature-is-stable.md)
+- [status-16: the badge blamed the labels for a missing feature](0.4.1/status-16-badge-blames-the-labels.md)
+- [status-17: `by` changed a report's figures of the whole period](0.4.1/status-17-segments-change-the-totals.md)
+- [status-18: a five-digit year gave "This scorer does not answer"](0.4.1/status-18-invalid-date-blames-the-scorer.md)
+- [status-19: the model page ignored a time with a zone, `v30` and a new candidate](0.4.1/status-19-model-page-ignores-input.md)
+- [status-20: a stable id had a drift of 1e-27, and ranges were unsorted](0.4.1/status-20-drift-and-ranges.md)
 - [tests-1: finished simulators filled the test JVM's heap](0.4.1/tests-1-simulators-fill-the-heap.md)
 - [tests-2: a longer retention returned predictions that had left the reads](0.4.1/tests-2-longer-retention-returns-hidden-predictions.md)
 - [velocity-1: with short windows, a late retry counted as a new payment](0.4.1/velocity-1-retry-of-expired-prediction-counts.md)
@@ -123,6 +140,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [volume-5: after a latency spike, most values stayed missing](0.4.1/volume-5-window-stays-at-its-minimum.md)
 - [workflow-2: a customer's confirmation of a declined payment collapsed its segment's scores](0.4.1/workflow-2-confirmed-declines-skew-training.md)
 - [workflow-5: no form of an int64 category of LightGBM could be imported](0.4.1/workflow-5-lightgbm-integer-category.md)
+- [workflow-6: after a first import, `--decline-rate` approved everything until the next round](0.4.1/workflow-6-no-threshold-before-a-round.md)
 
 ## Copies, snapshots and forks
 

@@ -12,8 +12,10 @@ import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DistinctCountTest {
   private static final Schema SCHEMA =
@@ -53,6 +55,33 @@ class DistinctCountTest {
         assertThat(copies.get(random.nextInt(3)).answerRequest(request))
             .as("at time %d", time)
             .isEqualTo(first);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check3-1: a late request gets an earlier answer's count, which only one copy has",
+      withExceptions = AssertionError.class)
+  void aLateRetryOfAKeyWithOver4096ValuesGetsTheSameCountFromEveryCopy() {
+    IndexFixture answering = new IndexFixture(SCHEMA, SeriesIndex.Shape.DEFAULT, 20, 64 << 20);
+    IndexFixture other = new IndexFixture(SCHEMA, SeriesIndex.Shape.DEFAULT, 20, 64 << 20);
+    for (int card = 0; card < 6100; card++) {
+      boolean isLate = card >= 6000;
+      PredictionRecord record = new PredictionRecord(SCHEMA);
+      record.setRequestId("r" + card);
+      record.setMerchantId("m");
+      record.setBits(0, card);
+      KeyRows request = Objects.requireNonNull(answering.series.createChange(record));
+      answering.series.addPayment(request.rows(), record, isLate ? 950 : card / 6, 0, 0);
+
+      double[] first = answering.answerRequest(request);
+      for (IndexFixture copy : List.of(answering, other)) {
+        copy.index.storeRequests(IndexFixture.encodeBatch(List.of(request)));
+      }
+
+      if (isLate) {
+        assertThat(other.answerRequest(request)).as("card %d", card).isEqualTo(first);
       }
     }
   }
