@@ -154,11 +154,6 @@ final class DistinctCounter {
     return sketch != null;
   }
 
-  /** See {@link SeriesTree#prefetchAnswer}. */
-  int touchContent() {
-    return slots.length + (estimator == null ? 0 : estimator.touchContent());
-  }
-
   int getByteCount() {
     int registerBytes = sketch == null ? 0 : 1 << PRECISION;
     return 128

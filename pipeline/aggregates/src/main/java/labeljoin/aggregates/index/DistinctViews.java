@@ -37,15 +37,6 @@ final class DistinctViews {
     snapshots = new CountSnapshots[firstViews.length];
   }
 
-  /** See {@link SeriesTree#prefetchAnswer}. */
-  long touchViews() {
-    long sum = 0;
-    for (DistinctView view : firstViews) {
-      sum += view == null ? 0 : view.counter.touchContent();
-    }
-    return sum;
-  }
-
   /** Follows a value that a row at {@code time} has got. */
   void addValue(int column, long time, long hash) {
     if (time > maxToTime) {

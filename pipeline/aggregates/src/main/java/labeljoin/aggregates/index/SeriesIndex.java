@@ -104,19 +104,18 @@ public final class SeriesIndex {
     for (int count = 0; reader.getRemaining() > 0; count++) {
       int start = reader.getPosition();
       if (start >= prefetchedEnd) {
-        prefetchedEnd = prefetchKeys(requests, start, reader.getRemaining(), selected == null);
+        prefetchedEnd =
+            prefetchKeys(requests, start, reader.getRemaining(), selected == null, true);
       }
       KeyRows.skip(reader);
-      boolean isOmitted =
-          selected != null && (!selected.get(count) || needsOnlyOneCopy(requests, start));
-      if (isOmitted) {
+      if (selected != null && (!selected.get(count) || needsOnlyOneCopy(requests, start))) {
         answers.writeByte(AnswerMerger.OMITTED);
       } else if (!tryWriteAnswer(requests, start, answers)) {
         coldOffsets = coldOffsets == null ? new IntArrayList() : coldOffsets;
         coldOffsets.add(start);
         coldOffsets.add(answers.getSize());
       }
-      storeChange(requests, start, reader.getPosition(), false, isOmitted);
+      storeChange(requests, start, reader.getPosition(), false);
     }
     if (coldOffsets == null) {
       onAnswers.accept(answers.toByteArray());
@@ -153,10 +152,10 @@ public final class SeriesIndex {
     for (int prefetchedEnd = 0; reader.getRemaining() > 0; ) {
       int start = reader.getPosition();
       if (start >= prefetchedEnd) {
-        prefetchedEnd = prefetchKeys(batch, start, reader.getRemaining(), false);
+        prefetchedEnd = prefetchKeys(batch, start, reader.getRemaining(), false, !isFromJoin);
       }
       KeyRows.skip(reader);
-      storeChange(batch, start, reader.getPosition(), isFromJoin, true);
+      storeChange(batch, start, reader.getPosition(), isFromJoin);
     }
   }
 
@@ -187,7 +186,8 @@ public final class SeriesIndex {
   }
 
   /** Prefetches the first keys of that range, and returns the offset after them. */
-  private int prefetchKeys(byte[] batch, int offset, int length, boolean isAnswered) {
+  private int prefetchKeys(
+      byte[] batch, int offset, int length, boolean readsValues, boolean readsPositions) {
     ByteReader reader = new ByteReader(batch, offset, length);
     KeyPrefetch keys = storage.keyPrefetch;
     while (!keys.isFull() && reader.getRemaining() > 0) {
@@ -197,12 +197,12 @@ public final class SeriesIndex {
       KeyRows.skip(reader);
       int rowsOffset = start + KeyRows.KEY_BYTES + 1;
       int rowsLength = reader.getPosition() - rowsOffset;
-      boolean isCached = isAnswered && trees.findTree(high, low) != null;
-      keys.addKey(high, low, isAnswered && !isCached);
-      // Of a cached tree, an answer reads only the positions of the request's id from the store.
+      boolean isCached = trees.findTree(high, low) != null;
+      keys.addKey(high, low, readsValues && !isCached);
+      // Of a cached tree, only the positions of the request's id are read from the store.
       if (isCached && rowsLength > MIN_ROW_BYTES) {
         long id = RowCodec.readFirstId(new ByteReader(batch, rowsOffset, rowsLength));
-        keys.addKey(0, RowPositions.getKey(low, id), true);
+        keys.addKey(0, RowPositions.getKey(low, id), readsPositions);
       }
     }
     keys.prefetchKeys();
@@ -240,7 +240,6 @@ public final class SeriesIndex {
       if (cached == null) {
         writer.writeAnswer(lists[query.series.getIndex()], output);
       } else {
-        cached.tree.prefetchAnswer();
         cached.applyPendingParts();
         writer.writeAnswer(cached.tree, output);
       }
@@ -275,7 +274,7 @@ public final class SeriesIndex {
         && Parts.countParts(value) <= MAX_PART_COUNT;
   }
 
-  private void storeChange(byte[] batch, int start, int end, boolean isFromJoin, boolean mayDefer) {
+  private void storeChange(byte[] batch, int start, int end, boolean isFromJoin) {
     int offset = start + KeyRows.KEY_BYTES;
     Series series = queries[batch[offset]].series;
     // A request is no row of a series of frauds.
@@ -292,9 +291,7 @@ public final class SeriesIndex {
           isFromJoin
               ? store.appendConfirmedBytes(high, low, batch, offset, length, Parts::confirmsChange)
               : store.appendProvisionalBytes(high, low, batch, offset, length);
-      if (cached != null && mayDefer && cached.tryDeferPart(batch, offset, length, isFromJoin)) {
-        trees.markUsed(cached);
-      } else if (cached != null) {
+      if (cached != null) {
         cached.applyPart(batch, offset, length);
         trees.finishOperation(cached);
       } else if (partCount % rules.shape().maxSmallKeyRowCount() == 0) {

@@ -81,20 +81,6 @@ final class SeriesTree extends RowTable {
     return child;
   }
 
-  /**
-   * Loads the views and the last leaf into the CPU's cache. These chains of objects are
-   * independent, so their misses overlap here, unlike those of an answer.
-   */
-  void prefetchAnswer() {
-    long sum = totalsViews.touchViews() + distinctViews.touchViews();
-    Page page = root;
-    while (page != null && page.getSize() > 0) {
-      sum += page.rows.getTime(page.getSize() - 1);
-      page = page.isLeaf() ? null : page.children[page.getSize() - 1];
-    }
-    storage.loadedSum += sum;
-  }
-
   /** Returns the time of the last row, tombstones included. */
   long getMaxTime() {
     int last = root.getSize() - 1;

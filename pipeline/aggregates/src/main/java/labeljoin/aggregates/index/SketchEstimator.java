@@ -124,11 +124,6 @@ final class SketchEstimator {
     return 1L << SCALE_BITS >>> (rank + 1);
   }
 
-  /** See {@link SeriesTree#prefetchAnswer}. */
-  int touchContent() {
-    return presentCounts[0] + getRegisterByteCount();
-  }
-
   long getCount() {
     if (count < 0) {
       count = Math.round(computeLoad() * (1 << precision));

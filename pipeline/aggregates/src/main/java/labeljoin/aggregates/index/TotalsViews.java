@@ -54,15 +54,6 @@ final class TotalsViews {
     Arrays.setAll(views, _ -> new View(series));
   }
 
-  /** See {@link SeriesTree#prefetchAnswer}. */
-  long touchViews() {
-    long sum = 0;
-    for (View view : views) {
-      sum += view.edgeRows.getByteCount() + view.totals.getByteCount();
-    }
-    return sum;
-  }
-
   /** Follows the insertion of a row. */
   void addRow(Rows rows, int row) {
     long time = rows.getTime(row);

@@ -56,14 +56,9 @@ final class TreeCache {
     return cached;
   }
 
-  /** Call it after a change that has not touched the tree's pages. */
-  void markUsed(CachedTree cached) {
-    cached.credit = MAX_CREDIT;
-  }
-
   /** Call it after each use of a tree. */
   void finishOperation(CachedTree cached) {
-    markUsed(cached);
+    cached.credit = MAX_CREDIT;
     if (cached.isWriteDue()) {
       cached.writePages();
     }
@@ -83,8 +78,7 @@ final class TreeCache {
         // Full leaves that only wait to be written may take most of an idle tree's memory.
         if (cached.credit < MAX_CREDIT - 1
             && cached.equals(treesByLow.get(cached.tree.key.low()))
-            && cached.tree.getDirtyPageCount() > cached.tree.getRoot().level + 1
-            && cached.tryApplyDeferredParts()) {
+            && cached.tree.getDirtyPageCount() > cached.tree.getRoot().level + 1) {
           cached.writePages();
         }
         cached.trimPages();
@@ -95,8 +89,7 @@ final class TreeCache {
       }
       byteCount -= cached.chargedBytes;
       if (treesByLow.remove(cached.tree.key.low(), cached)
-          && cached.unwrittenRowCount >= MIN_WRITTEN_ROW_COUNT
-          && cached.tryApplyDeferredParts()) {
+          && cached.unwrittenRowCount >= MIN_WRITTEN_ROW_COUNT) {
         cached.writePages();
       }
       cached.tree.getRoot().releaseLeaves(cached.tree.series, storage.pool);

@@ -40,9 +40,6 @@ final class TreeStorage {
   /** By level, the index of the child on the way to the leaf that a tree has last looked for. */
   final int[] pathIndexes = new int[MAX_TREE_HEIGHT];
 
-  /** It keeps the compiler from removing the loads of a prefetch. */
-  long loadedSum;
-
   final Rows changeRows = new Rows(0);
   final Rows foundRows = new Rows(0);
   final RowPositions position = new RowPositions();
