@@ -31,6 +31,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 - [aggregates-calls](decisions/aggregates-calls.md): one copy reads, and a witness confirms.
 - [aggregates-feed](decisions/aggregates-feed.md): a partition computes its changes once for all copies.
 - [aggregates-storage](decisions/aggregates-storage.md): a hash-ordered store replaced RocksDB.
+- [aggregates-shard-tasks](decisions/aggregates-shard-tasks.md): shorter tasks and fewer survivors on the shards.
 - [aggregates-moves](decisions/aggregates-moves.md): slots are immutable, and a move builds new ones.
 - [aggregates-skew](decisions/aggregates-skew.md): hot keys and floods of new keys.
 - [aggregates-history](decisions/aggregates-history.md): point-in-time values for imports and replays.

@@ -141,7 +141,7 @@ A flood of 180,000 payments a second with new keys ran for 45 s, on three nodes 
 
 The new rule for directories is a trade-off. In a store with up to 600,000 keys and 2 MiB, 1,000 absent keys took up to 1,600 reads under the old rule, and up to 460 under the new. But just after a large merge the old rule took 60, and the new one 240.
 
-A trace of the shards' tasks at 30,000/s found 20 with over 4 ms of CPU time in 40 s on three nodes, and none over 11 ms. All built a large key's distinct count. Merging sketches by a table takes 5.5 µs instead of 25, which would save about 1.4 ms of that, so it was left.
+A trace of the shards' tasks at 30,000/s found 20 with over 4 ms of CPU time in 40 s on three nodes, and none over 11 ms. All built a large key's distinct count. Merging sketches by a table takes 5.5 µs instead of 25, which would save about 1.4 ms of that, so it was left. Release 0.4.1 [shortened these tasks](aggregates-shard-tasks.md).
 
 **What remains:** a large key's positions are kept for `dedupe_window`, and each takes a key of the store. At 80,000/s they outnumber the cards within ten minutes, so buckets keep growing. No run was that long.
 
@@ -194,5 +194,5 @@ It has no write-ahead log, is flushed at least every 30 s, and names the cut tha
 | Read a large key | Its B-tree by time and id is cached in the heap. Inner pages have their children's counts, sums and maxima, so these are exact at any size. Views keep the totals of each window's middle, and a sketch of its distinct values that is rebuilt when the window has moved by about a 30th |
 | Find an attempt with another time | A large key also stores the time of each request id, for `dedupe_window` |
 | Miss the page cache | The kernel fetches the bucket, and a timer tries that batch again. Other batches go on. A run whose reads have long been hits is read through a mapping |
-| Compact | Runs are merged when their sizes are close, or when their extra reads have cost as much as the merge. Compaction is paced at three times the rate of writes, or 10 MB/s a shard, so that it leaves the disk to the log |
+| Compact | Runs are merged when their sizes are close, or when their extra reads have cost as much as the merge. Compaction is paced at three times the rate of writes, or 10 MB/s a shard, so that it leaves the disk to the log. Since 0.4.1 it is [half as fast while requests arrive](aggregates-shard-tasks.md) |
 | Expire | A merge of all runs drops the rows that are older than their longest window and two retry horizons, and those of expired predictions. It runs after a day, or a 64th of `retention` if that is shorter, and more often for short windows |
