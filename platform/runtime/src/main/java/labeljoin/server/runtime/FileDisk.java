@@ -307,7 +307,7 @@ public final class FileDisk implements Disk {
 
     /** Runs a call that makes the device write or free {@code byteCount} bytes. */
     private <T> T runScheduled(long byteCount, DiskWatchdog.Call<T> call) throws IOException {
-      if (!ThreadPriorities.isBackground()) {
+      if (!ThreadPriorities.isBackground() && byteCount > 0) {
         return scheduler.runCommit(call);
       }
       return byteCount < BulkIoScheduler.MIN_BULK_BYTES
