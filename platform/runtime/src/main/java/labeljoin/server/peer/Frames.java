@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -96,6 +97,13 @@ final class Frames {
   }
 
   private Frames() {}
+
+  /** Returns a handler that sends the frames of consecutive tasks with one system call. */
+  static ChannelHandler createFlushConsolidator() {
+    return new FlushConsolidationHandler(
+        FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+        /* consolidateWhenNoReadInProgress= */ true);
+  }
 
   static ChannelHandler createDecoder() {
     LengthFieldBasedFrameDecoder decoder =

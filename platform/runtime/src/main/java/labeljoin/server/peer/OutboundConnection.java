@@ -81,7 +81,10 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
                     channel
                         .pipeline()
                         .addLast(
-                            new SilenceReset(), Frames.createDecoder(), OutboundConnection.this);
+                            Frames.createFlushConsolidator(),
+                            new SilenceReset(),
+                            Frames.createDecoder(),
+                            OutboundConnection.this);
                     // Unflushed writes queue in order until the channel is connected.
                     channel.write(Frames.encode(Frames.HELLO, 0, hello));
                   }

@@ -156,6 +156,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
+                            Frames.createFlushConsolidator(),
                             Frames.createDecoder(),
                             new InboundConnection(PeerNetwork.this, channel));
                   }
