@@ -3,7 +3,6 @@ package labeljoin.aggregates;
 import static labeljoin.aggregates.CopyRoles.COPY_COUNT;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
@@ -46,12 +45,6 @@ final class SlotCaller {
   /** A call is late after the mean latency, four mean deviations as in TCP, and this. */
   private static final long HEDGE_MARGIN_MICROS = 1500;
 
-  /**
-   * Nothing waits for the standby, so a busy scorer sends it the batches of this long together,
-   * which share one packet and one wake-up. Its peers would send them after 40 ms or more.
-   */
-  private static final long STANDBY_DELAY_MICROS = 15_000;
-
   private static final int SMOOTHING_CALL_COUNT = 32;
 
   /** The metrics of all slots. */
@@ -77,8 +70,6 @@ final class SlotCaller {
   private final CallMetrics metrics;
   private final long deadlineMillis;
   private final ArrayDeque<HeldBatch> heldBatches = new ArrayDeque<>();
-  private final List<QuorumCall> unsentStandbyCalls = new ArrayList<>();
-  private long lastCallMicros = Long.MIN_VALUE;
   private long meanLatencyMicros;
   private long meanDeviationMicros;
   private boolean hasOutage;
@@ -131,23 +122,6 @@ final class SlotCaller {
     return held.result;
   }
 
-  /** A scorer that has been idle sends at once, since a delay would merge nothing. */
-  private void queueStandbyCall(QuorumCall call) {
-    boolean isIdle = lastCallMicros < call.startMicros - STANDBY_DELAY_MICROS / 2;
-    lastCallMicros = call.startMicros;
-    unsentStandbyCalls.add(call);
-    if (isIdle) {
-      sendStandbyCalls();
-    } else if (unsentStandbyCalls.size() == 1) {
-      loop.scheduleMicros(STANDBY_DELAY_MICROS, this::sendStandbyCalls);
-    }
-  }
-
-  private void sendStandbyCalls() {
-    unsentStandbyCalls.forEach(QuorumCall::callStandby);
-    unsentStandbyCalls.clear();
-  }
-
   private void endOutage() {
     hasOutage = false;
     for (HeldBatch held; (held = heldBatches.pollFirst()) != null; ) {
@@ -197,7 +171,6 @@ final class SlotCaller {
     private int askedMask;
 
     private int failedMask;
-    private long standbyStartMicros;
     private boolean hasQuorum;
 
     QuorumCall(Placement placement, Batch batch) {
@@ -216,15 +189,8 @@ final class SlotCaller {
       } else {
         askCopy(readerIndex);
         callCopy(witnessIndex, batch.withMode(Mode.CONFIRM, readerIndex));
-        queueStandbyCall(this);
-        timer = loop.scheduleMicros(getHedgeDelayMicros(), this::hedge);
-      }
-    }
-
-    void callStandby() {
-      if ((askedMask & 1 << standbyIndex) == 0) {
-        standbyStartMicros = getNowMicros();
         callCopy(standbyIndex, batch.withMode(Mode.STORE, readerIndex));
+        timer = loop.scheduleMicros(getHedgeDelayMicros(), this::hedge);
       }
     }
 
@@ -286,7 +252,7 @@ final class SlotCaller {
         view.adoptPlacement(Codec.decode(answers.contents().getFirst(), Placement.class));
         finish(List.of());
       } else if (isStandbyCall(request)) {
-        if (getNowMicros() - standbyStartMicros < getHedgeDelayMicros()) {
+        if (getNowMicros() - startMicros < getHedgeDelayMicros()) {
           roles.recordPrompt(index);
         }
       } else if (!hasQuorum) {

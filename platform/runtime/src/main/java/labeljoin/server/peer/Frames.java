@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -97,13 +96,6 @@ final class Frames {
   }
 
   private Frames() {}
-
-  /** Returns a handler that sends the frames of consecutive tasks with one system call. */
-  static ChannelHandler createFlushConsolidator() {
-    return new FlushConsolidationHandler(
-        FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
-        /* consolidateWhenNoReadInProgress= */ true);
-  }
 
   static ChannelHandler createDecoder() {
     LengthFieldBasedFrameDecoder decoder =

@@ -81,10 +81,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter {
                     channel
                         .pipeline()
                         .addLast(
-                            Frames.createFlushConsolidator(),
-                            new SilenceReset(),
-                            Frames.createDecoder(),
-                            OutboundConnection.this);
+                            new SilenceReset(), Frames.createDecoder(), OutboundConnection.this);
                     // Unflushed writes queue in order until the channel is connected.
                     channel.write(Frames.encode(Frames.HELLO, 0, hello));
                   }

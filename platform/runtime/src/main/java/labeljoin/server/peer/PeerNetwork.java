@@ -156,7 +156,6 @@ public final class PeerNetwork implements Network, AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            Frames.createFlushConsolidator(),
                             Frames.createDecoder(),
                             new InboundConnection(PeerNetwork.this, channel));
                   }
