@@ -399,7 +399,7 @@ public final class WalDirectory {
       for (long position = 0; position < fileBytes; position += zeros.capacity()) {
         if (position > 0 && position % ZERO_SYNC_BYTES == 0) {
           // One large fsync would delay the commits that share the device.
-          file.sync();
+          file.syncInBackground();
         }
         file.write(position, zeros.clear());
       }

@@ -41,6 +41,11 @@ public interface DiskFile extends AutoCloseable {
    */
   void sync();
 
+  /** Like {@link #sync}, but yields to the log's commits, as a sync of a background loop does. */
+  default void syncInBackground() {
+    sync();
+  }
+
   @Override
   void close();
 }

@@ -18,7 +18,7 @@ public enum Loop {
   // A scorer.
   LOG(Priority.SCORING),
   LOG_COMMIT(Priority.INTERACTIVE),
-  LOG_ALLOCATION(Priority.BACKGROUND),
+  LOG_ALLOCATION(Priority.INTERACTIVE),
   LOG_STATE(Priority.INTERACTIVE),
   LOG_POSITION(Priority.BACKGROUND),
   LOG_READ(Priority.BACKGROUND),

@@ -299,15 +299,17 @@ public final class FileDisk implements Disk {
     @Override
     public void truncate(long size) {
       try {
-        runScheduled(getSize() - size, () -> channel.truncate(size));
+        runScheduled(
+            ThreadPriorities.isBackground(), getSize() - size, () -> channel.truncate(size));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
 
     /** Runs a call that makes the device write or free {@code byteCount} bytes. */
-    private <T> T runScheduled(long byteCount, DiskWatchdog.Call<T> call) throws IOException {
-      if (!ThreadPriorities.isBackground() && byteCount > 0) {
+    private <T> T runScheduled(boolean isBackground, long byteCount, DiskWatchdog.Call<T> call)
+        throws IOException {
+      if (!isBackground && byteCount > 0) {
         return scheduler.runCommit(call);
       }
       return byteCount < BulkIoScheduler.MIN_BULK_BYTES
@@ -317,11 +319,21 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() {
+      syncContent(ThreadPriorities.isBackground());
+    }
+
+    @Override
+    public void syncInBackground() {
+      syncContent(/* isBackground= */ true);
+    }
+
+    private void syncContent(boolean isBackground) {
       long start = unsyncedStart;
       long end = unsyncedEnd;
       unsyncedStart = end;
       try {
         runScheduled(
+            isBackground,
             end - start,
             () -> {
               if (scheduler.isInBulkCall()) {
