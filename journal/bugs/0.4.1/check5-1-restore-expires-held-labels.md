@@ -3,7 +3,7 @@
 - **Found by** a model that tested the fix of [ops-5](ops-5-restore-expires-by-the-earlier-retention.md). The retention went from 12 hours to 30 days after the backup. 20 frauds that waited for their aliases became unmatched, and an early cut got 410.
 - **Cause.** That fix holds only `Expiry.time`. Held labels, cuts, versions and policies follow the cut's time, so the predictions survived without those labels.
 - **Fix.** All of them ask `PipelineConfig.getRetainedTime`. Before its first cut, a restored cluster commits a version of the configuration in which that time stands still, and the first `sources resume` commits one that ends it.
-  `retention set` in between keeps the suspension. Requests are still checked against the present time.
+  `retention set` in between keeps the suspension. So do the trainer's samples, since [check6-1](check6-1-restore-empties-the-training-sample.md). Requests are still checked against the present time.
 
 | Option, by reasoning | Verdict |
 |---|---|

@@ -4,11 +4,14 @@ import static labeljoin.simulation.training.TrainingFixture.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import labeljoin.control.source.SourceStorage;
 import labeljoin.core.config.Role;
+import labeljoin.learning.trainer.protocol.CheckpointPointer;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.Label;
@@ -22,6 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What expires between a restore and the first {@code sources resume}, and afterwards. */
 class RestoredRetentionTest {
   private static final long DAY = 86_400_000;
+  private static final String MARKER = "CardFingerprint/Zq";
 
   /** The retention lasts 16 s. */
   private static final String CONFIG_YAML =
@@ -42,6 +46,47 @@ class RestoredRetentionTest {
       withExceptions = AssertionError.class)
   void labelsOfABackupFromBeforeTheUpgradeOutlastTheRetention() {
     assertNothingExpiresUntilResume(TrainingFixture.createUnfinalized(1, 3, CONFIG_YAML), true);
+  }
+
+  /** Training runs rounds throughout, and each expires the samples of the learner and the gate. */
+  @Test
+  void theTrainersSamplesOutlastTheRetentionUntilTheFirstResume() {
+    fixture =
+        new TrainingFixture(
+            1,
+            3,
+            CONFIG_YAML.replace("type: float32}", "type: float32}, {name: card, type: string}"));
+    simulator = fixture.simulator;
+    long eventTime = simulator.getEventTime();
+    var request = new ScoreRequest("fraud", eventTime, "m", Map.of("card", MARKER), 0);
+    simulator.await(fixture.cluster.score("n1", request, 5000), TIMEOUT_MILLIS);
+    var label = new Label("fraud", eventTime, Label.Value.FRAUD, 0);
+    simulator.await(
+        fixture.cluster.sendLabels("n1", new LabelBatch("customer", 0, List.of(label), null), 5000),
+        TIMEOUT_MILLIS);
+    simulator.runForMillis(6000);
+    fixture.traffic.stopPayments();
+    fixture.traffic.stopFeeds();
+    long expectedCount = countMarkersInNewestCheckpoint();
+    assertThat(expectedCount).isPositive();
+
+    restoreSources();
+    simulator.runForMillis(25_000);
+
+    assertThat(countMarkersInNewestCheckpoint()).isEqualTo(expectedCount);
+  }
+
+  private long countMarkersInNewestCheckpoint() {
+    byte[] content =
+        simulator.getMachine("n1").getDisk().takeSnapshot().entrySet().stream()
+            .filter(file -> file.getKey().contains(CheckpointPointer.BASE_DIRECTORY))
+            .max(Map.Entry.comparingByKey())
+            .orElseThrow()
+            .getValue();
+    return Pattern.compile(MARKER)
+        .matcher(new String(content, StandardCharsets.ISO_8859_1))
+        .results()
+        .count();
   }
 
   private void assertNothingExpiresUntilResume(TrainingFixture started, boolean extendsRetention) {

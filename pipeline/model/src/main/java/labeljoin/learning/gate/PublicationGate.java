@@ -257,16 +257,14 @@ public final class PublicationGate {
       level.getReferenceModels().clear();
       highScores.clearBands();
     }
-    sample.trimRows(cut.getDeletionTime() - config.retentionMillis());
-    fraudSample.trimRows(cut.getDeletionTime() - config.retentionMillis());
-    highScores.finishRound(today, cut.getDeletionTime() - config.retentionMillis());
+    long minEventTime = config.getExpirableTime(cut.getDeletionTime());
+    sample.trimRows(minEventTime);
+    fraudSample.trimRows(minEventTime);
+    highScores.finishRound(today, minEventTime);
 
     RoundResult.Candidate candidate = learned;
     sourceFraudRows =
-        fraudSample.mergeBySource(
-            sourceFraudRows,
-            LevelMove.RECENT_FRAUD_COUNT,
-            cut.getDeletionTime() - config.retentionMillis());
+        fraudSample.mergeBySource(sourceFraudRows, LevelMove.RECENT_FRAUD_COUNT, minEventTime);
     RateEstimator.Result labels =
         estimator.finishRound(
             completeDays,

@@ -180,6 +180,11 @@ public record PipelineConfig(
         maxDeletionTime);
   }
 
+  /** Returns the time from which ages count at {@code time}, for whatever they delete. */
+  public long limitDeletionTime(long time) {
+    return Math.min(time, maxDeletionTime);
+  }
+
   public boolean isExpirySuspended() {
     return maxDeletionTime != Long.MAX_VALUE;
   }
@@ -189,7 +194,7 @@ public record PipelineConfig(
    * longer retention does not lower it.
    */
   public long getRetainedTime(long time) {
-    return getMinEventTime(Math.min(time, maxDeletionTime));
+    return getMinEventTime(limitDeletionTime(time));
   }
 
   /** Returns the earliest event time that is within the retention, and so valid in a request. */
@@ -202,7 +207,7 @@ public record PipelineConfig(
    * #getRetainedTime}, a longer retention lowers it, and so keeps those whose expiry was postponed.
    */
   public long getExpirableTime(long time) {
-    return time == Times.NONE ? Times.NONE : Math.min(time, maxDeletionTime) - retentionMillis;
+    return time == Times.NONE ? Times.NONE : limitDeletionTime(time) - retentionMillis;
   }
 
   /** Returns the index of the source {@code name}, or -1. */

@@ -120,7 +120,8 @@ public final class TrainingSample {
   public void expireRows(long time) {
     long overhangMillis = config.retentionMillis() / 64 * 3;
     rows.removeRowsBefore(
-        Math.max(time - getMaxAgeMillis() + overhangMillis, expiryTime) - overhangMillis);
+        Math.max(config.limitDeletionTime(time) - getMaxAgeMillis() + overhangMillis, expiryTime)
+            - overhangMillis);
   }
 
   /** Returns the retention, unless that would leave few rows with the longest window's example. */
