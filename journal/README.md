@@ -29,6 +29,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 
 - [aggregates-copies](decisions/aggregates-copies.md): three copies, and when one may answer.
 - [aggregates-calls](decisions/aggregates-calls.md): one copy reads, and a witness confirms.
+- [aggregates-rounds](decisions/aggregates-rounds.md): what a call costs in a large cluster.
 - [aggregates-feed](decisions/aggregates-feed.md): a partition computes its changes once for all copies.
 - [aggregates-storage](decisions/aggregates-storage.md): a hash-ordered store replaced RocksDB.
 - [aggregates-shard-tasks](decisions/aggregates-shard-tasks.md): shorter tasks and fewer survivors on the shards.
