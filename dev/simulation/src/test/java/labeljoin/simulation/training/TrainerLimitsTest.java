@@ -142,8 +142,25 @@ class TrainerLimitsTest {
         100_000);
     assertThat(findCheckpointedIds(fixture).stream().filter(requestIds::contains)).isEmpty();
     if (state.equals("running") || state.equals("short retention")) {
+      // At this speed, the newest version may already be older than a reproducible one must be.
+      if (getNewestVersionAge(fixture) >= retention / 32) {
+        int version = fixture.getProgress().modelVersion();
+        fixture.simulator.waitUntil(
+            "a version is published", () -> fixture.getProgress().modelVersion() > version, 5000);
+      }
       fixture.assertReproducible(fixture.getProgress().modelVersion());
     }
+  }
+
+  /** Returns the event time since that version's cut. */
+  private static long getNewestVersionAge(TrainingFixture fixture) {
+    long cut = fixture.reader.getManifests(0).getLast().cut();
+    long cutTime =
+        fixture
+            .cluster
+            .callUntilAvailable(scorer -> scorer.services().cuts().readSummary(cut))
+            .time();
+    return fixture.simulator.getEventTime() - cutTime;
   }
 
   @Test
