@@ -17,9 +17,9 @@ import java.util.stream.Stream;
  * Thread-safe.
  *
  * <p>A device serves its queue in order, so a commit waits for every such call in progress. While
- * commits run, those calls therefore run one at a time, and write in slices. While commits queue,
- * each is followed by a delay in proportion to its own duration. The kinds of threads take turns,
- * so that many compactions cannot hold back the one thread that copies checkpoints.
+ * commits run, those calls therefore run one at a time, and write in slices. While commits are
+ * slow, each is followed by a delay of up to its own duration. The kinds of threads take turns, so
+ * that many compactions cannot hold back the one thread that copies checkpoints.
  * journal/decisions/disk-contention.md has the measurements.
  */
 final class BulkIoScheduler {
@@ -32,20 +32,13 @@ final class BulkIoScheduler {
   /** Bounds the wait of one call, so that a hung call blocks no other. */
   static final long MAX_WAIT_NANOS = 500_000_000;
 
-  /** The delays begin once the mean commit takes this much longer than the fastest recent ones. */
-  static final long TARGET_QUEUE_NANOS = 1_500_000;
-
-  /** So bulk calls keep a third of the time, however slow the commits are. */
-  static final int MAX_DELAY_RATIO = 2;
+  /** The delays begin at this mean duration of a commit, and are longest at twice that. */
+  static final long SLOW_COMMIT_NANOS = 4_000_000;
 
   /** After this long without a commit, nothing waits. */
   static final long IDLE_NANOS = 100_000_000;
 
   private static final int SMOOTHING_COUNT = 8;
-
-  /** The minimum follows slower commits within about this many, which is some seconds. */
-  private static final int MIN_SMOOTHING_COUNT = 4096;
-
   private static final Pattern THREAD_NUMBER = Pattern.compile("\\d+$");
 
   private final LongSupplier clockNanos;
@@ -53,7 +46,6 @@ final class BulkIoScheduler {
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
   private final Map<String, ReentrantLock> locksByThreadKind = new ConcurrentHashMap<>();
   private volatile long meanCommitNanos;
-  private volatile long minCommitNanos = MAX_WAIT_NANOS;
   private volatile long lastCommitNanos;
 
   /** Guarded by {@link #lock}. */
@@ -76,12 +68,8 @@ final class BulkIoScheduler {
     lastCommitNanos = startNanos;
     T result = DiskWatchdog.runCall(call);
     long endNanos = clockNanos.getAsLong();
-    long durationNanos = endNanos - startNanos;
     long meanNanos = meanCommitNanos;
-    meanCommitNanos = meanNanos + (durationNanos - meanNanos) / SMOOTHING_COUNT;
-    long minNanos = minCommitNanos;
-    minCommitNanos =
-        Math.min(durationNanos, minNanos + (durationNanos - minNanos) / MIN_SMOOTHING_COUNT);
+    meanCommitNanos = meanNanos + (endNanos - startNanos - meanNanos) / SMOOTHING_COUNT;
     lastCommitNanos = endNanos;
     return result;
   }
@@ -108,8 +96,7 @@ final class BulkIoScheduler {
       long startNanos = clockNanos.getAsLong();
       T result = DiskWatchdog.runCall(call);
       long endNanos = clockNanos.getAsLong();
-      double queueNanos = (double) (meanCommitNanos - minCommitNanos);
-      double delayRatio = Math.clamp(queueNanos / TARGET_QUEUE_NANOS - 1, 0, MAX_DELAY_RATIO);
+      double delayRatio = Math.clamp((double) meanCommitNanos / SLOW_COMMIT_NANOS - 1, 0, 1);
       nextStartNanos = endNanos + (long) (delayRatio * (endNanos - startNanos));
       return result;
     } finally {

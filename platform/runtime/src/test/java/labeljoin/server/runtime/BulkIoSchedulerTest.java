@@ -1,9 +1,8 @@
 package labeljoin.server.runtime;
 
 import static labeljoin.server.runtime.BulkIoScheduler.IDLE_NANOS;
-import static labeljoin.server.runtime.BulkIoScheduler.MAX_DELAY_RATIO;
 import static labeljoin.server.runtime.BulkIoScheduler.MAX_WAIT_NANOS;
-import static labeljoin.server.runtime.BulkIoScheduler.TARGET_QUEUE_NANOS;
+import static labeljoin.server.runtime.BulkIoScheduler.SLOW_COMMIT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,15 +21,14 @@ class BulkIoSchedulerTest {
   private final BulkIoScheduler scheduler = new BulkIoScheduler(nowNanos::get, nowNanos::addAndGet);
 
   @Test
-  void bulkCallsAreDelayedOnlyWhileCommitsQueue() throws IOException {
-    // This device is slow without any queue.
-    runCommits(10 * TARGET_QUEUE_NANOS);
+  void bulkCallsTakeHalfOfTheTimeOnlyWhileCommitsAreSlow() throws IOException {
+    runCommits(SLOW_COMMIT_NANOS / 2);
     runBulkCall(BULK_NANOS);
     assertThat(runBulkCall(BULK_NANOS)).isZero();
 
-    runCommits(15 * TARGET_QUEUE_NANOS);
+    runCommits(3 * SLOW_COMMIT_NANOS);
     runBulkCall(BULK_NANOS);
-    assertThat(runBulkCall(BULK_NANOS)).isEqualTo(MAX_DELAY_RATIO * BULK_NANOS);
+    assertThat(runBulkCall(BULK_NANOS)).isEqualTo(BULK_NANOS);
 
     nowNanos.addAndGet(IDLE_NANOS);
     runBulkCall(BULK_NANOS);
@@ -38,7 +36,7 @@ class BulkIoSchedulerTest {
   }
 
   @Test
-  void noDelayExceedsItsRatioOrTheMaximum() throws IOException {
+  void noDelayExceedsThePreviousCallOrTheMaximum() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     long previousNanos = 0;
     int maxDelayCount = 0;
@@ -47,8 +45,7 @@ class BulkIoSchedulerTest {
       scheduler.runCommit(() -> nowNanos.addAndGet(commitNanos));
       long durationNanos = 1L << random.nextInt(16, 30);
       long delayNanos = runBulkCall(durationNanos);
-      assertThat(delayNanos)
-          .isBetween(0L, Math.min(MAX_DELAY_RATIO * previousNanos, MAX_WAIT_NANOS));
+      assertThat(delayNanos).isBetween(0L, Math.min(previousNanos, MAX_WAIT_NANOS));
       maxDelayCount += delayNanos == MAX_WAIT_NANOS ? 1 : 0;
       previousNanos = durationNanos;
     }
