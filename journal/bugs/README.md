@@ -35,6 +35,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check5-3: a scorer of 0.4.0 ignored `--rejected-count`](0.4.1/check5-3-old-scorer-ignores-the-rejected-count.md)
 - [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [check6-1: a restore emptied the training sample by the backup's retention](0.4.1/check6-1-restore-empties-the-training-sample.md)
+- [check6-2: a backfilled payment expired unread while the join was down (partly open)](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
 - [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
 - [core2-2: with TLS, a machine whose clock is far behind never rejoins (open)](0.4.1/core2-2-tls-with-a-wrong-clock.md)
 - [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)

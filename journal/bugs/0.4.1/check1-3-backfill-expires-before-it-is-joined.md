@@ -12,4 +12,4 @@
 
 - **Tests.** `PostponedExpiryTest.aBackfilledPaymentThatPassesTheRetentionBeforeItIsJoinedReachesTheChangeFeed`, for outages of 2 to 60 s, and `ExpiryPlannerTest`, whose model of late cuts now also joins them.
 - **Cost.** Under traffic, nothing expires while the join is down or over 32 cuts behind. Otherwise expiry lags by twice the join's lag, instead of twice that of the cuts.
-- **Limit.** A new controller knows only of the entries that it has cut itself. So one that takes over during the join's outage, and gets no write, lets the payment expire.
+- **Limit.** See [check6-2](check6-2-backfill-expires-while-the-join-is-down.md).

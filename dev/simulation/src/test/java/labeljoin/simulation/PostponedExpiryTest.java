@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is silent for longer than the retention, which lasts 80 s of wall time. */
 class PostponedExpiryTest {
@@ -116,8 +117,41 @@ class PostponedExpiryTest {
     assertBackfillIsReadableAfterAPause(Role.JOINER, remainingMillis, outageMillis);
   }
 
+  @Test
+  void aBackfilledPaymentOutlastsAControllerFailoverWhileTheJoinIsDown() {
+    assertBackfillIsReadableAfterAPause(
+        Role.JOINER,
+        3000,
+        () -> {
+          simulator.runForMillis(2000);
+          listMachines(Role.COORDINATOR).forEach(machine -> cluster.start(machine.getId()));
+          simulator.runForMillis(10_000);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "check6-2: a longer retention expires all that reads may have hidden by the clock",
+      withExceptions = AssertionError.class)
+  void aBackfilledPaymentOutlastsALongerRetentionWhileTheJoinIsDown() {
+    assertBackfillIsReadableAfterAPause(
+        Role.JOINER,
+        3000,
+        () -> {
+          simulator.runForMillis(8000);
+          cluster.callUntilAvailable(
+              scorer -> scorer.admin().setRetention(5 * DAY).thenApply(_ -> true));
+        });
+  }
+
   private void assertBackfillIsReadableAfterAPause(
       Role role, long remainingMillis, long outageMillis) {
+    assertBackfillIsReadableAfterAPause(
+        role, remainingMillis, () -> simulator.runForMillis(outageMillis));
+  }
+
+  private void assertBackfillIsReadableAfterAPause(
+      Role role, long remainingMillis, Runnable outage) {
     resumeSource();
     simulator.runForMillis(25_000);
     long afterCut = reader.flush();
@@ -125,7 +159,7 @@ class PostponedExpiryTest {
     long backfillTime = simulator.getEventTime() - 4 * DAY + remainingMillis * SPEED;
     var request = new ScoreRequest("backfill", backfillTime, "m", Map.of(), 0);
     simulator.await(cluster.score(cluster.chooseScorer(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
-    simulator.runForMillis(outageMillis);
+    outage.run();
     listMachines(role).forEach(machine -> machine.setPaused(false));
 
     assertThat(readChangedLabels(afterCut)).containsExactly(0);

@@ -46,6 +46,7 @@ final class ExpiryPlanner {
 
   private long lastCoveredTime = Times.NONE;
   private long lastRetentionMillis;
+  private boolean isFirstCut = true;
   private long lastJoinedCut;
   private long lastAdvanceMillis;
 
@@ -64,6 +65,11 @@ final class ExpiryPlanner {
    */
   Expiry planExpiry(CutSummary previous, long time, long coveredTime, boolean hasEntries) {
     PipelineConfig config = configSupplier.get();
+    if (isFirstCut && previous.number() > lastJoinedCut) {
+      // An earlier term's cuts may have entries that wait for the join.
+      unjoinedEntries.add(new UnjoinedEntries(previous.number(), Times.NONE, previous.time()));
+    }
+    isFirstCut = false;
     if (unjoinedCuts.size() < MAX_UNJOINED_COUNT) {
       unjoinedCuts.add(
           new UnjoinedCut(

@@ -60,6 +60,7 @@ class ExpiryPlannerTest {
     frontier = time - DAY;
     runSeconds(20, true);
     planner = new ExpiryPlanner(() -> CONFIG);
+    planner.recordJoinedCut(cut.number(), time, time);
     time += 5 * DAY;
     runSeconds(1, false);
     assertThat(cut.expiry().time()).isEqualTo(time - RETENTION);
