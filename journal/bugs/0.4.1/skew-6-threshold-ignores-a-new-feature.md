@@ -1,8 +1,11 @@
-# skew-6: a model of a new feature declined 30% instead of 2%
+# skew-6: a model of a new feature declined 30% instead of 2% (partly open)
 
-- **Found by** a model that tested 0.4.0. It added a feature, began to send it, and imported a model that reads it.
+- **Found by** a model that tested 0.4.0. It added a feature, began to send it, and at once imported a model that reads it.
 - **Cause.** The threshold was fitted to a day of records that mostly lacked the feature.
-- **Fix.** An imported model is [fitted to the join's payments](skew-4-threshold-fits-old-payments.md). If those since a feature first appeared miss the rate by three standard errors, `ThresholdFit` uses them alone.
+- **Fix.** An imported model is [fitted to the join's payments](skew-4-threshold-fits-old-payments.md). If those since one of its features first appeared miss the rate by three standard errors, `ThresholdFit` uses them alone.
+  Its first check comes after 10 minutes, and the interval doubles up to 3 hours.
+- **A regression** (v7-1), which a model tester found before the release. The first version did so for any feature, so 20 risky payments with a rare log-only one became the whole sample, and nothing was declined.
 - **Rejected, by reasoning.** Drawing the feature for the earlier records ignores its correlations. Waiting for enough payments approves everything meanwhile.
-- **Tests.** `DeclineRateTest.anImportedModelOfANewFeatureKeepsTheRate`, and `ThresholdFitTest.fitsOnlyThePaymentsSinceANewFeature`.
-- **Cost.** Such a threshold rests on few payments. If callers begin to send the feature only after the import, the rate is off until the next check, at most 3 hours later.
+- **Tests.** `DeclineRateTest.anImportedModelOfANewFeatureKeepsTheRate`, and three of `ThresholdFitTest`.
+- **Cost.** Such a threshold rests on few payments, and an import is followed by about five more scans.
+- **Open** (skew-6b). Under about 40 payments with the feature contradict nothing, so the rate is off until the first check takes effect. Without the early checks, the tester's script failed on two of three seeds. `keepsTheRateIfFivePaymentsHaveANewFeature` is expected to fail.

@@ -59,7 +59,12 @@ public final class ThresholdFit {
   private final Schema schema;
   private final PredictionRecord record;
 
-  /** By feature: the event time of the earliest payment that has it. */
+  /** The features that the model may read without any earlier payment having them. */
+  private final int[] importedFeatures;
+
+  /**
+   * By element of {@link #importedFeatures}: the event time of the earliest payment that has it.
+   */
   private final long[] firstPresenceTimes;
 
   private final List<ScoredPayment> scored = new ArrayList<>();
@@ -82,7 +87,8 @@ public final class ThresholdFit {
     this.model = model;
     this.schema = schema;
     record = new PredictionRecord(schema);
-    firstPresenceTimes = new long[schema.features().size()];
+    importedFeatures = model.listImportedFeatures();
+    firstPresenceTimes = new long[importedFeatures.length];
     Arrays.fill(firstPresenceTimes, Long.MAX_VALUE);
   }
 
@@ -98,7 +104,8 @@ public final class ThresholdFit {
       model.deriveFeatures(record);
     }
     for (int index = 0; index < firstPresenceTimes.length; index++) {
-      if (record.eventTime < firstPresenceTimes[index] && record.isPresent(index)) {
+      if (record.eventTime < firstPresenceTimes[index]
+          && record.isPresent(importedFeatures[index])) {
         firstPresenceTimes[index] = record.eventTime;
       }
     }
@@ -210,8 +217,8 @@ public final class ThresholdFit {
   }
 
   /**
-   * Returns the payments since some feature first appeared, if they contradict {@code candidate}.
-   * Otherwise returns none.
+   * Returns the payments since an imported feature first appeared, if they contradict {@code
+   * candidate}. Otherwise returns none.
    */
   private List<ScoredPayment> findPaymentsWithNewFeature(Threshold candidate) {
     List<ScoredPayment> byTime =

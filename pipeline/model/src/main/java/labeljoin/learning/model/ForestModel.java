@@ -85,9 +85,11 @@ final class ForestModel implements Model {
   }
 
   @Override
-  public boolean readsImportedFeatures() {
+  public int[] listImportedFeatures() {
     return forest.getForest().inputs().stream()
-        .anyMatch(input -> input.kind() == Input.Kind.IMPORTED_FEATURE);
+        .filter(input -> input.kind() == Input.Kind.IMPORTED_FEATURE)
+        .mapToInt(Input::index)
+        .toArray();
   }
 
   @Override

@@ -73,9 +73,46 @@ class ThresholdFitTest {
   @ParameterizedTest
   @CsvSource({"1, 0.1, 1", "2, 0.03, 1", "3, 0.5, 0.5", "4, 1, 0.2"})
   void fitsOnlyThePaymentsSinceANewFeature(long seed, double laterShare, double presentShare) {
+    assertThat(measureRateWithNewFeature(seed, laterShare, presentShare)).isBetween(0.01, 0.03);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "skew-6b: five payments with a new feature cannot contradict a threshold",
+      withExceptions = AssertionError.class)
+  void keepsTheRateIfFivePaymentsHaveANewFeature() {
+    assertThat(measureRateWithNewFeature(1, 5.0 / PAYMENT_COUNT, 1)).isBetween(0.01, 0.03);
+  }
+
+  @Test
+  void ignoresRiskyPaymentsWithAFeatureThatTheModelDoesNotRead() {
+    Schema schema = new Schema(List.of(new Schema.Feature("note", FeatureType.FLOAT32, false)));
+    ThresholdFit fit =
+        new ThresholdFit(new Policy(Policy.NO_THRESHOLD, 0.02, 0, null), MODEL, schema);
+    for (int index = 0; index < PAYMENT_COUNT; index++) {
+      PredictionRecord record = new PredictionRecord(schema);
+      record.eventTime = index;
+      Arrays.fill(record.derivedFeatures, (float) index / PAYMENT_COUNT);
+      if (index >= PAYMENT_COUNT - 20) {
+        record.setFloat32(0, 1);
+      }
+      fit.addPayment(record.encode(), 1);
+    }
+    fit.finishDay();
+
+    assertThat(fit.getThreshold().score()).isBetween(0.979f, 0.981f);
+  }
+
+  private static double measureRateWithNewFeature(
+      long seed, double laterShare, double presentShare) {
     Schema schema = new Schema(List.of(new Schema.Feature("risk", FeatureType.FLOAT32, false)));
     Model model =
         new Model() {
+          @Override
+          public int[] listImportedFeatures() {
+            return new int[] {0};
+          }
+
           @Override
           public void deriveFeatures(PredictionRecord record) {}
 
@@ -97,7 +134,7 @@ class ThresholdFitTest {
     }
     fit.finishDay();
 
-    assertThat(presentShare * (1 - fit.getThreshold().score())).isBetween(0.01, 0.03);
+    return presentShare * (1 - fit.getThreshold().score());
   }
 
   private static ThresholdFit fitPayments(float currentThreshold) {

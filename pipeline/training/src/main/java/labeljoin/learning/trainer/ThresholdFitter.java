@@ -60,7 +60,7 @@ final class ThresholdFitter {
               Threshold sampled = payments.findThreshold(query.policy(), model, schema);
               return !sampled.equals(Threshold.NONE)
                       && payments.hasPaymentSince(minTime)
-                      && !model.readsImportedFeatures()
+                      && model.listImportedFeatures().length == 0
                   ? CompletableFuture.completedFuture(sampled)
                   : fitToJoinOnce(query)
                       .thenApply(joined -> joined.equals(Threshold.NONE) ? sampled : joined);

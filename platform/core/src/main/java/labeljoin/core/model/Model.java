@@ -31,11 +31,9 @@ public interface Model {
     return false;
   }
 
-  /**
-   * Returns whether another library's trees read features, which the learner may never have seen.
-   */
-  default boolean readsImportedFeatures() {
-    return false;
+  /** Returns the indexes of the features that another library's trees read. */
+  default int[] listImportedFeatures() {
+    return new int[0];
   }
 
   /** Returns the number of tree nodes, to which the heap of a loaded model is proportional. */

@@ -10,6 +10,7 @@ import labeljoin.core.record.Policy;
 import labeljoin.core.record.PolicySchedule;
 import labeljoin.core.record.PolicySchedule.VersionThreshold;
 import labeljoin.core.record.Threshold;
+import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.learner.ThresholdFit;
 import labeljoin.learning.serving.PublishedVersion;
 import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
@@ -20,6 +21,7 @@ import labeljoin.learning.trainer.protocol.TrainingProtocol.Candidate;
  * when its scores have drifted. Use it on the term's loop.
  */
 final class ThresholdReviser {
+  private static final long FIRST_CHECK_MILLIS = 10 * 60_000;
   private static final long MIN_CHECK_INTERVAL_WALL_MILLIS = 2000;
 
   private final ControllerTerm term;
@@ -51,16 +53,24 @@ final class ThresholdReviser {
     }
     PolicySchedule.Entry entry = thresholds.getNewestEntry();
     Policy policy = entry.resolvePolicy(newest.manifest().threshold());
+    long startTime =
+        Math.max(lastCheckTime, Math.max(newest.getEffectiveFrom(), entry.effectiveFrom()));
+    // Few payments may have had an imported model's features, so its interval starts low and
+    // doubles.
     long intervalMillis =
         Math.max(
-            ThresholdFit.MAX_AGE_MILLIS,
+            newest.manifest().notes().containsKey(ImportedModel.FORMAT_NOTE)
+                ? Math.clamp(
+                    startTime - newest.manifest().getModelEffectiveFrom(),
+                    FIRST_CHECK_MILLIS,
+                    ThresholdFit.MAX_AGE_MILLIS)
+                : ThresholdFit.MAX_AGE_MILLIS,
             term.getContext().getClusterClock().toEventDuration(MIN_CHECK_INTERVAL_WALL_MILLIS));
     long now = term.getEventTime();
     if (policy == null
         || !policy.hasDeclineRate()
         || policy.threshold() == Policy.NO_THRESHOLD
-        || now - Math.max(lastCheckTime, Math.max(newest.getEffectiveFrom(), entry.effectiveFrom()))
-            < intervalMillis) {
+        || now - startTime < intervalMillis) {
       return;
     }
     isChecking = true;

@@ -232,6 +232,7 @@ public final class TrainingCoordinator implements ControllerModule {
               && newest.manifest().notes().containsKey(ImportedModel.TABLES_NOTE)
               && !newest.files().tableHashes().equals(learner.files().tableHashes())
               && assignment.getLatest().pinned()
+              && !assignment.getLatest().paused()
               && mayPublishAgain()
           ? newest
           : null;
