@@ -130,6 +130,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [status-20: a stable id had a drift of 1e-27, and ranges were unsorted](0.4.1/status-20-drift-and-ranges.md)
 - [tests-1: finished simulators filled the test JVM's heap](0.4.1/tests-1-simulators-fill-the-heap.md)
 - [tests-2: a longer retention returned predictions that had left the reads](0.4.1/tests-2-longer-retention-returns-hidden-predictions.md)
+- [v7-3: a second rollback of a pinned imported model published nothing](0.4.1/v7-3-second-rollback-does-nothing.md)
 - [velocity-1: with short windows, a late retry counted as a new payment](0.4.1/velocity-1-retry-of-expired-prediction-counts.md)
 - [velocity-2: refunds gave a ratio of 1e16](0.4.1/velocity-2-ratio-to-rounding-error.md)
 - [velocity-3: a large key's retry got another distinct count](0.4.1/velocity-3-retry-changes-distinct-count.md)

@@ -8,4 +8,4 @@
 - **Rejected, by reasoning.** Drawing the feature for the earlier records ignores its correlations. Waiting for enough payments approves everything meanwhile.
 - **Tests.** `DeclineRateTest.anImportedModelOfANewFeatureKeepsTheRate`, and three of `ThresholdFitTest`.
 - **Cost.** Such a threshold rests on few payments, and an import is followed by about five more scans.
-- **Open** (skew-6b). Under about 40 payments with the feature contradict nothing, so the rate is off until the first check takes effect. Without the early checks, the tester's script failed on two of three seeds. `keepsTheRateIfFivePaymentsHaveANewFeature` is expected to fail.
+- **Open** (skew-6b). Under about 40 payments with the feature contradict nothing, so the rate is off until the first check takes effect. The tester's script, whose fast clock puts that check 48 minutes later, still fails on two of three seeds: 8% in the first 3 hours, and 25% without the early checks. `keepsTheRateIfFivePaymentsHaveANewFeature` is expected to fail.

@@ -86,6 +86,24 @@ class DeclineRateTest {
   }
 
   @Test
+  void aSecondRollbackRestoresTheMerchantTablesOfAPinnedModel() {
+    TrainingFixture fixture = new TrainingFixture(1, 3);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
+    ImportedModel model =
+        createStepModel(List.of("amount", "merchant_fraud_rate"), SteadyTraffic.CONFIG_YAML);
+    int version = fixture.runAdminCommand(admin -> admin.importModel(model)).version();
+    int firstRollback = fixture.runAdminCommand(admin -> admin.rollback(version)).version();
+    fixture.runAdminCommand(ModelAdmin::resume);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS);
+    fixture.runAdminCommand(ModelAdmin::pause);
+    int newest = fixture.reader.getManifests(0).getLast().version();
+
+    assertThat(newest).isGreaterThan(firstRollback);
+    assertThat(fixture.runAdminCommand(admin -> admin.rollback(version)).version())
+        .isGreaterThan(newest);
+  }
+
+  @Test
   void theLearnersVersionsFollowADrift() {
     assertThat(measureRateOfLearner("[1h, 12h]", 1)).isBetween(0.8 * RATE, 1.2 * RATE);
   }

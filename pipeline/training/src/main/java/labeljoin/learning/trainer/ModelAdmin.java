@@ -187,8 +187,10 @@ public final class ModelAdmin {
         version,
         Effect.PAUSE,
         ROLLBACK_NOTE,
-        (_, newest) ->
-            Integer.toString(version).equals(newest.manifest().notes().get(ROLLBACK_NOTE)));
+        // A pinned model keeps its notes when it gets new merchant tables.
+        (source, newest) ->
+            Integer.toString(version).equals(newest.manifest().notes().get(ROLLBACK_NOTE))
+                && source.model().files().tableHashes().equals(newest.files().tableHashes()));
   }
 
   /**
