@@ -100,7 +100,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 - [identity-and-access](decisions/identity-and-access.md): constants, tokens and removed nodes.
 - [node-replacement](decisions/node-replacement.md), [rolling-upgrades](decisions/rolling-upgrades.md): generations of a node, and the protocol version.
 - [backup-and-restore](decisions/backup-and-restore.md), [explicit-lineage](decisions/explicit-lineage.md): backups, and copies of data directories.
-- [disk-faults](decisions/disk-faults.md), [disk-space](decisions/disk-space.md), [disk-contention](decisions/disk-contention.md): hung, full and shared disks.
+- [disk-faults](decisions/disk-faults.md), [disk-space](decisions/disk-space.md), [disk-contention](decisions/disk-contention.md), [bulk-writes-yield](decisions/bulk-writes-yield.md): hung, full and shared disks.
 - [role-isolation](decisions/role-isolation.md): a role fails without its process.
 
 ### The JVM, structure and testing

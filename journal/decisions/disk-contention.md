@@ -1,6 +1,6 @@
 # The latency at 600,000/s, and the disk that three nodes share
 
-**In release 0.4.** The small syncs, the spare files and `--log-dir` hold. Since these runs, log entries have become [smaller](log-entry-columns.md) and block files are
+**In release 0.4.** The small syncs, the spare files and `--log-dir` hold. Background writers now [yield to the commits](bulk-writes-yield.md). Since these runs, log entries have become [smaller](log-entry-columns.md) and block files are
 [no longer merged](join-write-once.md).
 
 ## Problem

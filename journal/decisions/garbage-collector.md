@@ -135,3 +135,22 @@ Nodes and client ran the same collector. The client sent batches, with 60 times 
 - **Wrong guess:** that G1's pauses cause most late requests at 40,000/s. [The attribution](late-seconds.md) named a collector in neither G1 run on 32 vCPUs
   among their worst seconds, and in about a third of the late requests of the first two G1 `kill` runs on 8.
 - The likely cause of ZGC's cost is its heap of shared memory, which gets no huge pages here. That was not isolated.
+
+## Fourth round: the network workload
+
+At 80,000/s a node collected every 0.4 s, promoted 30 to 40 MB, and paused for 5 to 10 ms. [The shards](aggregates-shard-tasks.md) made most of that. Afterwards, at 30,000/s on a busy machine, a young pause took 5.2 ms at the median, of which copying was only 1.2:
+scanning the cards took 1.4, the roots 1.1, and the serial phases 1.8. So fewer survivors cannot shorten it much further.
+
+Three nodes on an otherwise idle VM of 32 vCPUs, 80,000/s, 5 million cards, 60 s with a kill. The runs alternated, and all audits passed. The second and the last row also had [the stronger delays](bulk-writes-yield.md) of background writes.
+
+| Collector | `on_time_share`, % | Late requests that overlapped a collection | CPU, µs |
+|---|---|---|---|
+| **G1** | 95.5, 97.9, 97.0 | 24,000, 7,600, 19,500 | 149, 138, 144 |
+| G1 with `G1MixedGCCountTarget=32` | 91.5, 97.6, 85.4 | 17,200, 17,700, 26,900 | 147, 142, 140 |
+| ZGC, one run | 98.0 | Under 500 | 151 |
+| Generational Shenandoah, one run | 98.2 | Under 1,100 | 173 |
+
+G1's pauses overlap 0.2 to 0.5% of the requests that way, which alone exceeds the 0.1% that may be late. But syncs still cost three to eight times as many, and single runs do not separate ZGC from G1's best. G1 stays; `bin/zgc.options` is the next thing to
+measure once the disk is no limit.
+
+Two rare pauses are longer. A remark that grew the heap from 2.1 to 3.4 GB took 80 ms, all of it system time, and mixed collections took 8 to 16 ms. Neither was removed.
