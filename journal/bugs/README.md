@@ -79,9 +79,9 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ops-3: `declare-data-lost` ignored a lost object that no committed checkpoint names](0.4.1/ops-3-declare-data-lost-ignores-a-new-object.md)
 - [ops-4: with TLS, a host with an underscore was accepted, and no peer could connect to it](0.4.1/ops-4-host-with-underscore.md)
 - [ops-5: a restore deleted predictions before a longer retention could be repeated](0.4.1/ops-5-restore-expires-by-the-earlier-retention.md)
+- [outside-6: no first backup in a bucket that answers 403 for an absent key](0.4.1/outside-6-bucket-denies-absent-keys.md)
 - [outside-10: large gRPC metadata failed its call, or ended the connection](0.4.1/outside-10-large-metadata-ends-the-connection.md)
 - [outside-14: epoch seconds as a Parquet DOUBLE were refused](0.4.1/outside-14-epoch-seconds-as-double.md)
-- [outside-6: no first backup in a bucket that answers 403 for an absent key](0.4.1/outside-6-bucket-denies-absent-keys.md)
 - [peak-1: a late witness omitted a key that was small at the request's time](0.4.1/peak-1-late-witness-omits-small-key.md)
 - [policy-1: the decline rate drifted while training was paused (partly open)](0.4.1/policy-1-pause-keeps-the-threshold.md)
 - [public-2: a slice of an XGBoost 3.2 model was served with wrong scores](0.4.1/public-2-xgboost-slice-loses-categories.md)
@@ -109,7 +109,6 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [restore-5: a backup under a held clock was pruned within `--keep`](0.4.1/restore-5-backup-under-a-held-clock.md)
 - [seals-1: a version that scorers had served was postponed](0.4.1/seals-1-served-version-is-postponed.md)
 - [skew-1: one busy hour made an established merchant new, and halved its scores](0.4.1/skew-1-established-merchant-taken-for-new.md)
-- [skew-12: a card's first payment was scored as the average (partly open)](0.4.1/skew-12-first-payment-is-an-outage.md)
 - [skew-2: a segment without exploration was approved in full after `retention`](0.4.1/skew-2-unmeasured-segment-is-forgotten.md)
 - [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)
 - [skew-4: `--decline-rate 0.02` declined 19% while the newest frontier lagged](0.4.1/skew-4-threshold-fits-old-payments.md)
@@ -120,6 +119,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [skew-9: history with reversals caused a `feed_changed` that never ended](0.4.1/skew-9-imported-reversals-cause-feed-changed.md)
 - [skew-10: a promotion or a refused import left a pin](0.4.1/skew-10-failed-command-leaves-a-pin.md)
 - [skew-11: blocked merchants were approved again during their attack](0.4.1/skew-11-blocked-merchants-are-approved-again.md)
+- [skew-12: a card's first payment was scored as the average (partly open)](0.4.1/skew-12-first-payment-is-an-outage.md)
 - [status-13: the model page showed stale figures as current](0.4.1/status-13-model-page-shows-stale-figures.md)
 - [status-14: the status named a batched source beside a silent partition](0.4.1/status-14-status-names-healthy-partitions.md)
 - [status-15: the model page called a feature stable that had been missing for 12 days](0.4.1/status-15-missing-feature-is-stable.md)
@@ -130,6 +130,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [status-20: a stable id had a drift of 1e-27, and ranges were unsorted](0.4.1/status-20-drift-and-ranges.md)
 - [tests-1: finished simulators filled the test JVM's heap](0.4.1/tests-1-simulators-fill-the-heap.md)
 - [tests-2: a longer retention returned predictions that had left the reads](0.4.1/tests-2-longer-retention-returns-hidden-predictions.md)
+- [v7-1: a rare feature disables the decline rate](0.4.1/v7-1-rare-feature-disables-the-decline-rate.md)
+- [v7-2: a round in progress replaces a rollback](0.4.1/v7-2-round-replaces-a-rollback.md)
 - [v7-3: a second rollback of a pinned imported model published nothing](0.4.1/v7-3-second-rollback-does-nothing.md)
 - [velocity-1: with short windows, a late retry counted as a new payment](0.4.1/velocity-1-retry-of-expired-prediction-counts.md)
 - [velocity-2: refunds gave a ratio of 1e16](0.4.1/velocity-2-ratio-to-rounding-error.md)

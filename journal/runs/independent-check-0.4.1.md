@@ -111,3 +111,36 @@ These come from reading unless they say otherwise, and are not confirmed.
 - After check5-1's restore, `minRetainedTime` probably refuses step 9's import of lost payments that are older than the earlier retention.
 - `replay` labels name their row's shifted time. A second replay whose shift differs by one day makes attempts of the first (`dedupe_window` is inclusive), whose labels would stay held.
 - A compacted dead-letter topic logs "is unavailable" while records with and without a key share a batch. It recovered here; a steady stream of rejections might prevent that.
+
+## The fixes of delivery, expiry, erasure and thresholds, and the speed work
+
+Two model testers, who wrote none of it, each had about 30 minutes on real processes, at b59e3a1a and 622f657b.
+
+| Found | State |
+|---|---|
+| check6-1, check6-2 (the failover), v7-1, v7-2, v7-3 | Fixed. These fixes had no further check, and v7-2 has no test |
+| check6-2 (a longer retention while the join is down) | Open |
+
+**Held:** an upgrade, a rollback and another upgrade with kills, policy changes and erasures; suspended expiry through a second restore and a crash; 29 imported models against their libraries; and counts, sums, maxima and distinct counts of up to 1.9 million rows, through kills,
+erasures, a full disk, damaged stores, nine scorers and a switch to 0.4.0 and back, on heaps of 512 MiB.
+
+**Not tried:** partitions during an announcement; XGBoost 3; slow disks and failed syncs with `BulkIoScheduler`; `fraud_count`, `mean` and `ratio_to_mean` after the shards' changes. The changes to the gate, Kafka, imports, exports and pages were only partly read.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `RetryScenarioTest`, `ExpiryPlannerTest`, `ErasedPredictionsTest`, `ServingForestTest`, `TreeCacheTest`, `HashStoreTest`, `DistinctViewsTest` | As strict or stricter, by reading. Two later changes to `ExpiryPlannerTest` were not checked |
+| `RepeatedCommandTest`, `StoreFixture`, `HistoryAggregatesPropertyTest` | They had been weakened, and have their cases again. Before the upgrade is finalized, the first accepts a cancelled pin that stays, and `PartitionStorePropertyTest` omitted changes of weights. The last exposed a bug, which is fixed |
+| `ImportedCategoriesTest` | It expects a refusal where its predecessor, which failed, expected an import. The file is ambiguous |
+| `TrainerLimitsTest` | **Slightly weaker.** It reproduced the newest version, which on its fast clock was once 105 minutes past its cut, against the 90 that checkpoints are kept for. It now waits for the next version in that case, and docs/learning.md counts that time from the cut |
+| `StaleStateTest`, `WatermarkScenarioTest`, `ModelServingTest` | **Still weaker** than in 0.4.0, through check2-1 |
+| `AggregateQueueTest`, `PartitionStorePropertyTest` | **Still weaker:** the first has no minimum of answered bulk requests, and the second accepts a 410 that was not needed |
+| `MissingValuesTest`, `BackupFilesTest`, `HeaderBlocks`, `StatusPageTest` | Not checked |
+
+### Leads
+
+- Heaps of 512 MiB logged "over 94% full" seven times, without a failure. That build had `G1MixedGCCountTarget=32`, which is reverted.
+- Up to 37% of the values were missing just after a restart of every node, on an overloaded machine.
+- By its author's reading, a partition during the metadata write of `policy set` can still give an old request the earlier policy.
+- Nothing expires while the join is down, which may matter on nearly full disks.
