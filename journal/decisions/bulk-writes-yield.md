@@ -55,7 +55,7 @@ The five changes of the fourth row were measured together. The join's lag stayed
 `BulkIoScheduler` runs one large sync or truncation of a node's background threads at a time, while its log commits. `sync_file_range` sends the dirty range in slices, and the `fdatasync` that follows makes it durable and reports any error, as before.
 While commits take over 4 ms, a delay of up to the call's own duration follows it. No commit waits for the scheduler, and no sync is omitted or made later than its caller returns.
 
-**The cost:** a background sync may wait up to 500 ms, and background writes have one slice in progress. On a device with a long latency and much bandwidth, such as a network volume, that lowers their peak rate. No such device was measured.
+**The cost:** a background sync may wait up to 500 ms, and background writes have one slice in progress. On a device with a long latency and much bandwidth, such as a network volume, that lowers their peak rate. No such device was measured. [At full size](../runs/where-the-time-goes.md#the-network-workload-in-041), the history took 38% longer, and on an overloaded host the background fell behind.
 
 ## Failures and wrong guesses
 

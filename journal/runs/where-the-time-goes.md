@@ -128,3 +128,65 @@ The missing values had [other causes](../decisions/aggregates-storage.md#at-full
 | Why the last were last | Calls to the copies that timed out | Syncs of the log: 97% of the late requests with a named cause | The same, 97%; the first 11 s, before the kill, had a p99 of 470 to 870 ms |
 
 The first column is of another VM of that size. **What stands in the way** is the one disk: three logs sync beside three stores' compactions and the joins' writes. The nodes use 13 of the 32 cores. On [18 machines](scale-0.4.md#100-million-cards), syncs and the hosts' stolen time do.
+
+## The network workload in 0.4.1
+
+Three nodes and the caller on an otherwise idle VM of 32 vCPUs, with 20 million cards at 80,000/s, for 60 s with a kill. The six runs alternated, and all passed their audits. A model made them.
+
+| | Release 0.4.0 | f7c329ac | Limit or target |
+|---|---|---|---|
+| **`on_time_share`, %** | 31, 56, 58 | **17**, 96, 97 | 99.9 |
+| Cores that the host took | 1.5, 0.7, 0.7 | 10.5, 0, 0.5 | |
+| A request, p50, ms | 47, 21, 17 | 76, 9.4, 9.2 | 2.1 to 2.4 |
+| p99, ms | 578, 295, 442 | 479, 46, 37 | 3.4 to 3.7 in the median second |
+| Replies without values, % | 3.0, 0, 0 | **45**, 0, 0 | 0 |
+| The join's longest lag, s | 3.6, 1.4, 2.5 | 13.5, 1.6, 2.3 | |
+| CPU of a call, µs | 177, 166, 166 | 129, 149, 146 | |
+| `client`; `aggregates`; compaction, in the last run | 42; 44; 16 | 40; 38; 7 | |
+| Cores computing or in the kernel, with the caller | 16.7, 15.8, 15.9 | 12.3, 14.9, 14.5 | |
+| Written, MB/s | 484, 494, 480 | 274, 387, 392 | 260 for the log and the join |
+| Discarded, MB/s | 248, 141, 245 | 27, 51, 35 | |
+| The device was busy, % | 88, 82, 80 | 82, 68, 67 | |
+| Importing and applying the history, s | 201, 233, 211 | **298, 291, 297** | |
+| Late requests that overlapped a sync; a collection, in the last run | 1,868,000; 61,000 | 76,000; 29,000 | 4,800 in all |
+
+The limit of latency is the bare quorum log at the same bytes a second, on another VM of that size, in two runs of 12 s. [bulk-writes-yield.md](../decisions/bulk-writes-yield.md) has each writer's bytes and syncs, and what a device sustains.
+
+**The target is missed, and two things became worse.**
+
+- **The history takes 38% longer.** With 10 million cards, [yielding](../decisions/bulk-writes-yield.md) alone cost nothing. So the suspect is that an import now [waits for due merges](../decisions/aggregates-shard-tasks.md), at the pace that yielding leaves them. That was not isolated.
+- **On the host that took a third of the cores,** background writes fell behind: 45% of the replies lacked values, and the join lagged. No run of 0.4.0 met such a host here. An earlier one that lost 5 cores had 7% missing, so yielding may turn late replies into missing values.
+
+### The phases
+
+One run each with timing probes, on the other VM. Each cell is the p50 and p99 in ms of the middle node, over 10 s. The three nodes hardly differed.
+
+| Phase | Full size, on the disk; the host took 5 cores | 10 million cards, on tmpfs; a calm host |
+|---|---|---|
+| Until the next tick, on average | 1.5 | 1.5 |
+| The poll starts late | 0.3, 8.1 | 0.1, 1.5 |
+| Reading and decoding | 0.3, 2.0 | 0.25, 0.6 |
+| The round of calls to the copies | 4.0, 31 | 2.0, 7.2 |
+| Of that, a task waits for its shard; and runs | 0.25, 8.1; 0.05, 0.85 | 0.15, 1.6; 0.05, 0.45 |
+| Scoring and encoding | 0.65, 4.4 | 0.55, 1.3 |
+| The append, until two zones have synced | 4.3, 22 | 1.4, 3.6 |
+| Of that, one write and sync | 1.15, 8.3 | 0.05, 0.25 |
+| **The whole request,** over 60 s | 25, 87 | 6.8, 14.7 |
+| `on_time_share`, without a fault | 49% | 99.93% |
+| Why the last were last | Syncs 79%, the host 21% | The host 44%, collections 32%, calls to the copies 7%, unnamed 17% |
+
+`bench` had no name for a slow call to the copies, and did not watch the shards' threads. With both, 1 to 3% of the late requests of a calm run on the disk stay unnamed. That round is the longest phase without the disk, and its tail is the shards' queues.
+
+### Ten minutes
+
+56,000/s with 2 million cards, on 20 cores beside other work; the disk had no room for the full rate. The audit passed. The join's lag was 0.19 s in the first third and 0.18 in the last, the log stayed at 0.8 to 1.0 GB, the copies at most a cut behind, and a shard had 7 to 21 files with no trend in the second half.
+The first minute, while the machine was overloaded, had 68% on time. The median second's p99 was 14 to 23 ms in each later one.
+
+### What stands in the way
+
+1. **One device for three nodes.** It is two thirds busy, and a commit is three requests that each wait behind the other nodes'. Syncs still overlap 1.6 to 2.8% of the requests, most of all while the killed node catches up.
+2. **G1's pauses** overlap 0.6%, and [fewer survivors cannot shorten them much](../decisions/garbage-collector.md#fourth-round-the-network-workload).
+3. **The base latency.** A request passes about 14 wake-ups and takes 7 to 9 ms, so a hedge after twice that is nearly always late, and any stall of 15 ms is.
+4. **The hosts,** which took up to a third of the cores.
+
+The comparison with the first working version, 22d80cc, was not run.
